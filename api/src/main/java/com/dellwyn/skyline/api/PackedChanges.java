@@ -1,0 +1,125 @@
+package com.dellwyn.skyline.api;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * A growable buffer of answer changes in the encoding of {@code PackedAnswer.changes}. Changes apply in order, so the
+ * concatenation of two encodings is an encoding. A removal may name a truck that is not a member.
+ *
+ * <p>A change is a header byte, {@code kind << 6 | (id length - 1)}, then the UTF-8 truck id, then by kind: 0 (removal)
+ * and 1 (upsert with probability 1) nothing; 2 (upsert) a little-endian double; 3 (upsert with details) a little-endian
+ * 16-bit length and a serialized {@link Member}.
+ */
+public final class PackedChanges {
+    private static final int REMOVAL = 0;
+    private static final int CERTAIN = 1;
+    private static final int PROBABLE = 2;
+    private static final int DETAILED = 3;
+    private static final int KIND_SHIFT = 6;
+    private static final int INITIAL_CAPACITY = 256;
+
+    /** Receives decoded changes. The id is {@code bytes[idOffset, idOffset + idLength)}, valid during the call. */
+    public interface Visitor {
+        void onRemoval(byte[] bytes, int idOffset, int idLength);
+
+        void onUpsert(byte[] bytes, int idOffset, int idLength, double probability);
+
+        void onDetailedUpsert(Member member);
+    }
+
+    private byte[] bytes = new byte[INITIAL_CAPACITY];
+    private int size;
+
+    public void addRemoval(byte[] id, int idOffset, int idLength) {
+        addHeader(REMOVAL, id, idOffset, idLength, 0);
+    }
+
+    public void addUpsert(byte[] id, int idOffset, int idLength, double probability) {
+        if (probability == 1) {
+            addHeader(CERTAIN, id, idOffset, idLength, 0);
+        } else {
+            addHeader(PROBABLE, id, idOffset, idLength, Double.BYTES);
+            wrap(bytes).putDouble(size, probability);
+            size += Double.BYTES;
+        }
+    }
+
+    /** Adds an upsert whose {@code member} is a serialized {@link Member}. */
+    public void addDetailedUpsert(byte[] id, int idOffset, int idLength, byte[] member) {
+        addHeader(DETAILED, id, idOffset, idLength, Short.BYTES + member.length);
+        wrap(bytes).putShort(size, (short) member.length);
+        System.arraycopy(member, 0, bytes, size + Short.BYTES, member.length);
+        size += Short.BYTES + member.length;
+    }
+
+    /** Appends changes that are already encoded. */
+    public void addAll(ByteString changes) {
+        reserve(changes.size());
+        changes.copyTo(bytes, size);
+        size += changes.size();
+    }
+
+    public int getByteCount() {
+        return size;
+    }
+
+    /** Returns the encoding and empties this buffer. A buffer that grew for a whole answer is released. */
+    public ByteString drain() {
+        ByteString changes = ByteString.copyFrom(bytes, 0, size);
+        if (bytes.length > 4 * INITIAL_CAPACITY) {
+            bytes = new byte[INITIAL_CAPACITY];
+        }
+        size = 0;
+        return changes;
+    }
+
+    /** Passes each change of {@code changes} to {@code visitor}, in order. */
+    public static void decode(ByteString changes, Visitor visitor) {
+        byte[] bytes = changes.toByteArray();
+        ByteBuffer buffer = wrap(bytes);
+        while (buffer.hasRemaining()) {
+            int header = Byte.toUnsignedInt(buffer.get());
+            int idOffset = buffer.position();
+            int idLength = (header & ((1 << KIND_SHIFT) - 1)) + 1;
+            buffer.position(idOffset + idLength);
+            switch (header >> KIND_SHIFT) {
+                case REMOVAL -> visitor.onRemoval(bytes, idOffset, idLength);
+                case CERTAIN -> visitor.onUpsert(bytes, idOffset, idLength, 1);
+                case PROBABLE -> visitor.onUpsert(bytes, idOffset, idLength, buffer.getDouble());
+                default -> visitor.onDetailedUpsert(readMember(bytes, buffer));
+            }
+        }
+    }
+
+    private static Member readMember(byte[] bytes, ByteBuffer buffer) {
+        int length = Short.toUnsignedInt(buffer.getShort());
+        int offset = buffer.position();
+        buffer.position(offset + length);
+        try {
+            return Member.parser().parseFrom(bytes, offset, length);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException("changes hold a malformed member at offset " + offset, e);
+        }
+    }
+
+    private void addHeader(int kind, byte[] id, int idOffset, int idLength, int bodyLength) {
+        reserve(1 + idLength + bodyLength);
+        bytes[size] = (byte) (kind << KIND_SHIFT | (idLength - 1));
+        System.arraycopy(id, idOffset, bytes, size + 1, idLength);
+        size += 1 + idLength;
+    }
+
+    private void reserve(int byteCount) {
+        if (size + byteCount > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + byteCount));
+        }
+    }
+
+    private static ByteBuffer wrap(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+}

@@ -1,0 +1,102 @@
+package com.dellwyn.skyline.engine.model;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * The state of a truck in stored units, as one byte array that is never modified once it is shared.
+ *
+ * <p>Little-endian layout: {@link Criteria} (8 bytes), the time of the fixes (8), the lengths of the id and the
+ * equipment and the fix count (1 each), the id, the equipment, then per fix latitude (4), longitude (4) and weight (8).
+ * The accessors ignore bytes after the record.
+ */
+public final class TruckRecord {
+    public static final int MAX_FIX_COUNT = 32;
+    public static final int ID_OFFSET = 19;
+
+    private static final int FIX_TIME_OFFSET = 8;
+    private static final int ID_LENGTH_OFFSET = 16;
+    private static final int EQUIPMENT_LENGTH_OFFSET = 17;
+    private static final int FIX_COUNT_OFFSET = 18;
+    private static final int FIX_BYTES = 16;
+
+    private TruckRecord() {}
+
+    /** Allocates a record. The caller must then call {@link #setFix} for each of the {@code fixCount} fixes. */
+    public static byte[] allocate(byte[] id, byte[] equipment, long criteria, long fixTimeMs, int fixCount) {
+        byte[] record = new byte[ID_OFFSET + id.length + equipment.length + fixCount * FIX_BYTES];
+        setCriteria(record, criteria);
+        Bytes.LONG.set(record, FIX_TIME_OFFSET, fixTimeMs);
+        record[ID_LENGTH_OFFSET] = (byte) id.length;
+        record[EQUIPMENT_LENGTH_OFFSET] = (byte) equipment.length;
+        record[FIX_COUNT_OFFSET] = (byte) fixCount;
+        System.arraycopy(id, 0, record, ID_OFFSET, id.length);
+        System.arraycopy(equipment, 0, record, ID_OFFSET + id.length, equipment.length);
+        return record;
+    }
+
+    public static void setCriteria(byte[] record, long criteria) {
+        Bytes.LONG.set(record, 0, criteria);
+    }
+
+    public static void setFix(byte[] record, int index, int latE7, int lonE7, double weight) {
+        int offset = getFixOffset(record, index);
+        Bytes.INT.set(record, offset, latE7);
+        Bytes.INT.set(record, offset + 4, lonE7);
+        Bytes.DOUBLE.set(record, offset + 8, weight);
+    }
+
+    public static int getByteCount(byte[] record) {
+        return getFixOffset(record, getFixCount(record));
+    }
+
+    public static long getCriteria(byte[] record) {
+        return (long) Bytes.LONG.get(record, 0);
+    }
+
+    /** Returns the {@code observed_at_ms} of the fixes. */
+    public static long getFixTimeMs(byte[] record) {
+        return (long) Bytes.LONG.get(record, FIX_TIME_OFFSET);
+    }
+
+    public static int getIdLength(byte[] record) {
+        return record[ID_LENGTH_OFFSET];
+    }
+
+    public static String getId(byte[] record) {
+        return new String(record, ID_OFFSET, getIdLength(record), StandardCharsets.UTF_8);
+    }
+
+    public static boolean hasSameId(byte[] left, byte[] right) {
+        return Arrays.equals(
+                left, ID_OFFSET, ID_OFFSET + getIdLength(left), right, ID_OFFSET, ID_OFFSET + getIdLength(right));
+    }
+
+    /** Returns the equipment, or the empty string if the truck has none. */
+    public static String getEquipment(byte[] record) {
+        return new String(
+                record, ID_OFFSET + getIdLength(record), record[EQUIPMENT_LENGTH_OFFSET], StandardCharsets.UTF_8);
+    }
+
+    public static int getFixCount(byte[] record) {
+        return record[FIX_COUNT_OFFSET];
+    }
+
+    public static int getLatE7(byte[] record, int index) {
+        return (int) Bytes.INT.get(record, getFixOffset(record, index));
+    }
+
+    public static int getLonE7(byte[] record, int index) {
+        return (int) Bytes.INT.get(record, getFixOffset(record, index) + 4);
+    }
+
+    /** Returns the weight as it was given, not normalized. */
+    public static double getWeight(byte[] record, int index) {
+        return (double) Bytes.DOUBLE.get(record, getFixOffset(record, index) + 8);
+    }
+
+    /** Returns the offset of the fix with {@code index}. The fixes are contiguous and end the record. */
+    public static int getFixOffset(byte[] record, int index) {
+        return ID_OFFSET + record[ID_LENGTH_OFFSET] + record[EQUIPMENT_LENGTH_OFFSET] + index * FIX_BYTES;
+    }
+}

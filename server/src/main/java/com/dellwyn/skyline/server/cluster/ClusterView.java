@@ -1,0 +1,35 @@
+package com.dellwyn.skyline.server.cluster;
+
+import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import java.util.List;
+
+/**
+ * An immutable copy of the placement that the control group decided. It may be out of date: correctness never depends
+ * on it. Roles read the latest copy from a {@code Supplier<ClusterView>}, which is cheap and never blocks.
+ */
+public interface ClusterView {
+    /** A zone, and the nodes to try for it: its coordinator first, then fallbacks in an order common to all nodes. */
+    record ZoneRoute(ZoneKey zone, List<Integer> nodeIds) {}
+
+    /** Rises with each change. */
+    long getVersion();
+
+    /** Fixed when the cluster is created. */
+    int getPartitionCount();
+
+    /** Returns the nodes that host {@code partition} or are joining or leaving it, the preferred leader first. */
+    List<Integer> getReplicaNodeIds(int partition);
+
+    /** Returns the partition whose region contains {@code position}. */
+    int findRegion(FacePoint position);
+
+    /** Returns the route of a query. {@code queryHash} selects among the shards of a hot zone. */
+    ZoneRoute findZone(FacePoint pickup, String equipment, int queryHash);
+
+    /** Returns whether {@code nodeId} keeps {@code zone} warm after its last query. */
+    boolean isZoneAssigned(ZoneKey zone, int nodeId);
+
+    /** Returns the zones that {@code nodeId} must load now, because queries move to them once they are ready. */
+    List<ZoneKey> getWarmingZones(int nodeId);
+}

@@ -1,0 +1,39 @@
+package com.dellwyn.skyline.server.partition;
+
+import com.dellwyn.skyline.api.ChangesRequest;
+import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.api.ExportPage;
+import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.api.UpdateResponse;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A gateway's access to all partitions: validation, routing, batching and retries. Thread-safe and non-blocking. Futures
+ * complete in bounded time, and fail with a {@link io.grpc.StatusRuntimeException} that is fit for the client.
+ */
+public interface Fleet {
+    /** The fleet at one cut, read one page at a time. */
+    interface Export extends AutoCloseable {
+        /** Returns the next page, or empty after the last. There is at least one page. */
+        CompletableFuture<Optional<ExportPage>> readPage();
+
+        @Override
+        void close();
+    }
+
+    CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request);
+
+    CompletableFuture<GetTruckResponse> getTruck(String truckId);
+
+    CompletableFuture<ChangesResponse> getChanges(ChangesRequest request);
+
+    CompletableFuture<Export> openExport();
+
+    /**
+     * Returns for each partition a sequence that covers every update acknowledged before this call, confirmed by a read
+     * index, or -1 if the partition confirmed none within about 500 ms. Concurrent calls share their messages.
+     */
+    CompletableFuture<long[]> confirmSequences();
+}

@@ -1,0 +1,39 @@
+package com.dellwyn.skyline.server.replication;
+
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * The local member of one Raft group. Thread-safe. Futures complete on the group's thread, always within a few seconds.
+ * They fail with a {@link io.grpc.StatusRuntimeException}: FAILED_PRECONDITION (not the leader) and RESOURCE_EXHAUSTED
+ * (overload or a full disk) mean that the command never applies; UNAVAILABLE means that the outcome is unknown.
+ *
+ * @param <R> the result of a command
+ */
+public interface Replica<R> {
+    /** Completes after {@code command} is on disk at a majority and applied here. Calls from one thread keep order. */
+    CompletableFuture<R> propose(byte[] command);
+
+    /** Runs {@code reader} on the group's thread, after a quorum has confirmed this leader since the call began. */
+    <T> CompletableFuture<T> readLinearizable(Supplier<T> reader);
+
+    /** Returns an executor for the group's thread, on which tasks may read the state machine. */
+    Executor getExecutor();
+
+    /** Returns the node that this replica last knew as the leader. */
+    OptionalInt getLeaderNodeId();
+
+    /** Returns whether this replica has caught up since its start, and so votes. */
+    boolean isCaughtUp();
+
+    /** Returns the nodes of the committed membership. */
+    List<Integer> getMemberNodeIds();
+
+    /** On the leader, moves the membership to {@code nodeIds}, adding and catching up before it removes. */
+    CompletableFuture<Void> changeMembers(List<Integer> nodeIds);
+
+    CompletableFuture<Void> transferLeadership(int nodeId);
+}

@@ -1,0 +1,23 @@
+package com.dellwyn.skyline.server.replication;
+
+import java.util.List;
+
+/** Runs the Raft groups of one node over one log and one stream per peer. */
+public interface ReplicaHost extends AutoCloseable {
+    /** The id of the control group. A partition's group id is its number. */
+    int CONTROL_GROUP_ID = -1;
+
+    /**
+     * Starts the local member of a group, from disk if it has state there.
+     *
+     * @param initialNodeIds the members with which the group was created, the same on every node for ever; a node that
+     *     is not among them waits until {@link Replica#changeMembers} adds it
+     */
+    <R> Replica<R> openReplica(int groupId, List<Integer> initialNodeIds, StateMachine<R> stateMachine);
+
+    /** Stops a replica that has left its group, and deletes its state. */
+    void deleteReplica(int groupId);
+
+    @Override
+    void close();
+}

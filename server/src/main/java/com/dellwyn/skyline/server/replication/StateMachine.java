@@ -1,0 +1,29 @@
+package com.dellwyn.skyline.server.replication;
+
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The deterministic state of one Raft group. All methods run on the group's thread and must not block.
+ *
+ * @param <R> the result of a command, which reaches only its local proposer
+ */
+public interface StateMachine<R> {
+    /** Applies a committed command. Indices rise and may have gaps. */
+    R apply(long index, byte[] command);
+
+    /**
+     * Captures the state quickly. The supplier runs later, on another thread, and returns that state as chunks of at
+     * most about 1 MB.
+     */
+    Supplier<List<byte[]>> captureSnapshot();
+
+    /** Replaces the state with that of a snapshot. */
+    void installSnapshot(List<byte[]> chunks);
+
+    /** Called once this replica leads {@code term} and has applied every command of earlier terms. */
+    void onLeadershipAcquired(long term);
+
+    /** Called when a leadership that was announced ends, also before the replica closes. */
+    void onLeadershipLost();
+}
