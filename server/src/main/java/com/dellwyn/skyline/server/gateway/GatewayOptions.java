@@ -1,0 +1,46 @@
+package com.dellwyn.skyline.server.gateway;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a gateway's public port.
+ *
+ * @param port 0 selects a free port
+ * @param tls null serves plain text
+ * @param tokenVerifier null grants every request {@link AccessLevel#ADMIN}
+ */
+public record GatewayOptions(
+        String host,
+        int port,
+        @Nullable TlsFiles tls,
+        @Nullable TokenVerifier tokenVerifier,
+        Limits limits) {
+
+    /** PEM files. */
+    public record TlsFiles(Path certificateChain, Path privateKey) {}
+
+    /** Each level includes the levels before it. */
+    public enum AccessLevel {
+        READ,
+        WRITE,
+        ADMIN
+    }
+
+    /** Thread-safe and non-blocking. */
+    @FunctionalInterface
+    public interface TokenVerifier {
+        /** Returns the level that a bearer token grants, or empty if the token is unknown. */
+        Optional<AccessLevel> findAccessLevel(String token);
+    }
+
+    public record Limits(int maxRequestBytes, int maxQueriesPerStream, int maxConnections) {
+        public static final Limits DEFAULT = new Limits(32 << 20, 10_000, 20_000);
+    }
+
+    /** Returns options without TLS or tokens, with the default limits. */
+    public static GatewayOptions createPlaintext(String host, int port) {
+        return new GatewayOptions(host, port, null, null, Limits.DEFAULT);
+    }
+}
