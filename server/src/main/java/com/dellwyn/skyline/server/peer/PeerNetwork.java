@@ -1,0 +1,196 @@
+package com.dellwyn.skyline.server.peer;
+
+import com.dellwyn.skyline.server.security.TlsFiles;
+import io.grpc.BindableService;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerCredentials;
+import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.TlsServerCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.stub.MetadataUtils;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One node's peer server and its lazily created channels, on shared event loops. */
+public final class PeerNetwork implements PeerChannels, AutoCloseable {
+    private static final int FLOW_CONTROL_WINDOW_BYTES = 16 << 20;
+    private static final int CONNECT_TIMEOUT_MS = 1000;
+    private static final long RECONNECT_INTERVAL_MS = 100;
+
+    private record ConnectionKey(int nodeId, Lane lane, String address) {}
+
+    private final String clusterName;
+    private final int localNodeId;
+    private final IntFunction<@Nullable String> addressResolver;
+    private final @Nullable TlsFiles tls;
+    private final ChannelCredentials channelCredentials;
+    private final EventLoops eventLoops = EventLoops.create();
+    private final Map<ConnectionKey, PeerConnection> connections = new ConcurrentHashMap<>();
+    private final List<Server> servers = new CopyOnWriteArrayList<>();
+    private final Future<?> reconnectTask;
+    private volatile boolean closed;
+
+    /**
+     * Creates a network without a server.
+     *
+     * @param addressResolver returns the current {@code host:port} of a node, or null if the node is unknown
+     * @param tls the files for mutual TLS, or null for plain text
+     */
+    public PeerNetwork(
+            String clusterName,
+            int localNodeId,
+            IntFunction<@Nullable String> addressResolver,
+            @Nullable TlsFiles tls) {
+        this.clusterName = clusterName;
+        this.localNodeId = localNodeId;
+        this.addressResolver = addressResolver;
+        this.tls = tls;
+        this.channelCredentials = createChannelCredentials(tls);
+        this.reconnectTask = eventLoops
+                .group()
+                .scheduleWithFixedDelay(
+                        () -> connections.values().forEach(PeerConnection::reconnectIfBroken),
+                        RECONNECT_INTERVAL_MS,
+                        RECONNECT_INTERVAL_MS,
+                        TimeUnit.MILLISECONDS);
+    }
+
+    /** Serves {@code services} until {@link #close}, and returns the port, which is a free one if port 0 was given. */
+    public int startServer(InetSocketAddress bindAddress, List<BindableService> services) throws IOException {
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(bindAddress, createServerCredentials(tls))
+                .bossEventLoopGroup(eventLoops.group())
+                .workerEventLoopGroup(eventLoops.group())
+                .channelType(eventLoops.serverChannelType())
+                .withOption(ChannelOption.SO_REUSEADDR, true)
+                .directExecutor()
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+                .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+                .keepAliveTime(5, TimeUnit.SECONDS)
+                .keepAliveTimeout(5, TimeUnit.SECONDS)
+                .permitKeepAliveTime(1, TimeUnit.SECONDS)
+                .permitKeepAliveWithoutCalls(true)
+                .intercept(new PeerVerifier(clusterName, localNodeId, tls != null));
+        services.forEach(builder::addService);
+        Server server = builder.build().start();
+        servers.add(server);
+        return server.getPort();
+    }
+
+    /** The returned channel may be kept: each call goes to the node's address at that time. */
+    @Override
+    public Channel getChannel(int nodeId, Lane lane) {
+        return new ResolvingChannel(nodeId, lane, addressResolver);
+    }
+
+    /** Returns a channel to whichever node of this cluster listens at {@code address}. */
+    public Channel getSeedChannel(String address) {
+        return new ResolvingChannel(PeerVerifier.ANY_NODE_ID, Lane.REQUESTS, _ -> address);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        reconnectTask.cancel(false);
+        servers.forEach(Server::shutdownNow);
+        connections.values().forEach(connection -> connection.getChannel().shutdownNow());
+        eventLoops.close();
+    }
+
+    private PeerConnection createConnection(ConnectionKey key) {
+        HostPort address = HostPort.parse(key.address());
+        ManagedChannel channel = NettyChannelBuilder.forAddress(address.host(), address.port(), channelCredentials)
+                .overrideAuthority(TlsFiles.NODE_NAME)
+                .proxyDetector(_ -> null)
+                .eventLoopGroup(eventLoops.group())
+                .channelType(eventLoops.clientChannelType())
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .directExecutor()
+                .disableRetry()
+                .disableServiceConfigLookUp()
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+                .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+                .keepAliveTime(10, TimeUnit.SECONDS)
+                // Also sets TCP_USER_TIMEOUT, which replaces a connection before TCP's own back-off grows long.
+                .keepAliveTimeout(4, TimeUnit.SECONDS)
+                .idleTimeout(1, TimeUnit.MINUTES)
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(
+                        PeerVerifier.createHeaders(clusterName, key.nodeId())))
+                .build();
+        return new PeerConnection(channel);
+    }
+
+    private static ChannelCredentials createChannelCredentials(@Nullable TlsFiles tls) {
+        if (tls == null) {
+            return InsecureChannelCredentials.create();
+        }
+        try {
+            return TlsChannelCredentials.newBuilder()
+                    .trustManager(tls.authorityCertificate().toFile())
+                    .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
+                    .build();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read the TLS files: " + e.getMessage(), e);
+        }
+    }
+
+    private static ServerCredentials createServerCredentials(@Nullable TlsFiles tls) throws IOException {
+        if (tls == null) {
+            return InsecureServerCredentials.create();
+        }
+        return TlsServerCredentials.newBuilder()
+                .trustManager(tls.authorityCertificate().toFile())
+                .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
+                .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
+                .build();
+    }
+
+    private final class ResolvingChannel extends Channel {
+        private final int nodeId;
+        private final Lane lane;
+        private final IntFunction<@Nullable String> resolver;
+
+        ResolvingChannel(int nodeId, Lane lane, IntFunction<@Nullable String> resolver) {
+            this.nodeId = nodeId;
+            this.lane = lane;
+            this.resolver = resolver;
+        }
+
+        @Override
+        public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+            String address = resolver.apply(nodeId);
+            if (closed || address == null) {
+                String cause = closed ? "The peer network is closed" : "Node " + nodeId + " has no known address";
+                return new FailedCall<>(Status.UNAVAILABLE.withDescription(cause), options);
+            }
+            return connections
+                    .computeIfAbsent(new ConnectionKey(nodeId, lane, address), PeerNetwork.this::createConnection)
+                    .getChannel()
+                    .newCall(method, options);
+        }
+
+        @Override
+        public String authority() {
+            return TlsFiles.NODE_NAME;
+        }
+    }
+}
