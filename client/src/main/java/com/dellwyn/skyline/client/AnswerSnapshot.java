@@ -1,0 +1,14 @@
+package com.dellwyn.skyline.client;
+
+import com.dellwyn.skyline.api.Member;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The exact answer of a query at {@code cut}. Immutable.
+ *
+ * @param revision 1 for the subscription plus the number of moves that the answer reflects
+ * @param stale whether the gateway marked the answer stale, or the connection has been lost since
+ * @param members the members by truck id
+ */
+public record AnswerSnapshot(int revision, List<Long> cut, boolean stale, Map<String, Member> members) {}

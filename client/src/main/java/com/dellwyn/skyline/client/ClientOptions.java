@@ -1,0 +1,116 @@
+package com.dellwyn.skyline.client;
+
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Settings of a {@link SkylineClient}, which copies them when it is constructed. */
+public final class ClientOptions {
+    final List<URI> urls;
+
+    @Nullable
+    Path caCertificate;
+
+    @Nullable
+    String token;
+
+    Duration timeout = Duration.ofSeconds(30);
+    Duration attemptTimeout = Duration.ofSeconds(5);
+    Duration silenceTimeout = Duration.ofSeconds(3);
+    Duration batchInterval = Duration.ofMillis(5);
+    int maxPendingUpdates = 100_000;
+
+    /** Takes the URLs of one or more gateways, such as {@code http://127.0.0.1:7400}. */
+    public ClientOptions(List<String> urls) {
+        if (urls.isEmpty()) {
+            throw new IllegalArgumentException("urls is empty; expected at least one gateway URL");
+        }
+        this.urls = urls.stream().map(ClientOptions::parseUrl).toList();
+    }
+
+    ClientOptions(ClientOptions other) {
+        urls = other.urls;
+        caCertificate = other.caCertificate;
+        token = other.token;
+        timeout = other.timeout;
+        attemptTimeout = other.attemptTimeout;
+        silenceTimeout = other.silenceTimeout;
+        batchInterval = other.batchInterval;
+        maxPendingUpdates = other.maxPendingUpdates;
+    }
+
+    /** Sets the PEM file of the authority to trust for https URLs. Null selects the JVM's trust store. */
+    public ClientOptions setCaCertificate(@Nullable Path caCertificate) {
+        this.caCertificate = caCertificate;
+        return this;
+    }
+
+    /** Sets the bearer token that every call carries. */
+    public ClientOptions setToken(@Nullable String token) {
+        if (token != null && !token.matches("[!-~]+")) {
+            throw new IllegalArgumentException("token is malformed; expected printable ASCII without spaces");
+        }
+        this.token = token;
+        return this;
+    }
+
+    /** Sets for how long a call or an update is retried. */
+    public ClientOptions setTimeout(Duration timeout) {
+        this.timeout = requirePositive("timeout", timeout);
+        return this;
+    }
+
+    /** Sets for how long one gateway may take before the next one is tried. */
+    public ClientOptions setAttemptTimeout(Duration attemptTimeout) {
+        this.attemptTimeout = requirePositive("attemptTimeout", attemptTimeout);
+        return this;
+    }
+
+    /** Sets for how long a watch stream may carry no message before it reconnects. */
+    public ClientOptions setSilenceTimeout(Duration silenceTimeout) {
+        this.silenceTimeout = requirePositive("silenceTimeout", silenceTimeout);
+        return this;
+    }
+
+    /** Sets the least time between two update batches of a writer, unless a batch is full. */
+    public ClientOptions setBatchInterval(Duration batchInterval) {
+        this.batchInterval = requirePositive("batchInterval", batchInterval);
+        return this;
+    }
+
+    /** Sets the number of updates without a result at which {@link UpdateWriter#submit} blocks. */
+    public ClientOptions setMaxPendingUpdates(int maxPendingUpdates) {
+        if (maxPendingUpdates < 1) {
+            throw new IllegalArgumentException("maxPendingUpdates is " + maxPendingUpdates + "; expected at least 1");
+        }
+        this.maxPendingUpdates = maxPendingUpdates;
+        return this;
+    }
+
+    private static Duration requirePositive(String name, Duration value) {
+        if (!value.isPositive()) {
+            throw new IllegalArgumentException(name + " is " + value + "; expected a positive duration");
+        }
+        return value;
+    }
+
+    private static URI parseUrl(String text) {
+        String message = "url is \"" + text + "\"; expected http://HOST:PORT or https://HOST:PORT";
+        try {
+            URI url = new URI(text);
+            boolean hasKnownScheme = "http".equals(url.getScheme()) || "https".equals(url.getScheme());
+            if (!hasKnownScheme
+                    || url.getHost() == null
+                    || url.getPort() > 65_535
+                    || url.getPath().length() > 1) {
+                throw new IllegalArgumentException(message);
+            }
+            return url;
+        } catch (URISyntaxException e) {
+            throw new IllegalArgumentException(message, e);
+        }
+    }
+}

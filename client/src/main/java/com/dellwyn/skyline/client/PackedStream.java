@@ -1,0 +1,222 @@
+package com.dellwyn.skyline.client;
+
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.PackedAnswer;
+import com.dellwyn.skyline.api.PackedFrame;
+import com.dellwyn.skyline.api.PackedFrames;
+import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.WatchCommand;
+import io.grpc.Status;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Standing queries on one connection, delivered as packed changes. It holds no answers; {@link Watcher} does. When the
+ * connection fails or is silent, it connects to the next gateway and resubscribes each query with its latest pickup and
+ * with its last cut as {@code min_cut}. Thread-safe.
+ */
+public final class PackedStream implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PackedStream.class);
+    private static final int MAX_SILENCE_DOUBLING_COUNT = 3;
+
+    // Listeners run under deliveryLock, which is taken before commandLock. Commands take only commandLock, so a caller
+    // may send one while it holds a lock that its listener needs.
+    private final Object deliveryLock = new Object();
+    final Object commandLock = new Object();
+
+    /** Live queries by their id on the wire. Modified under commandLock. */
+    final Map<String, Subscription> subscriptions = new ConcurrentHashMap<>();
+
+    private final GatewayPool gateways;
+    private final Executor listenerExecutor;
+    private final long silenceNanos;
+    private final Consumer<PackedStream> closeHandler;
+    private final AtomicLong receivedByteCount = new AtomicLong();
+    private volatile @Nullable WatchConnection connection;
+    private volatile boolean closed;
+    private boolean connecting;
+    private long nextWireId;
+
+    PackedStream(
+            ClientOptions options,
+            GatewayPool gateways,
+            Executor listenerExecutor,
+            Consumer<PackedStream> closeHandler) {
+        this.gateways = gateways;
+        this.listenerExecutor = listenerExecutor;
+        this.closeHandler = closeHandler;
+        silenceNanos = options.silenceTimeout.toNanos();
+    }
+
+    /** Starts a standing query. The listener can be called before this method returns. */
+    public Subscription subscribe(SkylineRequest query, PackedListener listener) {
+        var subscription = new Subscription(this, query, listener);
+        synchronized (commandLock) {
+            if (closed) {
+                throw new IllegalStateException("the stream is closed");
+            }
+            sendSubscribe(subscription);
+            if (!connecting) {
+                connecting = true;
+                Thread.ofVirtual().name("skyline-watch").start(this::maintainConnection);
+            }
+        }
+        return subscription;
+    }
+
+    /** Returns the total serialized size of the messages received, without transport framing. */
+    public long getReceivedByteCount() {
+        return receivedByteCount.get();
+    }
+
+    /** Ends every query and closes the connection. */
+    @Override
+    public void close() {
+        synchronized (commandLock) {
+            closed = true;
+            subscriptions.clear();
+            WatchConnection current = connection;
+            if (current != null) {
+                current.endCall(Status.CANCELLED);
+            }
+        }
+        closeHandler.accept(this);
+    }
+
+    /** Sends {@code command} if connected; otherwise the next connection resubscribes. Requires commandLock. */
+    void sendCommand(WatchCommand command) {
+        WatchConnection current = connection;
+        if (current != null) {
+            current.sendCommand(command);
+        }
+    }
+
+    private void sendSubscribe(Subscription subscription) {
+        subscription.sendSubscribe(Long.toString(nextWireId++, Character.MAX_RADIX));
+    }
+
+    private void maintainConnection() {
+        int failureCount = 0;
+        int silenceCount = 0;
+        try {
+            while (shouldConnect()) {
+                GatewayPool.Gateway gateway = gateways.selectForStream();
+                var current = new WatchConnection(gateways.openChannel(gateway, listenerExecutor), this::onMessage);
+                resumeQueries(current);
+                // A first answer can take longer than the timeout, so the timeout grows until one arrives.
+                long timeoutNanos = silenceNanos << Math.min(silenceCount, MAX_SILENCE_DOUBLING_COUNT);
+                Status status = current.awaitEnd(silenceNanos, timeoutNanos, () -> !subscriptions.isEmpty());
+                if (!closed) {
+                    gateways.recordFailure(gateway, status);
+                }
+                endConnection(current, RetryPolicy.toError(RetryPolicy.describeFailure(gateway.url, status)));
+                if (current.hasReceivedFrame()) {
+                    failureCount = 0;
+                    silenceCount = 0;
+                } else if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                    silenceCount++;
+                }
+                TimeUnit.NANOSECONDS.sleep(RetryPolicy.computeBackoffNanos(++failureCount));
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private boolean shouldConnect() {
+        synchronized (commandLock) {
+            connecting = !subscriptions.isEmpty();
+            return connecting;
+        }
+    }
+
+    private void resumeQueries(WatchConnection next) {
+        next.startCall();
+        synchronized (deliveryLock) {
+            synchronized (commandLock) {
+                connection = next;
+                List.copyOf(subscriptions.values()).forEach(this::sendSubscribe);
+                if (closed) {
+                    next.endCall(Status.CANCELLED);
+                }
+            }
+        }
+    }
+
+    private void endConnection(WatchConnection ended, Error cause) {
+        synchronized (deliveryLock) {
+            synchronized (commandLock) {
+                connection = null;
+            }
+            ended.shutDown();
+            for (Subscription subscription : List.copyOf(subscriptions.values())) {
+                if (RetryPolicy.isRetryable(cause.getCode())) {
+                    callListener(subscription, () -> subscription.listener.onDisconnect(cause));
+                } else {
+                    failQuery(subscription, cause);
+                }
+            }
+        }
+    }
+
+    private void onMessage(WatchConnection source, PackedFrames message) {
+        receivedByteCount.addAndGet(message.getSerializedSize());
+        synchronized (deliveryLock) {
+            if (source != connection) {
+                return;
+            }
+            for (PackedFrame frame : message.getFramesList()) {
+                long[] cut = source.decodeCut(frame);
+                for (PackedAnswer answer : frame.getAnswersList()) {
+                    deliverAnswer(answer, cut, frame.getStale());
+                }
+            }
+            message.getErrorsList().forEach(error -> onQueryError(source, error));
+        }
+    }
+
+    private void deliverAnswer(PackedAnswer answer, long[] cut, boolean stale) {
+        Subscription subscription = subscriptions.get(answer.getQueryId());
+        if (subscription != null) {
+            subscription.lastCut = cut;
+            int revision = subscription.revisionOffset + answer.getRevision();
+            callListener(subscription, () -> subscription.listener.onAnswer(answer, revision, cut, stale));
+        }
+    }
+
+    private void onQueryError(WatchConnection source, Error error) {
+        Subscription subscription = subscriptions.get(error.getQueryId());
+        if (subscription == null) {
+            return;
+        }
+        // RESOURCE_EXHAUSTED names a limit of this connection, which a reconnect would reach again.
+        if (RetryPolicy.isRetryable(error.getCode()) && !error.getCode().equals("RESOURCE_EXHAUSTED")) {
+            source.endCall(Status.UNAVAILABLE.withDescription(error.getMessage()));
+        } else {
+            failQuery(subscription, error.toBuilder().clearQueryId().build());
+        }
+    }
+
+    private static void failQuery(Subscription subscription, Error error) {
+        subscription.unsubscribe();
+        callListener(subscription, () -> subscription.listener.onError(error));
+    }
+
+    /** A listener that throws may have missed changes, so its query ends. The other queries continue. */
+    private static void callListener(Subscription subscription, Runnable call) {
+        try {
+            call.run();
+        } catch (RuntimeException e) {
+            LOGGER.error("A listener threw an exception, so its query is unsubscribed", e);
+            subscription.unsubscribe();
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package com.dellwyn.skyline.client;
+
+import com.dellwyn.skyline.api.Error;
+import io.grpc.Status;
+import java.net.URI;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+
+/** Decides which failures are retried and after what delay. Every call of the client is idempotent. */
+final class RetryPolicy {
+    // A broken connection can surface as CANCELLED, INTERNAL or UNKNOWN as well as UNAVAILABLE.
+    private static final Set<String> RETRYABLE_CODES =
+            Set.of("UNAVAILABLE", "DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "CANCELLED", "INTERNAL", "UNKNOWN");
+    private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int MAX_DOUBLING_COUNT = 4;
+
+    private RetryPolicy() {}
+
+    static boolean isRetryable(String code) {
+        return RETRYABLE_CODES.contains(code);
+    }
+
+    /** Returns a jittered delay that doubles with {@code failureCount}, from 20 ms to 320 ms. */
+    static long computeBackoffNanos(int failureCount) {
+        long limitNanos = FIRST_BACKOFF_NANOS << Math.clamp(failureCount - 1, 0, MAX_DOUBLING_COUNT);
+        return ThreadLocalRandom.current().nextLong(limitNanos / 2, limitNanos);
+    }
+
+    /** Adds the gateway and the cause to the description of a failure of the transport. */
+    static Status describeFailure(URI url, Status status) {
+        Throwable cause = status.getCause();
+        if (cause == null && status.getCode() != Status.Code.DEADLINE_EXCEEDED) {
+            return status;
+        }
+        if (cause == null) {
+            return status.withDescription(url + " did not respond within the timeout");
+        }
+        String prefix = cause instanceof SSLException ? ": TLS failed: " : ": ";
+        return status.withDescription(url + prefix + cause.getMessage());
+    }
+
+    static Error toError(Status status) {
+        String description = status.getDescription();
+        return Error.newBuilder()
+                .setCode(status.getCode().name())
+                .setMessage(description == null ? status.getCode().name() : description)
+                .build();
+    }
+}

@@ -1,0 +1,188 @@
+package com.dellwyn.skyline.client;
+
+import com.dellwyn.skyline.api.ChangesRequest;
+import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.api.DrainNodeRequest;
+import com.dellwyn.skyline.api.ExplainRequest;
+import com.dellwyn.skyline.api.ExplainResponse;
+import com.dellwyn.skyline.api.ExportPage;
+import com.dellwyn.skyline.api.ExportRequest;
+import com.dellwyn.skyline.api.GetTruckRequest;
+import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.SkylineGrpc;
+import com.dellwyn.skyline.api.SkylineGrpc.SkylineBlockingStub;
+import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.SkylineResponse;
+import com.dellwyn.skyline.api.StatusRequest;
+import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateResult;
+import io.grpc.Context;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.InstantSource;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A client of one cluster. Thread-safe. Calls block, fail over between the gateways until the timeout expires, and
+ * throw {@link StatusRuntimeException} on failure.
+ */
+public final class SkylineClient implements AutoCloseable {
+    private final ClientOptions options;
+    private final GatewayPool gateways;
+    private final UpdateStamper stamper = new UpdateStamper(InstantSource.system());
+    private final Set<PackedStream> streams = ConcurrentHashMap.newKeySet();
+
+    /** Creates a client with default options. Connections are opened on first use. */
+    public SkylineClient(String... urls) {
+        this(new ClientOptions(List.of(urls)));
+    }
+
+    public SkylineClient(ClientOptions options) {
+        this.options = new ClientOptions(options);
+        gateways = new GatewayPool(this.options);
+    }
+
+    public static Pickup createPickup(double lat, double lon) {
+        return Pickup.newBuilder().setLat(lat).setLon(lon).build();
+    }
+
+    /** Opens a writer for a stream of updates. Close it before the client. */
+    public UpdateWriter openWriter() {
+        return new UpdateWriter(options, gateways, stamper);
+    }
+
+    /** Applies any number of updates as {@link UpdateWriter} does, and returns their results in order. */
+    public List<UpdateResult> applyUpdates(List<Update> updates) {
+        try (UpdateWriter writer = openWriter()) {
+            List<CompletableFuture<UpdateResult>> futures =
+                    updates.stream().map(writer::submit).toList();
+            return futures.stream().map(CompletableFuture::join).toList();
+        }
+    }
+
+    /** Opens a connection for standing queries with their current answers. */
+    public Watcher openWatcher() {
+        return new Watcher(openStream(Thread::startVirtualThread));
+    }
+
+    /**
+     * Opens a connection for standing queries without their answers. It has no platform thread of its own: its
+     * listeners run on event loops that all connections share, and must not block.
+     */
+    public PackedStream openPackedStream() {
+        return openStream(Runnable::run);
+    }
+
+    public SkylineResponse querySkyline(SkylineRequest request) {
+        return callWithRetries(stub -> stub.querySkyline(request));
+    }
+
+    public ExplainResponse explainTruck(ExplainRequest request) {
+        return callWithRetries(stub -> stub.explainTruck(request));
+    }
+
+    /** Reads a truck linearizably. The result is empty if the truck is absent. */
+    public Optional<GetTruckResponse> getTruck(String truckId) {
+        var request = GetTruckRequest.newBuilder().setTruckId(truckId).build();
+        try {
+            return Optional.of(callWithRetries(stub -> stub.getTruck(request)));
+        } catch (StatusRuntimeException e) {
+            if (e.getStatus().getCode() == Status.Code.NOT_FOUND) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    /** Returns one page of the changes of {@code partition} whose sequence is greater than {@code after}. */
+    public ChangesResponse getChanges(int partition, long after) {
+        var request = ChangesRequest.newBuilder()
+                .setPartition(partition)
+                .setAfter(after)
+                .build();
+        return callWithRetries(stub -> stub.getChanges(request));
+    }
+
+    public StatusResponse getStatus() {
+        return callWithRetries(stub -> stub.getStatus(StatusRequest.getDefaultInstance()));
+    }
+
+    /** Marks a node as draining. {@link #getStatus} shows its replicas and zones as they move. */
+    public void drainNode(int nodeId) {
+        var request = DrainNodeRequest.newBuilder().setNodeId(nodeId).build();
+        callWithRetries(stub -> stub.drainNode(request));
+    }
+
+    /**
+     * Passes the fleet at one cut to {@code pageConsumer}. A failure after the first page is thrown and not retried,
+     * because another attempt would have another cut.
+     */
+    public void exportFleet(Consumer<ExportPage> pageConsumer) {
+        // Closing the context cancels the call if the consumer throws.
+        try (Context.CancellableContext context = Context.current().withCancellation()) {
+            context.run(() -> {
+                Iterator<ExportPage> pages = callWithRetries(stub -> {
+                    Iterator<ExportPage> attempt =
+                            stub.withDeadline(null).exportFleet(ExportRequest.getDefaultInstance());
+                    return attempt.hasNext() ? attempt : List.<ExportPage>of().iterator();
+                });
+                pages.forEachRemaining(pageConsumer);
+            });
+        }
+    }
+
+    /** Closes every connection, and ends every standing query. */
+    @Override
+    public void close() {
+        streams.forEach(PackedStream::close);
+        gateways.close();
+    }
+
+    private PackedStream openStream(Executor listenerExecutor) {
+        var stream = new PackedStream(options, gateways, listenerExecutor, streams::remove);
+        streams.add(stream);
+        return stream;
+    }
+
+    private <T> T callWithRetries(Function<SkylineBlockingStub, T> call) {
+        long deadlineNanos = System.nanoTime() + options.timeout.toNanos();
+        // With one gateway there is no other to fail over to.
+        long attemptNanos = (options.urls.size() == 1 ? options.timeout : options.attemptTimeout).toNanos();
+        for (int attemptCount = 1; ; attemptCount++) {
+            GatewayPool.Gateway gateway = gateways.selectForRequest();
+            long timeoutNanos = Math.min(attemptNanos, deadlineNanos - System.nanoTime());
+            try {
+                return call.apply(SkylineGrpc.newBlockingStub(gateways.getSharedChannel(gateway))
+                        .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS));
+            } catch (StatusRuntimeException e) {
+                Status status = e.getStatus();
+                long backoffNanos = RetryPolicy.computeBackoffNanos(attemptCount);
+                boolean retryable = RetryPolicy.isRetryable(status.getCode().name());
+                if (retryable) {
+                    gateways.recordFailure(gateway, status);
+                }
+                if (!retryable
+                        || Thread.currentThread().isInterrupted()
+                        || System.nanoTime() + 2 * backoffNanos >= deadlineNanos) {
+                    throw RetryPolicy.describeFailure(gateway.url, status).asRuntimeException();
+                }
+                if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                    attemptNanos = 2 * timeoutNanos;
+                }
+                LockSupport.parkNanos(backoffNanos);
+            }
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package com.dellwyn.skyline.client;
+
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.PackedAnswer;
+import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.SkylineRequest;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A query of a {@link Watcher} with its current answer. Thread-safe. */
+public final class StandingQuery {
+    private final AnswerState state = new AnswerState();
+    private final Subscription subscription;
+    private int revision;
+    private List<Long> cut = List.of();
+    private boolean stale;
+    private @Nullable Error failure;
+
+    StandingQuery(PackedStream stream, SkylineRequest query, AnswerListener listener) {
+        // Callbacks take this monitor first, so none sees the query before the subscription is assigned.
+        synchronized (this) {
+            subscription = stream.subscribe(query, new Receiver(listener));
+        }
+    }
+
+    /**
+     * Returns a copy of the current answer, which is absent until the first one arrives.
+     *
+     * @throws io.grpc.StatusRuntimeException if the query was refused
+     */
+    public synchronized Optional<AnswerSnapshot> getAnswer() {
+        if (failure != null) {
+            throw Status.fromCode(Status.Code.valueOf(failure.getCode()))
+                    .withDescription(failure.getMessage())
+                    .asRuntimeException();
+        }
+        return revision == 0
+                ? Optional.empty()
+                : Optional.of(new AnswerSnapshot(revision, cut, stale, state.copyMembers()));
+    }
+
+    /** Waits for an answer that satisfies {@code condition}, and returns it. */
+    public synchronized AnswerSnapshot awaitAnswer(Predicate<AnswerSnapshot> condition, Duration timeout)
+            throws InterruptedException, TimeoutException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            Optional<AnswerSnapshot> answer = getAnswer().filter(condition);
+            if (answer.isPresent()) {
+                return answer.get();
+            }
+            long remainingNanos = deadlineNanos - System.nanoTime();
+            if (remainingNanos <= 0) {
+                throw new TimeoutException("no answer satisfied the condition within " + timeout.toMillis() + " ms");
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        }
+    }
+
+    /** Moves the pickup, and returns the revision of the answers for the new pickup. */
+    public int move(Pickup pickup) {
+        return subscription.move(pickup);
+    }
+
+    /** Moves the pickup and sets the threshold, and returns the revision of the answers for them. */
+    public int move(Pickup pickup, double threshold) {
+        return subscription.move(pickup, threshold);
+    }
+
+    /** Ends the query. Its last answer stays readable, and is marked stale. */
+    public void unsubscribe() {
+        subscription.unsubscribe();
+        markStale();
+    }
+
+    private synchronized AnswerChange applyAnswer(
+            PackedAnswer answer, int newRevision, long[] newCut, boolean isStale) {
+        revision = newRevision;
+        cut = Arrays.stream(newCut).boxed().toList();
+        stale = isStale;
+        notifyAll();
+        return state.applyAnswer(answer, revision, cut, stale);
+    }
+
+    private synchronized void markStale() {
+        stale = true;
+        notifyAll();
+    }
+
+    private synchronized void markFailed(Error error) {
+        failure = error;
+        notifyAll();
+    }
+
+    private final class Receiver implements PackedListener {
+        private final AnswerListener listener;
+
+        Receiver(AnswerListener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void onAnswer(PackedAnswer answer, int revision, long[] cut, boolean stale) {
+            AnswerChange change = applyAnswer(answer, revision, cut, stale);
+            try {
+                listener.onChange(StandingQuery.this, change);
+            } catch (RuntimeException e) {
+                markFailed(RetryPolicy.toError(Status.CANCELLED.withDescription("the listener threw " + e)));
+                throw e;
+            }
+        }
+
+        @Override
+        public void onError(Error error) {
+            markFailed(error);
+            listener.onError(error);
+        }
+
+        @Override
+        public void onDisconnect(Error cause) {
+            markStale();
+            listener.onDisconnect(cause);
+        }
+    }
+}

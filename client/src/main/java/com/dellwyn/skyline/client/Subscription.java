@@ -1,0 +1,100 @@
+package com.dellwyn.skyline.client;
+
+import com.dellwyn.skyline.api.Move;
+import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.api.Unsubscribe;
+import com.dellwyn.skyline.api.WatchCommand;
+import java.util.Arrays;
+
+/** One standing query of a {@link PackedStream}. Thread-safe. */
+public final class Subscription {
+    private static final double MIN_THRESHOLD = 1e-6;
+
+    final PackedListener listener;
+    private final PackedStream stream;
+
+    // Guarded by the stream's command lock.
+    private SkylineRequest query;
+    private int revision = 1;
+    private String wireId = "";
+
+    // Guarded by the stream's delivery lock.
+    long[] lastCut = {};
+    int revisionOffset;
+
+    Subscription(PackedStream stream, SkylineRequest query, PackedListener listener) {
+        this.stream = stream;
+        this.query = query;
+        this.listener = listener;
+    }
+
+    /** Moves the pickup, and returns the revision of the answers for the new pickup. */
+    public int move(Pickup pickup) {
+        synchronized (stream.commandLock) {
+            return move(pickup, query.getThreshold());
+        }
+    }
+
+    /** Moves the pickup and sets the threshold, and returns the revision of the answers for them. */
+    public int move(Pickup pickup, double threshold) {
+        // The gateway does not count a move that it refuses, so an invalid one must not be sent.
+        requireInRange("pickup.lat", pickup.hasLat() ? pickup.getLat() : Double.NaN, -90, 90);
+        requireInRange("pickup.lon", pickup.hasLon() ? pickup.getLon() : Double.NaN, -180, 180);
+        requireInRange("threshold", threshold, MIN_THRESHOLD, 1);
+        synchronized (stream.commandLock) {
+            query = query.toBuilder().setPickup(pickup).setThreshold(threshold).build();
+            if (stream.subscriptions.containsKey(wireId)) {
+                Move.Builder move =
+                        Move.newBuilder().setQueryId(wireId).setPickup(pickup).setThreshold(threshold);
+                stream.sendCommand(WatchCommand.newBuilder().setMove(move).build());
+            }
+            return ++revision;
+        }
+    }
+
+    /** Ends the query. A listener call that is in progress on another thread still completes. */
+    public void unsubscribe() {
+        synchronized (stream.commandLock) {
+            if (stream.subscriptions.remove(wireId) != null) {
+                stream.sendCommand(WatchCommand.newBuilder()
+                        .setUnsubscribe(Unsubscribe.newBuilder().setQueryId(wireId))
+                        .build());
+            }
+        }
+    }
+
+    /**
+     * Subscribes with the latest pickup and the last cut. Each subscription takes a new id, so frames and errors of an
+     * earlier one are never mistaken for its own. The caller holds the command lock.
+     */
+    void sendSubscribe(String newWireId) {
+        stream.subscriptions.remove(wireId);
+        wireId = newWireId;
+        revisionOffset = revision - 1;
+        stream.subscriptions.put(wireId, this);
+
+        Subscribe.Builder subscribe = Subscribe.newBuilder()
+                .setQueryId(wireId)
+                .setIncludeDetails(query.getIncludeDetails())
+                .addAllMinCut(
+                        lastCut.length == 0
+                                ? query.getMinCutList()
+                                : Arrays.stream(lastCut).boxed().toList());
+        // The two messages name the pickup, the threshold and the limits alike.
+        query.getAllFields().forEach((field, value) -> {
+            if (field.hasPresence()) {
+                subscribe.setField(Subscribe.getDescriptor().findFieldByName(field.getName()), value);
+            }
+        });
+        stream.sendCommand(WatchCommand.newBuilder().setSubscribe(subscribe).build());
+    }
+
+    private static void requireInRange(String field, double value, double min, double max) {
+        if (!(value >= min && value <= max)) {
+            throw new IllegalArgumentException(
+                    field + " is " + value + "; expected a number in [" + min + ", " + max + "]");
+        }
+    }
+}

@@ -1,0 +1,277 @@
+package com.dellwyn.skyline.client;
+
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.SkylineGrpc;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.api.UpdateResult;
+import io.grpc.Status;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Sends updates in batches and retries them. Thread-safe.
+ *
+ * <p>A truck with pending updates is in exactly one of three states: ready, part of one batch in flight, or in backoff.
+ * Its updates therefore apply in the order of submission, and a truck that is being retried does not block the others.
+ */
+public final class UpdateWriter implements AutoCloseable {
+    private static final int MAX_BATCH_UPDATES = 5_000;
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+    private static final int MAX_BATCHES_IN_FLIGHT = 256;
+
+    private final ClientOptions options;
+    private final GatewayPool gateways;
+    private final UpdateStamper stamper;
+    private final Semaphore capacity;
+
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition senderSignal = lock.newCondition();
+    private final Condition drained = lock.newCondition();
+    private final Map<String, TruckQueue> queues = new HashMap<>();
+    private final ArrayDeque<TruckQueue> readyQueues = new ArrayDeque<>();
+    private final PriorityQueue<TruckQueue> backoffQueues =
+            new PriorityQueue<>(Comparator.comparingLong(queue -> queue.retryAtNanos));
+    private int inFlightBatchCount;
+    private long nextBatchNanos = System.nanoTime();
+    private boolean closed;
+
+    /** The unsent updates of one truck, oldest first. */
+    private static final class TruckQueue {
+        final String truckId;
+        final ArrayDeque<PendingUpdate> updates = new ArrayDeque<>(1);
+        int failureCount;
+        long retryAtNanos;
+
+        TruckQueue(String truckId) {
+            this.truckId = truckId;
+        }
+    }
+
+    /** The updates of one truck in a batch. Completed updates are removed; those that remain are retried. */
+    private record BatchEntry(TruckQueue queue, ArrayDeque<PendingUpdate> updates) {}
+
+    UpdateWriter(ClientOptions options, GatewayPool gateways, UpdateStamper stamper) {
+        this.options = options;
+        this.gateways = gateways;
+        this.stamper = stamper;
+        capacity = new Semaphore(options.maxPendingUpdates);
+        Thread.ofPlatform().daemon().name("skyline-update-writer").start(this::runSender);
+    }
+
+    /**
+     * Queues {@code update}, and stamps it unless it has {@code observed_at_ms}. Blocks while the writer holds its
+     * maximum of pending updates.
+     *
+     * @return the final result, which holds an error if the update was refused or the timeout expired. The future never
+     *     completes exceptionally.
+     */
+    public CompletableFuture<UpdateResult> submit(Update update) {
+        capacity.acquireUninterruptibly();
+        lock.lock();
+        try {
+            if (closed) {
+                capacity.release();
+                throw new IllegalStateException("the writer is closed");
+            }
+            var pending = new PendingUpdate(stamper.stampUpdate(update), System.nanoTime() + options.timeout.toNanos());
+            TruckQueue queue = queues.get(update.getTruckId());
+            if (queue == null) {
+                queue = new TruckQueue(update.getTruckId());
+                queues.put(queue.truckId, queue);
+                readyQueues.add(queue);
+                if (readyQueues.size() == 1 || readyQueues.size() == MAX_BATCH_UPDATES) {
+                    senderSignal.signal();
+                }
+            }
+            queue.updates.add(pending);
+            return pending.future;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Waits until no update is pending. */
+    public void flush() {
+        lock.lock();
+        try {
+            while (!queues.isEmpty()) {
+                drained.awaitUninterruptibly();
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Refuses further updates and waits for the results of the pending ones. */
+    @Override
+    public void close() {
+        lock.lock();
+        try {
+            closed = true;
+            flush();
+            senderSignal.signal();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void runSender() {
+        lock.lock();
+        try {
+            while (!closed || !queues.isEmpty()) {
+                long nowNanos = System.nanoTime();
+                long delayNanos = Math.min(endExpiredBackoffs(nowNanos), computeBatchDelayNanos(nowNanos));
+                if (delayNanos > 0) {
+                    senderSignal.awaitNanos(delayNanos);
+                } else {
+                    List<BatchEntry> batch = takeBatch();
+                    inFlightBatchCount++;
+                    nextBatchNanos = nowNanos + options.batchInterval.toNanos();
+                    Thread.startVirtualThread(() -> sendBatch(batch));
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Returns the time until the next backoff ends. */
+    private long endExpiredBackoffs(long nowNanos) {
+        for (TruckQueue queue = backoffQueues.peek(); queue != null; queue = backoffQueues.peek()) {
+            if (queue.retryAtNanos > nowNanos) {
+                return queue.retryAtNanos - nowNanos;
+            }
+            readyQueues.add(backoffQueues.remove());
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private long computeBatchDelayNanos(long nowNanos) {
+        if (readyQueues.isEmpty() || inFlightBatchCount == MAX_BATCHES_IN_FLIGHT) {
+            return Long.MAX_VALUE;
+        }
+        return readyQueues.size() >= MAX_BATCH_UPDATES ? 0 : nextBatchNanos - nowNanos;
+    }
+
+    private List<BatchEntry> takeBatch() {
+        List<BatchEntry> batch = new ArrayList<>();
+        int updateCount = 0;
+        long byteCount = 0;
+        while (!readyQueues.isEmpty()) {
+            var entry = new BatchEntry(readyQueues.element(), new ArrayDeque<>(1));
+            ArrayDeque<PendingUpdate> unsent = entry.queue.updates;
+            while (!unsent.isEmpty() && updateCount < MAX_BATCH_UPDATES) {
+                byteCount += unsent.element().update.getSerializedSize();
+                // An oversized update is sent alone, so that its refusal fails no other update.
+                if (byteCount > MAX_BATCH_BYTES && updateCount > 0) {
+                    break;
+                }
+                entry.updates.add(unsent.remove());
+                updateCount++;
+            }
+            if (entry.updates.isEmpty()) {
+                break;
+            }
+            readyQueues.remove();
+            batch.add(entry);
+        }
+        return batch;
+    }
+
+    private void sendBatch(List<BatchEntry> batch) {
+        UpdateRequest.Builder request = UpdateRequest.newBuilder();
+        batch.forEach(entry -> entry.updates.forEach(pending -> request.addUpdates(pending.update)));
+        List<UpdateResult> results = callGateway(request.build());
+        long nowNanos = System.nanoTime();
+        int offset = 0;
+        for (BatchEntry entry : batch) {
+            int updateCount = entry.updates.size();
+            completeUpdates(entry.updates, results.subList(offset, offset + updateCount), nowNanos);
+            offset += updateCount;
+        }
+        releaseBatch(batch, nowNanos);
+    }
+
+    private List<UpdateResult> callGateway(UpdateRequest request) {
+        GatewayPool.Gateway gateway = gateways.selectForRequest();
+        Error error;
+        try {
+            long timeoutNanos = Math.min(options.attemptTimeout.toNanos(), options.timeout.toNanos());
+            UpdateResponse response = SkylineGrpc.newBlockingStub(gateways.getSharedChannel(gateway))
+                    .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS)
+                    .applyUpdates(request);
+            if (response.getResultsCount() == request.getUpdatesCount()) {
+                return response.getResultsList();
+            }
+            error = RetryPolicy.toError(Status.INTERNAL.withDescription(gateway.url + " returned "
+                    + response.getResultsCount() + " results; expected " + request.getUpdatesCount()));
+        } catch (RuntimeException e) {
+            Status status = Status.fromThrowable(e);
+            gateways.recordFailure(gateway, status);
+            error = RetryPolicy.toError(RetryPolicy.describeFailure(gateway.url, status));
+        }
+        List<UpdateResult> results = new ArrayList<>();
+        for (Update update : request.getUpdatesList()) {
+            results.add(UpdateResult.newBuilder()
+                    .setTruckId(update.getTruckId())
+                    .setError(error)
+                    .build());
+        }
+        return results;
+    }
+
+    /**
+     * Completes one truck's updates up to the first that must be retried. The later ones are repeated with it, because
+     * their results may depend on it: a partial update fails while the creation before it is missing.
+     */
+    private void completeUpdates(ArrayDeque<PendingUpdate> updates, List<UpdateResult> results, long nowNanos) {
+        int index = 0;
+        while (!updates.isEmpty() && !updates.element().shouldRetry(results.get(index), nowNanos)) {
+            capacity.release();
+            updates.remove().complete(results.get(index++));
+        }
+        for (PendingUpdate pending : updates) {
+            pending.recordAttempt(results.get(index++));
+        }
+    }
+
+    private void releaseBatch(List<BatchEntry> batch, long nowNanos) {
+        lock.lock();
+        try {
+            for (BatchEntry entry : batch) {
+                TruckQueue queue = entry.queue;
+                if (!entry.updates.isEmpty()) {
+                    entry.updates.reversed().forEach(queue.updates::addFirst);
+                    queue.retryAtNanos = nowNanos + RetryPolicy.computeBackoffNanos(++queue.failureCount);
+                    backoffQueues.add(queue);
+                } else if (queue.updates.isEmpty()) {
+                    queues.remove(queue.truckId);
+                } else {
+                    queue.failureCount = 0;
+                    readyQueues.add(queue);
+                }
+            }
+            inFlightBatchCount--;
+            senderSignal.signal();
+            if (queues.isEmpty()) {
+                drained.signalAll();
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+}
