@@ -1,0 +1,96 @@
+package com.dellwyn.skyline.bench.oracle;
+
+import com.dellwyn.skyline.api.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The oracle's result for one query, and its comparison with an answer under the API's tolerances. */
+public final class ExpectedAnswer {
+    private static final double PROBABILITY_TOLERANCE = 1e-9;
+    /** The oracle's own relative rounding error: a probability this close to the threshold counts as equal to it. */
+    private static final double ROUNDING_ERROR = 1e-13;
+    /** About 16 cm, which covers the rounding of coordinates to centimetres. */
+    private static final double DISTANCE_TOLERANCE_MILES = 1e-4;
+
+    record Entry(OracleTruck truck, double probability) {}
+
+    /** Trucks that are absent have probability 0. */
+    private final Map<String, Entry> entries;
+
+    private final int[] pickup;
+    private final double threshold;
+
+    ExpectedAnswer(Map<String, Entry> entries, int[] pickup, double threshold) {
+        this.entries = entries;
+        this.pickup = pickup;
+        this.threshold = threshold;
+    }
+
+    /** Returns the probability of any truck, member or not. */
+    public double getProbability(String truckId) {
+        Entry entry = entries.get(truckId);
+        return entry == null ? 0 : entry.probability();
+    }
+
+    /** Returns the probability of each truck that an answer must hold, by truck id. */
+    public Map<String, Double> getMembers() {
+        Map<String, Double> members = new HashMap<>();
+        entries.forEach((truckId, entry) -> {
+            if (entry.probability() >= threshold * (1 - ROUNDING_ERROR)) {
+                members.put(truckId, entry.probability());
+            }
+        });
+        return members;
+    }
+
+    /** Returns one message per difference from {@code actual}, probabilities by truck id. Empty means correct. */
+    public List<String> findDifferences(Map<String, Double> actual) {
+        List<String> differences = new ArrayList<>();
+        getMembers().forEach((truckId, expected) -> {
+            if (!actual.containsKey(truckId)) {
+                differences.add("truck %s is missing, expected probability %s".formatted(truckId, expected));
+            }
+        });
+        actual.forEach((truckId, probability) -> {
+            double expected = getProbability(truckId);
+            if (expected < threshold * (1 - ROUNDING_ERROR) - PROBABILITY_TOLERANCE) {
+                differences.add("truck %s is a member with probability %s, expected %s, below the threshold %s"
+                        .formatted(truckId, probability, expected, threshold));
+            } else if (probability.isNaN() || Math.abs(probability - expected) > PROBABILITY_TOLERANCE) {
+                differences.add("truck %s has probability %s, expected %s".formatted(truckId, probability, expected));
+            }
+        });
+        return differences;
+    }
+
+    /** Like {@link #findDifferences(Map)}, and with {@code hasDetails} also compares records and distances. */
+    public List<String> findDifferences(Collection<Member> actual, boolean hasDetails) {
+        List<String> differences = new ArrayList<>();
+        Map<String, Double> probabilities = new HashMap<>();
+        for (Member member : actual) {
+            if (probabilities.put(member.getTruckId(), member.getProbability()) != null) {
+                differences.add("truck %s is listed twice".formatted(member.getTruckId()));
+            }
+            Entry entry = entries.get(member.getTruckId());
+            if (hasDetails && entry != null) {
+                compareDetails(member, entry.truck(), differences);
+            }
+        }
+        differences.addAll(findDifferences(probabilities));
+        return differences;
+    }
+
+    private void compareDetails(Member member, OracleTruck expected, List<String> differences) {
+        double expectedMiles = expected.getExpectedMiles(pickup);
+        double miles = member.getExpectedDistanceMiles();
+        if (!OracleTruck.fromMessage(member.getTruck()).hasSameState(expected)) {
+            differences.add("truck %s has a record that differs from its state at the cut".formatted(expected.id));
+        } else if (Double.isNaN(miles) || Math.abs(miles - expectedMiles) > DISTANCE_TOLERANCE_MILES) {
+            differences.add("truck %s has expected_distance_miles %s, expected %s"
+                    .formatted(expected.id, miles, expectedMiles));
+        }
+    }
+}

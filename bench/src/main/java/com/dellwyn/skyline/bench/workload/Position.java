@@ -1,0 +1,46 @@
+package com.dellwyn.skyline.bench.workload;
+
+import java.util.SplittableRandom;
+
+/** A point in degrees, with a planar approximation for short distances. Headings are radians clockwise from north. */
+record Position(double lat, double lon) {
+    private static final double METERS_PER_DEGREE = 111_195;
+
+    Position moveBy(double meters, double heading) {
+        return moveByOffset(meters * Math.cos(heading), meters * Math.sin(heading));
+    }
+
+    Position moveByOffset(double northMeters, double eastMeters) {
+        return new Position(lat + northMeters / METERS_PER_DEGREE, lon + eastMeters / getMetersPerLongitudeDegree());
+    }
+
+    /** Returns a uniformly distributed point of the disc around this one. */
+    Position drawWithin(double radiusMeters, SplittableRandom random) {
+        double north;
+        double east;
+        do {
+            north = random.nextDouble(-1, 1);
+            east = random.nextDouble(-1, 1);
+        } while (north * north + east * east > 1);
+        return moveByOffset(north * radiusMeters, east * radiusMeters);
+    }
+
+    double getMetersTo(Position other) {
+        double north = (other.lat - lat) * METERS_PER_DEGREE;
+        double east = (other.lon - lon) * getMetersPerLongitudeDegree();
+        return Math.sqrt(north * north + east * east);
+    }
+
+    double getHeadingTo(Position other) {
+        return Math.atan2((other.lon - lon) * getMetersPerLongitudeDegree(), (other.lat - lat) * METERS_PER_DEGREE);
+    }
+
+    /** Rounds to the stored unit of 1e-7 degrees. */
+    static double roundDegrees(double degrees) {
+        return Math.rint(degrees * 1e7) / 1e7;
+    }
+
+    private double getMetersPerLongitudeDegree() {
+        return METERS_PER_DEGREE * Math.cos(Math.toRadians(lat));
+    }
+}

@@ -1,0 +1,31 @@
+package com.dellwyn.skyline.bench.workload;
+
+import java.util.Locale;
+
+/** Stress modifiers. Any set of them applies to any workload. */
+public enum Variant {
+    /** Prices in steps of 5 cents, ratings in half stars, hours in half hours. */
+    COARSE,
+    /** 5,000 more trucks at scale 1.0 have identical fixes in one yard, and one pickup in 30 is within 2 km of it. */
+    YARD,
+    /** Every cloud has 32 fixes spread over 1 to 5 km. */
+    WIDE_CLOUDS,
+    /** All pickups start at one point, and move within 50 m of it. */
+    DOCK,
+    /** Every threshold is 1e-6. */
+    THRESHOLD_MIN,
+    /** Every threshold is 1. */
+    THRESHOLD_MAX,
+    /** In seconds 20 to 30 of each minute, every truck gets a new price, in addition to the steady load. */
+    REPRICING,
+    /** In seconds 20 to 25 of each minute, the update rate is 5 times the steady rate. */
+    BURST,
+    /** Trucks have one of three equipment types. Half of the queries name one, and half have limits. */
+    LIMITS;
+
+    /** Returns the name on the command line. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

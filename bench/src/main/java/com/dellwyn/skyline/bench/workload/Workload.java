@@ -1,0 +1,85 @@
+package com.dellwyn.skyline.bench.workload;
+
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * The parameters of a load. Equal parameters generate equal trucks, updates, queries and moves. All counts and rates
+ * that this record returns are those of one shard; shards share the geography and have disjoint ids.
+ *
+ * @param hotspotSize the number of trucks at the port of {@link WorkloadKind#HOTSPOT}, at scale 1.0
+ */
+public record Workload(
+        WorkloadKind kind,
+        double scale,
+        long seed,
+        Set<Variant> variants,
+        int hotspotSize,
+        int shardIndex,
+        int shardCount) {
+    public static final int DEFAULT_HOTSPOT_SIZE = 50_000;
+
+    static final List<String> EQUIPMENT_TYPES = List.of("dry_van", "reefer", "flatbed");
+
+    private static final double MIN_SHARD_SCALE = 1e-4;
+    private static final double MAX_SHARD_SCALE = 20;
+
+    public Workload {
+        if (shardIndex < 0 || shardIndex >= shardCount) {
+            throw new IllegalArgumentException(
+                    "shard is %d/%d, but must be I/N with 0 <= I < N".formatted(shardIndex, shardCount));
+        }
+        if (!(scale >= MIN_SHARD_SCALE * shardCount && scale <= MAX_SHARD_SCALE * shardCount)) {
+            throw new IllegalArgumentException("scale is %s, but must be in [0.0001, 20] per shard".formatted(scale));
+        }
+        if (hotspotSize < 0) {
+            throw new IllegalArgumentException("hotspot size is %d, but must be at least 0".formatted(hotspotSize));
+        }
+        variants = Set.copyOf(variants);
+    }
+
+    /** Creates a workload with one shard and no variants. */
+    public Workload(WorkloadKind kind, double scale, long seed) {
+        this(kind, scale, seed, Set.of(), DEFAULT_HOTSPOT_SIZE, 0, 1);
+    }
+
+    public Workload withVariants(Variant... newVariants) {
+        return new Workload(kind, scale, seed, Set.of(newVariants), hotspotSize, shardIndex, shardCount);
+    }
+
+    /** Returns the steady rate, without bursts and repricing. */
+    public double getUpdatesPerSecond() {
+        return 60_000 * scale / shardCount;
+    }
+
+    public double getMovesPerSecond() {
+        return 1_000 * scale / shardCount;
+    }
+
+    public int getQueryCount() {
+        return scaleCount(30_000);
+    }
+
+    public int getConnectionCount() {
+        return scaleCount(6_000);
+    }
+
+    boolean hasVariant(Variant variant) {
+        return variants.contains(variant);
+    }
+
+    int scaleCount(int countAtScaleOne) {
+        return (int) Math.ceil(countAtScaleOne * scale / shardCount - 1e-6);
+    }
+
+    /** Returns a number that no other shard derives from any local index. */
+    long toGlobalIndex(int localIndex) {
+        return (long) localIndex * shardCount + shardIndex;
+    }
+
+    /** Returns a generator that is independent for each seed, shard and {@code streamIndex}. */
+    SplittableRandom createRandom(int streamIndex) {
+        return new SplittableRandom(new SplittableRandom(seed).nextLong() + 1_000L * shardIndex + streamIndex).split();
+    }
+}
