@@ -1,0 +1,27 @@
+package com.dellwyn.skyline.server.cluster;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** Replaces small files so that a reader, or a restart after a power loss, sees the old content or the new. */
+public final class AtomicFiles {
+    private AtomicFiles() {}
+
+    public static void replaceContent(Path file, byte[] content) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        Files.write(temporaryFile, content);
+        syncPath(temporaryFile);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(file.toAbsolutePath().resolveSibling("."));
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package com.dellwyn.skyline.server.launch;
+
+import com.dellwyn.skyline.server.node.ConfigException;
+import com.dellwyn.skyline.server.node.NodeConfig;
+import com.dellwyn.skyline.server.proto.NodeSettings;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The JVM flags of a node, including its heap size. */
+public final class JvmOptions {
+    /** The environment variable whose whitespace-separated flags are appended. */
+    private static final String EXTRA_FLAGS_VARIABLE = "SKYLINE_JAVA_OPTS";
+
+    private static final double HEAP_SHARE_OF_MEMORY = 0.65;
+    private static final double SOFT_LIMIT_SHARE_OF_HEAP = 0.85;
+    private static final long MIN_HEAP_MB = 256;
+
+    /** Three nodes that share a machine stay within 16 GB, memory outside the heap included. */
+    private static final long MAX_SHARED_MACHINE_HEAP_MB = 4608;
+
+    private static final long MAX_HEAP_MB = 24 * 1024;
+
+    private JvmOptions() {}
+
+    /** Prints the flags for the configuration file {@code arguments[0]}, one per line, for a launcher script. */
+    public static void main(String[] arguments) {
+        try {
+            createFlags(NodeConfig.load(Path.of(arguments[0]))).forEach(System.out::println);
+        } catch (ConfigException e) {
+            System.err.println(e.getMessage());
+            System.exit(ConfigException.EXIT_CODE);
+        }
+    }
+
+    static List<String> createFlags(NodeConfig config) {
+        long memoryMb =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        return createFlags(config.getSettings(), memoryMb, System.getenv().getOrDefault(EXTRA_FLAGS_VARIABLE, ""));
+    }
+
+    static List<String> createFlags(NodeSettings settings, long memoryMb, String extraOptions) {
+        List<String> extraFlags = Pattern.compile("\\s+")
+                .splitAsStream(extraOptions)
+                .filter(flag -> !flag.isEmpty())
+                .toList();
+        boolean hasCollector = extraFlags.stream().anyMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"));
+        boolean hasHeapSize = extraFlags.stream().anyMatch(flag -> flag.startsWith("-Xmx"));
+        long heapMb =
+                settings.hasHeapMb() ? settings.getHeapMb() : computeHeapMb(settings.getNodesPerMachine(), memoryMb);
+        List<String> flags = new ArrayList<>(List.of(
+                "--add-modules=jdk.incubator.vector",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:+ExitOnOutOfMemoryError"));
+        if (!hasHeapSize) {
+            flags.add("-Xmx" + heapMb + "m");
+        }
+        if (!hasCollector) {
+            flags.add("-XX:+UseZGC");
+        }
+        if (!hasCollector && !hasHeapSize) {
+            flags.add("-XX:SoftMaxHeapSize=" + (long) (heapMb * SOFT_LIMIT_SHARE_OF_HEAP) + "m");
+        }
+        flags.addAll(extraFlags);
+        return flags;
+    }
+
+    private static long computeHeapMb(int nodesPerMachine, long memoryMb) {
+        long shareMb = (long) (memoryMb * HEAP_SHARE_OF_MEMORY / nodesPerMachine);
+        return Math.clamp(shareMb, MIN_HEAP_MB, nodesPerMachine > 1 ? MAX_SHARED_MACHINE_HEAP_MB : MAX_HEAP_MB);
+    }
+}

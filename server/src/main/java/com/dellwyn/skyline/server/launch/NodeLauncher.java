@@ -1,0 +1,147 @@
+package com.dellwyn.skyline.server.launch;
+
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.node.NodeConfig;
+import com.dellwyn.skyline.server.peer.HostPort;
+import java.io.File;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Starts, probes and stops node processes. */
+final class NodeLauncher {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
+    private static final int PROBE_TIMEOUT_MS = 2000;
+    private static final int LOG_TAIL_LINE_COUNT = 15;
+
+    private NodeLauncher() {}
+
+    /** Waits briefly, because a process that was just killed still holds its ports. */
+    static void checkPortsFree(NodeConfig config) {
+        for (String address : List.of(
+                config.getSettings().getPublicAddress(), config.getSettings().getPeerAddress())) {
+            if (!waitUntil(() -> LoopbackPorts.isFree(address), PORT_RELEASE_TIMEOUT)) {
+                throw new LaunchException("Node %d cannot start: port %d is in use by another program"
+                        .formatted(config.getNodeId(), HostPort.parse(address).port()));
+            }
+        }
+    }
+
+    /** Starts a process that outlives this one and ignores its terminal, and returns its pid. */
+    static long spawnProcess(NodeProcess node) {
+        ProcessBuilder builder = NodeCommand.createProcessBuilder(node.configFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(node.logFile().toFile()));
+        Path java = Path.of(builder.command().getFirst());
+        builder.command()
+                .addFirst(Stream.of("/usr/bin/setsid", "/bin/setsid")
+                        .filter(file -> Files.isExecutable(Path.of(file)))
+                        .findFirst()
+                        .orElse("nohup"));
+        try {
+            Process process = builder.start();
+            // The command line is briefly unreadable while the wrapper replaces itself with the JVM.
+            waitUntil(
+                    () -> !process.isAlive()
+                            || (process.info().command().orElse("").endsWith("/" + java.getFileName())
+                                    && NodeCommand.findProcess(process.pid(), node.configFile())
+                                            .isPresent()),
+                    EXEC_TIMEOUT);
+            return process.pid();
+        } catch (IOException e) {
+            throw new LaunchException("Cannot start node %d: %s".formatted(node.id(), e.getMessage()), e);
+        }
+    }
+
+    static void waitUntilReady(List<NodeProcess> nodes) {
+        for (NodeProcess node : nodes) {
+            BooleanSupplier isNodeReady = () -> {
+                nodes.forEach(NodeLauncher::checkRunning);
+                return !node.roles().contains(Roles.GATEWAY) || isReady(node);
+            };
+            if (!waitUntil(isNodeReady, READY_TIMEOUT)) {
+                throw createFailure(node, "was not ready after " + READY_TIMEOUT.toSeconds() + " s");
+            }
+        }
+    }
+
+    /** Sends SIGTERM, and SIGKILL to the nodes that are still running after a timeout. */
+    static void stopProcesses(List<NodeProcess> nodes) {
+        BooleanSupplier areStopped = () -> nodes.stream().noneMatch(NodeProcess::isRunning);
+        List<ProcessHandle> processes =
+                nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
+        processes.forEach(ProcessHandle::destroy);
+        if (!waitUntil(areStopped, STOP_TIMEOUT)) {
+            processes.forEach(ProcessHandle::destroyForcibly);
+        }
+        if (!waitUntil(areStopped, STOP_TIMEOUT)) {
+            throw new LaunchException("The processes %s did not end after SIGKILL".formatted(processes));
+        }
+        // The command line disappears slightly before the kernel has closed the process's files.
+        waitUntil(() -> processes.stream().noneMatch(ProcessHandle::isAlive), Duration.ofSeconds(1));
+    }
+
+    private static void checkRunning(NodeProcess node) {
+        if (!node.isRunning()) {
+            throw createFailure(node, "exited during its start");
+        }
+    }
+
+    private static boolean isReady(NodeProcess node) {
+        try {
+            HttpURLConnection connection = (HttpURLConnection)
+                    URI.create(node.url() + "/readyz").toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(PROBE_TIMEOUT_MS);
+            connection.setReadTimeout(PROBE_TIMEOUT_MS);
+            try {
+                return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+            } finally {
+                connection.disconnect();
+            }
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static LaunchException createFailure(NodeProcess node, String problem) {
+        String message = "Node %d %s. Its log is %s".formatted(node.id(), problem, node.logFile());
+        try {
+            List<String> lines = new String(Files.readAllBytes(node.logFile()), StandardCharsets.UTF_8)
+                    .lines()
+                    .toList();
+            List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size());
+            return new LaunchException(message + ":\n" + String.join("\n", tail));
+        } catch (IOException e) {
+            return new LaunchException(message, e);
+        }
+    }
+
+    private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+        long startNs = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNs > timeout.toNanos()) {
+                return false;
+            }
+            try {
+                Thread.sleep(POLL_INTERVAL);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new LaunchException("Interrupted while waiting for a node", e);
+            }
+        }
+        return true;
+    }
+}

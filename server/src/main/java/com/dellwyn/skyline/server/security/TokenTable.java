@@ -1,0 +1,48 @@
+package com.dellwyn.skyline.server.security;
+
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+
+/** The access level of each bearer token. Nodes hold only hashes, so neither their files nor timing reveal a token. */
+public final class TokenTable {
+    private final Map<String, String> levelsByHash;
+
+    private TokenTable(Map<String, String> levelsByHash) {
+        this.levelsByHash = levelsByHash;
+    }
+
+    static TokenTable load(Path file, List<String> allowedLevels) throws IOException {
+        Properties properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(file)) {
+            properties.load(reader);
+        }
+        Map<String, String> levelsByHash = new HashMap<>();
+        for (String hash : properties.stringPropertyNames()) {
+            String level = properties.getProperty(hash).strip();
+            if (!allowedLevels.contains(level)) {
+                throw new IOException(
+                        "%s has the access level '%s', but the levels are %s".formatted(file, level, allowedLevels));
+            }
+            levelsByHash.put(hash, level);
+        }
+        return new TokenTable(levelsByHash);
+    }
+
+    /** Returns "read", "write" or "admin", or empty for an unknown token. */
+    public Optional<String> findAccessLevel(String token) {
+        return Optional.ofNullable(levelsByHash.get(computeHash(token)));
+    }
+
+    static String computeHash(String token) {
+        return Hashing.sha256().hashString(token, StandardCharsets.UTF_8).toString();
+    }
+}
