@@ -28,6 +28,30 @@ public final class Messages {
         return (equipment.isEmpty() ? truck : truck.setEquipment(equipment)).build();
     }
 
+    /** Reverses {@link #toTruck}. The time of the fixes, which the message lacks, is 0. */
+    public static byte[] toRecord(Truck truck) {
+        long criteria = Criteria.pack(
+                Quantity.PRICE.toStored("price_per_mile", truck.getPricePerMile()),
+                Quantity.RATING.toStored("rating", truck.getRating()),
+                Quantity.HOURS.toStored("hours_left", truck.getHoursLeft()));
+        byte[] record = TruckRecord.allocate(
+                truck.getTruckIdBytes().toByteArray(),
+                truck.getEquipmentBytes().toByteArray(),
+                criteria,
+                0,
+                truck.getFixesCount());
+        for (int index = 0; index < truck.getFixesCount(); index++) {
+            Fix fix = truck.getFixes(index);
+            TruckRecord.setFix(
+                    record,
+                    index,
+                    Quantity.LATITUDE.toStored("lat", fix.getLat()),
+                    Quantity.LONGITUDE.toStored("lon", fix.getLon()),
+                    fix.hasWeight() ? fix.getWeight() : 1);
+        }
+        return record;
+    }
+
     public static Tile toTile(TileBounds bounds) {
         return new Tile(bounds.getFace(), bounds.getMinU(), bounds.getMaxU(), bounds.getMinV(), bounds.getMaxV());
     }

@@ -1,0 +1,140 @@
+package com.dellwyn.skyline.engine.candidate;
+
+import com.dellwyn.skyline.engine.geometry.Area;
+import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.model.Candidate;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The engine of one leadership of a partition: it turns committed entries into a candidate stream for each subscribed
+ * zone. Not thread-safe.
+ *
+ * @param <S> the caller's name for a subscription
+ */
+public final class CandidateSource<S> {
+    /** The cube face opposite the continental US, whose zones are near the antipode of most trucks. */
+    private static final int ANTIPODAL_FACE = FacePoint.FACE_COUNT / 2;
+
+    /** Receives sealed batches. */
+    public interface Sink<S> {
+        /** Called for each subscription, also one without changes, and followed by {@link #onSealed}. */
+        void onBatch(
+                S subscription, boolean isSnapshot, long sequence, Map<Integer, Long> dependencies, byte[] changes);
+
+        void onSealed();
+    }
+
+    private record Subscription(LocalPruner pruner, CandidateStream stream) {}
+
+    private final Sink<S> sink;
+    private final ShippingCounters counters = new ShippingCounters();
+    private final Map<LocalPruner.Key, LocalPruner> pruners = new LinkedHashMap<>();
+    private final Map<S, Subscription> subscriptions = new LinkedHashMap<>();
+    private final Map<Integer, Long> allDependencies;
+    private Map<Integer, Long> batchDependencies = Map.of();
+
+    /** The trucks by slot: records until the first subscription, so that a bulk load computes nothing, then candidates. */
+    private byte[] @Nullable [] trucks;
+
+    private boolean holdsCandidates;
+    private long sequence;
+    private boolean hasUnsealedProgress;
+
+    /** Takes ownership of {@code records}. */
+    public CandidateSource(long sequence, byte[] @Nullable [] records, Map<Integer, Long> dependencies, Sink<S> sink) {
+        this.sequence = sequence;
+        this.trucks = records;
+        this.allDependencies = new HashMap<>(dependencies);
+        this.sink = sink;
+    }
+
+    public ShippingCounters getCounters() {
+        return counters;
+    }
+
+    /** Applies a committed entry, after which {@code slots[i]} holds {@code records[i]}, or no truck if that is null. */
+    public void applyEntry(
+            long newSequence, int[] slots, byte[] @Nullable [] records, Map<Integer, Long> dependencies) {
+        if (!dependencies.isEmpty()) {
+            // A batch ends before a dependent entry. Otherwise waiting for one batch could exclude its neighbours in
+            // turn.
+            sealBatches();
+            batchDependencies = Map.copyOf(dependencies);
+            dependencies.forEach((partition, required) -> allDependencies.merge(partition, required, Math::max));
+        }
+        for (int index = 0; index < slots.length; index++) {
+            int slot = slots[index];
+            byte[] record = records[index];
+            if (slot >= trucks.length) {
+                trucks = Arrays.copyOf(trucks, slot + slot / 4 + 16);
+            }
+            trucks[slot] = record != null && holdsCandidates ? Candidate.fromRecord(record) : record;
+            for (LocalPruner pruner : pruners.values()) {
+                pruner.putTruck(slot, trucks[slot]);
+            }
+        }
+        sequence = newSequence;
+        hasUnsealedProgress = true;
+    }
+
+    /** Starts a stream, whose snapshot is in the next sealed batches. An empty {@code equipment} selects all trucks. */
+    public void subscribe(S name, Tile tile, String equipment) {
+        if (!holdsCandidates) {
+            holdsCandidates = true;
+            Arrays.setAll(trucks, slot -> {
+                byte[] record = trucks[slot];
+                return record == null ? null : Candidate.fromRecord(record);
+            });
+        }
+        LocalPruner pruner = pruners.computeIfAbsent(
+                new LocalPruner.Key(equipment, tile.face() == ANTIPODAL_FACE), key -> new LocalPruner(key, trucks));
+        CandidateStream stream = new CandidateStream(new Area(tile), counters);
+        pruner.recertify();
+        pruner.addStream(stream);
+        subscriptions.put(name, new Subscription(pruner, stream));
+        hasUnsealedProgress = true;
+    }
+
+    public void unsubscribe(S name) {
+        Subscription subscription = subscriptions.remove(name);
+        if (subscription != null) {
+            subscription.pruner().streams.remove(subscription.stream());
+            pruners.values().removeIf(pruner -> pruner.streams.isEmpty());
+        }
+    }
+
+    /** Applies a zone's encoded offers and retractions of filters. The next sealed batches show the result. */
+    public void applyFeedback(S name, byte[] feedback) {
+        Subscription subscription = subscriptions.get(name);
+        if (subscription != null) {
+            subscription.pruner().recertify();
+            subscription.stream().applyFeedback(feedback, subscription.pruner().fleet);
+            hasUnsealedProgress |= !subscription.stream().changes.isEmpty();
+        }
+    }
+
+    /** Sends each subscription a batch, unless nothing happened since the last. */
+    public void sealBatches() {
+        if (!hasUnsealedProgress) {
+            return;
+        }
+        pruners.values().forEach(LocalPruner::recertify);
+        subscriptions.forEach((name, subscription) -> {
+            boolean isSnapshot = subscription.stream().takeSnapshotFlag();
+            sink.onBatch(
+                    name,
+                    isSnapshot,
+                    sequence,
+                    isSnapshot ? Map.copyOf(allDependencies) : batchDependencies,
+                    subscription.stream().changes.drain());
+        });
+        sink.onSealed();
+        batchDependencies = Map.of();
+        hasUnsealedProgress = false;
+    }
+}

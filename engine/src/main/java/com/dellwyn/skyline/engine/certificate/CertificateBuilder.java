@@ -1,0 +1,181 @@
+package com.dellwyn.skyline.engine.certificate;
+
+import com.dellwyn.skyline.engine.geometry.Area;
+import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.index.TruckIndex;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import java.util.Arrays;
+
+/** Builds a {@link Certificate} with one search of the index, whose radius shrinks as witnesses close the sectors. */
+final class CertificateBuilder implements TruckIndex.Visitor {
+    /** A chord beyond the whole sphere. */
+    static final float UNBOUNDED = 4;
+
+    /** In a partition, a smaller reach would ship to the same zones and expire more often. */
+    private static final float MIN_PARTITION_REACH = (float) (Integer.getInteger("floor", 3_000) * Direction.METRE);
+
+    /** Bounds leave a witness room to move by this share of its distance, up to MAX_SLACK, before they expire. */
+    private static final float SLACK_SHARE = Float.parseFloat(System.getProperty("share", "0.15"));
+
+    private static final float MAX_SLACK = (float) (Integer.getInteger("slack", 2_000) * Direction.METRE);
+    private static final int RIVAL_SIZE = 5;
+
+    private final Scope scope;
+    private final Frame frame = new Frame();
+    private final Curve curve = new Curve();
+    private final float[] bounds = new float[Sectors.COUNT];
+    private final float[] negatedEntries = new float[Sectors.COUNT];
+
+    /** By guarded sector, the offset of its witness in {@code rivals}. */
+    private final int[] witnesses = new int[Sectors.COUNT];
+
+    /** The a, b, margin, chord and slot of each rival found. The chord is negated to mark a rival that is kept. */
+    private float[] rivals = new float[64 * RIVAL_SIZE];
+
+    private int rivalsSize;
+    private int ownSlot;
+    private float ownRadius;
+    private int openSectors;
+    private int guardedSectors;
+    private float reach;
+    private boolean isReachOutdated;
+    private float radiusLimit;
+
+    CertificateBuilder(Scope scope) {
+        this.scope = scope;
+    }
+
+    /** Loads a new certificate into {@code result}. {@code expectedRadius} is a guess that only affects speed. */
+    void build(TruckIndex index, int slot, byte[] truck, float expectedRadius, float[] reusable, Certificate result) {
+        Ball ball = Candidate.getBall(truck);
+        float margin = scope.getMargin(ball);
+        ownSlot = slot;
+        ownRadius = ball.radius() + margin;
+        frame.centreOn(ball.x(), ball.y(), ball.z());
+        radiusLimit = expectedRadius;
+        while (true) {
+            resetSectors();
+            index.searchDominators(TruckRecord.getCriteria(truck), ball, this);
+            float neededRadius = computeNeededRadius();
+            if (neededRadius <= radiusLimit) {
+                break;
+            }
+            radiusLimit = neededRadius;
+        }
+        result.reset(reusable, ball, margin, markKeptRivals());
+        for (int closed = guardedSectors & ~openSectors; closed != 0; closed &= closed - 1) {
+            int sector = Integer.numberOfTrailingZeros(closed);
+            bounds[sector] = -negatedEntries[sector];
+        }
+        boolean listsRivals = scope instanceof Scope.Inside;
+        result.setBounds(
+                bounds,
+                openSectors,
+                guardedSectors,
+                listsRivals ? reach : Math.max(reach, MIN_PARTITION_REACH),
+                listsRivals ? Math.max(0, computeNeededRadius()) : 0);
+        for (int offset = 0; offset < rivalsSize; offset += RIVAL_SIZE) {
+            if (isKept(offset)) {
+                result.addRival(
+                        (int) rivals[offset + 4],
+                        rivals[offset],
+                        rivals[offset + 1],
+                        rivals[offset + 2],
+                        -rivals[offset + 3]);
+            }
+        }
+    }
+
+    @Override
+    public float getSearchRadius() {
+        return Math.min(radiusLimit, computeNeededRadius());
+    }
+
+    @Override
+    public void visitDominator(int slot, long criteria, float x, float y, float z, float radius) {
+        if (slot == ownSlot) {
+            return;
+        }
+        curve.fit(frame, x, y, z, radius + ownRadius);
+        if ((Sectors.matchSomewhere(curve.a, curve.b, curve.margin, bounds, 0) & openSectors) == 0) {
+            return;
+        }
+        float slack = Math.min(SLACK_SHARE, MAX_SLACK / curve.chord)
+                * (float) Math.sqrt(curve.a * curve.a + curve.b * curve.b);
+        int raised = Sectors.raiseBounds(curve.a, curve.b, -curve.margin - slack, bounds) & openSectors;
+        if (raised != 0) {
+            for (int sectors = raised; sectors != 0; sectors &= sectors - 1) {
+                witnesses[Integer.numberOfTrailingZeros(sectors)] = rivalsSize;
+            }
+            guardedSectors |= raised;
+            openSectors = Sectors.matchNegativeSum(bounds, negatedEntries);
+            isReachOutdated = true;
+        } else if (scope instanceof Scope.Everywhere) {
+            return;
+        }
+        if (rivalsSize == rivals.length) {
+            rivals = Arrays.copyOf(rivals, 2 * rivalsSize);
+        }
+        rivals[rivalsSize++] = curve.a;
+        rivals[rivalsSize++] = curve.b;
+        rivals[rivalsSize++] = curve.margin;
+        rivals[rivalsSize++] = curve.chord;
+        rivals[rivalsSize++] = (float) slot;
+    }
+
+    private void resetSectors() {
+        // Far below any real nearness, yet above what an overlapping rival would guard.
+        Arrays.fill(bounds, -1e20f);
+        if (scope instanceof Scope.Inside(Area area)) {
+            Arrays.fill(negatedEntries, -Float.MAX_VALUE);
+            frame.clipTo(area, bounds, negatedEntries);
+        } else {
+            Arrays.fill(negatedEntries, -1.001f / MIN_PARTITION_REACH);
+        }
+        openSectors = Sectors.matchNegativeSum(bounds, negatedEntries);
+        guardedSectors = 0;
+        rivalsSize = 0;
+        isReachOutdated = true;
+    }
+
+    /** A rival for a pickup within the reach is at most twice the reach from the truck. */
+    private float computeNeededRadius() {
+        if (isReachOutdated) {
+            isReachOutdated = false;
+            float nearness = Float.MAX_VALUE;
+            for (int sectors = openSectors; sectors != 0; sectors &= sectors - 1) {
+                nearness = Math.min(nearness, bounds[Integer.numberOfTrailingZeros(sectors)]);
+            }
+            // A chord is shorter than the tangent of its angle.
+            reach = nearness > 1 / UNBOUNDED ? 1 / nearness + Ball.MARGIN : UNBOUNDED;
+        }
+        return openSectors == 0 ? -1 : Math.min(UNBOUNDED, 2 * reach + ownRadius);
+    }
+
+    private int markKeptRivals() {
+        for (int sectors = guardedSectors; sectors != 0; sectors &= sectors - 1) {
+            markKept(witnesses[Integer.numberOfTrailingZeros(sectors)]);
+        }
+        int keptCount = 0;
+        for (int offset = 0; offset < rivalsSize; offset += RIVAL_SIZE) {
+            if (scope instanceof Scope.Inside
+                    && (Sectors.matchSomewhere(rivals[offset], rivals[offset + 1], rivals[offset + 2], bounds, 0)
+                                    & openSectors)
+                            != 0) {
+                markKept(offset);
+            }
+            keptCount += isKept(offset) ? 1 : 0;
+        }
+        return keptCount;
+    }
+
+    private void markKept(int offset) {
+        rivals[offset + 3] = Math.copySign(rivals[offset + 3], -1);
+    }
+
+    private boolean isKept(int offset) {
+        return Float.floatToRawIntBits(rivals[offset + 3]) < 0;
+    }
+}

@@ -1,0 +1,279 @@
+package com.dellwyn.skyline.engine.certificate;
+
+import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.index.TruckIndex;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Trucks by slot, each with a {@link Certificate} that is kept valid as trucks change. Partitions and zones both use it.
+ *
+ * <p>A batch is any number of {@link #put} calls and then {@link #recertify}. A changed truck fires an event at each
+ * certificate that lists it or must now list it. Most events only replace one curve; a certificate is built again only
+ * if its own truck changed or a sector lost its witness.
+ */
+public final class CertifiedFleet {
+    /** Certificates hold slots as floats. */
+    private static final int MAX_SLOT_COUNT = 1 << 24;
+
+    private static final float[] NO_CERTIFICATE = {};
+
+    /** Observes a batch. The certificates are valid only during the call, and null where the truck is absent. */
+    public interface Listener {
+        /** The truck in {@code slot} changed, or its certificate was built again for a reason that is not recorded. */
+        void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after);
+
+        /** Only rivals of the truck in {@code slot} changed. Its bounds are the same unless {@code isRebuilt}. */
+        void onRivalsChanged(int slot, Certificate before, Certificate after, Events events, boolean isRebuilt);
+    }
+
+    private final boolean listsAllRivals;
+    private final CertificateBuilder builder;
+    private final Certificate before = new Certificate();
+    private final Certificate after = new Certificate();
+    private final Curve curve = new Curve();
+    private final Events events = new Events();
+    private final IntArrayList changedSlots = new IntArrayList();
+    private final BitSet isChanged = new BitSet();
+    private final IntArrayList unindexedSlots = new IntArrayList();
+    private final IntArrayList hits = new IntArrayList();
+    private final IntArrayList affectedSlots = new IntArrayList();
+
+    /** Linked lists of fired events, as pairs of the rival's slot and the next link. A link is an end offset, or 0. */
+    private final IntArrayList eventLinks = new IntArrayList();
+
+    private byte[] @Nullable [] trucks = new byte[0][];
+    private byte[] @Nullable [] previousTrucks = new byte[0][];
+    private float[][] certificates = new float[0][];
+    private int[] firstEventLinks = new int[0];
+    private TruckIndex index = new TruckIndex(trucks, 0, null);
+    private int truckCount;
+    public long nBuild, nHits, nEvents, nChanges, nIndex;
+
+    public CertifiedFleet(Scope scope) {
+        listsAllRivals = scope instanceof Scope.Inside;
+        builder = new CertificateBuilder(scope);
+    }
+
+    public int getTruckCount() {
+        return truckCount;
+    }
+
+    /** Returns a number above every slot in use. */
+    public int getSlotLimit() {
+        return trucks.length;
+    }
+
+    public byte @Nullable [] getTruck(int slot) {
+        return slot < trucks.length ? trucks[slot] : null;
+    }
+
+    /** Returns the truck as it was before the current batch. */
+    public byte @Nullable [] getPreviousTruck(int slot) {
+        return isChanged.get(slot) ? previousTrucks[slot] : trucks[slot];
+    }
+
+    /** Loads the certificate of a present truck. Valid between batches. */
+    public void loadCertificate(int slot, Certificate result) {
+        result.load(certificates[slot]);
+    }
+
+    /** Sets the {@link Candidate} in {@code slot}, or removes it if {@code truck} is null. */
+    public void put(int slot, byte @Nullable [] truck) {
+        if (slot >= trucks.length) {
+            growColumns(slot);
+        }
+        if (!isChanged.get(slot)) {
+            isChanged.set(slot);
+            changedSlots.add(slot);
+            previousTrucks[slot] = trucks[slot];
+        }
+        truckCount += (truck != null ? 1 : 0) - (trucks[slot] != null ? 1 : 0);
+        trucks[slot] = truck;
+        unindexedSlots.add(slot);
+    }
+
+    /** Returns the index of the current trucks. Its influences and reaches are valid between batches. */
+    public TruckIndex getIndex() {
+        if (!unindexedSlots.isEmpty()) {
+            if (index.isDegradedBy(unindexedSlots.size(), truckCount)) {
+                index = new TruckIndex(trucks, truckCount, index);
+                nIndex++;
+            } else {
+                for (int position = 0; position < unindexedSlots.size(); position++) {
+                    int slot = unindexedSlots.getInt(position);
+                    index.put(slot, trucks[slot]);
+                }
+            }
+            unindexedSlots.clear();
+        }
+        return index;
+    }
+
+    /** Ends the batch: makes every certificate valid again, and reports those that changed. */
+    public void recertify(Listener listener) {
+        TruckIndex current = getIndex();
+        // Events cost several times a build each, so a large batch is cheaper from scratch.
+        if (3 * changedSlots.size() > truckCount + 64) {
+            changedSlots.forEach(slot -> {
+                if (trucks[slot] == null) {
+                    replaceCertificate(slot, listener);
+                }
+            });
+            hits.clear();
+            current.collectAll(hits);
+            hits.forEach(slot -> replaceCertificate(slot, listener));
+        } else {
+            for (int position = 0; position < changedSlots.size(); position++) {
+                int slot = changedSlots.getInt(position);
+                fireEvents(slot);
+                replaceCertificate(slot, listener);
+            }
+            for (int position = 0; position < affectedSlots.size(); position++) {
+                applyEvents(affectedSlots.getInt(position), listener);
+            }
+        }
+        nChanges += changedSlots.size();
+        for (int position = 0; position < changedSlots.size(); position++) {
+            previousTrucks[changedSlots.getInt(position)] = null;
+        }
+        isChanged.clear();
+        changedSlots.clear();
+        affectedSlots.clear();
+        eventLinks.clear();
+    }
+
+    /** Builds the certificate of {@code slot} again, which tightens its bounds. Also valid between batches. */
+    public void replaceCertificate(int slot, Listener listener) {
+        boolean wasPresent = certificates[slot].length > 0;
+        if (wasPresent) {
+            before.loadCopy(certificates[slot]);
+        }
+        byte[] truck = trucks[slot];
+        if (truck == null) {
+            certificates[slot] = NO_CERTIFICATE;
+        } else {
+            buildCertificate(slot, truck, wasPresent ? before.getInfluence() : CertificateBuilder.UNBOUNDED);
+        }
+        listener.onReplaced(slot, wasPresent ? before : null, truck == null ? null : after);
+    }
+
+    private void buildCertificate(int slot, byte[] truck, float previousInfluence) {
+        nBuild++;
+        builder.build(index, slot, truck, GUESS * previousInfluence, certificates[slot], after);
+        storeCertificate(slot);
+    }
+
+    static final float GUESS = Float.parseFloat(System.getProperty("guess", "1.5"));
+
+    private void storeCertificate(int slot) {
+        if (certificates[slot] != after.getData()) {
+            certificates[slot] = after.getData();
+        }
+        index.setRadii(slot, after.getInfluence(), after.getReach());
+    }
+
+    private void fireEvents(int rivalSlot) {
+        byte[] previous = previousTrucks[rivalSlot];
+        byte[] rival = trucks[rivalSlot];
+        byte[] first = previous != null ? previous : rival;
+        if (first == null || (previous == null && !listsAllRivals)) {
+            return;
+        }
+        byte[] last = rival != null && listsAllRivals ? rival : first;
+        Ball firstBall = Candidate.getBall(first);
+        Ball lastBall = Candidate.getBall(last);
+        float radius = Math.max(lastBall.radius(), firstBall.radius() + lastBall.computeChord(firstBall));
+        long criteria = Criteria.selectBest(TruckRecord.getCriteria(first), TruckRecord.getCriteria(last));
+        hits.clear();
+        index.collectInfluenced(criteria, lastBall.withRadius(radius + Ball.MARGIN), hits);
+        nHits += hits.size();
+        for (int position = 0; position < hits.size(); position++) {
+            int slot = hits.getInt(position);
+            if (!isChanged.get(slot) && isAffected(slot, rivalSlot, rival != null && listsAllRivals, lastBall)) {
+                if (firstEventLinks[slot] == 0) {
+                    affectedSlots.add(slot);
+                }
+                eventLinks.add(rivalSlot);
+                eventLinks.add(firstEventLinks[slot]);
+                firstEventLinks[slot] = eventLinks.size();
+                nEvents++;
+            }
+        }
+    }
+
+    private boolean isAffected(int slot, int rivalSlot, boolean mayEnter, Ball rivalBall) {
+        after.load(certificates[slot]);
+        if (after.findRival(rivalSlot) >= 0) {
+            return true;
+        }
+        if (!mayEnter || after.isClosed()) {
+            return false;
+        }
+        after.fitCurve(curve, rivalBall);
+        return after.needsRival(curve);
+    }
+
+    private void applyEvents(int slot, Listener listener) {
+        byte[] truck = Objects.requireNonNull(trucks[slot]);
+        long criteria = index.getCriteria(slot);
+        before.loadCopy(certificates[slot]);
+        after.load(certificates[slot]);
+        events.clear();
+        int lostSectors = 0;
+        for (int link = firstEventLinks[slot]; link != 0; link = eventLinks.getInt(link - 1)) {
+            int rivalSlot = eventLinks.getInt(link - 2);
+            int listIndex = after.findRival(rivalSlot);
+            boolean dominated = recordEventSide(previousTrucks[rivalSlot], criteria);
+            if (listIndex >= 0) {
+                after.removeRival(listIndex);
+                lostSectors |= dominated ? after.matchGuarded(curve) : 0;
+            }
+            if (recordEventSide(trucks[rivalSlot], criteria)) {
+                int guarded = after.matchGuarded(curve);
+                lostSectors &= ~guarded;
+                if (guarded != 0 || (listsAllRivals && after.needsRival(curve))) {
+                    after.addRival(rivalSlot, curve.a, curve.b, curve.margin, curve.chord);
+                }
+            }
+        }
+        firstEventLinks[slot] = 0;
+        boolean isRebuilt = !after.isGuarded(lostSectors) || after.isOvergrown();
+        if (isRebuilt) {
+            buildCertificate(slot, truck, before.getInfluence());
+        } else if (after.getData() != certificates[slot] || after.getInfluence() > before.getInfluence()) {
+            storeCertificate(slot);
+        }
+        listener.onRivalsChanged(slot, before, after, events, isRebuilt);
+    }
+
+    /** Returns whether {@code rival} is no worse than {@code criteria}, and if so leaves its curve in {@code curve}. */
+    private boolean recordEventSide(byte @Nullable [] rival, long criteria) {
+        if (rival == null || !Criteria.isNoWorse(TruckRecord.getCriteria(rival), criteria)) {
+            events.addAbsence();
+            return false;
+        }
+        after.fitCurve(curve, Candidate.getBall(rival));
+        events.addCurve(curve);
+        return true;
+    }
+
+    private void growColumns(int slot) {
+        if (slot >= MAX_SLOT_COUNT) {
+            throw new IllegalArgumentException("slot is " + slot + ", but must be below " + MAX_SLOT_COUNT);
+        }
+        int oldLength = trucks.length;
+        int length = slot + slot / 4 + 16;
+        trucks = Arrays.copyOf(trucks, length);
+        previousTrucks = Arrays.copyOf(previousTrucks, length);
+        firstEventLinks = Arrays.copyOf(firstEventLinks, length);
+        certificates = Arrays.copyOf(certificates, length);
+        Arrays.fill(certificates, oldLength, length, NO_CERTIFICATE);
+    }
+}

@@ -1,0 +1,333 @@
+package com.dellwyn.skyline.engine.index;
+
+import static com.dellwyn.skyline.engine.index.Level.CLOUD;
+import static com.dellwyn.skyline.engine.index.Level.INFLUENCE;
+import static com.dellwyn.skyline.engine.index.Level.REACH;
+import static com.dellwyn.skyline.engine.index.Level.WIDTH;
+import static com.dellwyn.skyline.engine.index.Level.X;
+import static com.dellwyn.skyline.engine.index.Level.Y;
+import static com.dellwyn.skyline.engine.index.Level.Z;
+
+import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A 32-ary tree over the static criteria and the position of trucks, which are named by slot. It has a fixed capacity,
+ * and its owner replaces it when it is degraded. Each truck has three radii: that of its cloud, its influence (other
+ * trucks can matter to it only within this) and its reach (it can be a member only for pickups within this).
+ */
+public final class TruckIndex {
+    private static final int TRUCKS_PER_LEAF = 24;
+    private static final float ROUNDING_FACTOR = 1.00001f;
+
+    /** Steers a search for dominators. */
+    public interface Visitor {
+        /** Returns the chord within which clouds are still needed, or a negative value to end. It never grows. */
+        float getSearchRadius();
+
+        void visitDominator(int slot, long criteria, float x, float y, float z, float radius);
+    }
+
+    private final Level[] levels;
+    private final Level leaves;
+    private final Router router;
+    private final int[] slots;
+
+    /** By slot, one more than its item in the leaves, or 0. */
+    private int[] items;
+
+    private int truckCount;
+    private int misplacedCount;
+    private int changeCountSinceRefit;
+
+    /** Indexes the non-null {@code trucks}, with the influence and reach that they have in {@code predecessor}. */
+    public TruckIndex(byte[] @Nullable [] trucks, int truckCount, @Nullable TruckIndex predecessor) {
+        int leafCount = truckCount / TRUCKS_PER_LEAF + 1;
+        List<Level> newLevels = new ArrayList<>(List.of(new Level(leafCount, true)));
+        for (int blockCount = leafCount; blockCount > 1; ) {
+            blockCount = Math.ceilDiv(blockCount, WIDTH);
+            newLevels.add(new Level(blockCount, false));
+        }
+        levels = newLevels.toArray(Level[]::new);
+        leaves = levels[0];
+        slots = new int[leafCount * WIDTH];
+        items = new int[trucks.length];
+        router = new Router(leafCount);
+        router.build(trucks, truckCount, (slot, leaf) -> items[slot] = occupyItem(slot, leaf) + 1);
+        for (int slot = 0; slot < trucks.length; slot++) {
+            byte[] truck = trucks[slot];
+            if (truck != null) {
+                int item = items[slot] - 1;
+                writeTruck(item, TruckRecord.getCriteria(truck), Candidate.getBall(truck));
+                if (predecessor != null && predecessor.containsSlot(slot)) {
+                    int previousItem = predecessor.items[slot] - 1;
+                    leaves.set(item, INFLUENCE, predecessor.leaves.get(previousItem, INFLUENCE));
+                    leaves.set(item, REACH, predecessor.leaves.get(previousItem, REACH));
+                }
+            }
+        }
+        refitSummaries();
+    }
+
+    /** Returns whether {@code changeCount} calls of {@link #put} would leave this index too full or too loose. */
+    public boolean isDegradedBy(int changeCount, int newTruckCount) {
+        return 4 * changeCount > truckCount + 2 * WIDTH
+                || Math.max(truckCount, newTruckCount) + changeCount / 2 > slots.length * 15L / 16
+                || truckCount + changeCount > slots.length
+                || 16 * misplacedCount > truckCount + WIDTH
+                || 4 * newTruckCount + WIDTH < slots.length;
+    }
+
+    /** Inserts, replaces or, if {@code truck} is null, removes a truck. Its influence and reach restart at 0. */
+    public void put(int slot, byte @Nullable [] truck) {
+        int previousLeaf = -1;
+        if (containsSlot(slot)) {
+            int item = items[slot] - 1;
+            previousLeaf = item / WIDTH;
+            leaves.occupied[previousLeaf] &= ~(1 << item);
+            items[slot] = 0;
+            truckCount--;
+        }
+        if (truck != null) {
+            long criteria = TruckRecord.getCriteria(truck);
+            Ball ball = Candidate.getBall(truck);
+            int idealLeaf = router.findLeaf(slot, criteria, ball);
+            int leaf = findFreeLeaf(idealLeaf);
+            misplacedCount += (leaf ^ idealLeaf) > 1 && leaf != previousLeaf ? 1 : 0;
+            int item = occupyItem(slot, leaf);
+            items = slot < items.length ? items : Arrays.copyOf(items, slot + slot / 2 + 1);
+            items[slot] = item + 1;
+            writeTruck(item, criteria, ball);
+            widenAncestors(item);
+        }
+        if (++changeCountSinceRefit > truckCount / 16 + WIDTH) {
+            refitSummaries();
+        }
+    }
+
+    public long getCriteria(int slot) {
+        return leaves.best[items[slot] - 1];
+    }
+
+    /** Adds all slots, in an order in which neighbours have similar searches. */
+    public void collectAll(IntArrayList result) {
+        for (int item = 0; item < slots.length; item++) {
+            if ((leaves.occupied[item / WIDTH] & 1 << item) != 0) {
+                result.add(slots[item]);
+            }
+        }
+    }
+
+    public void setRadii(int slot, float influence, float reach) {
+        int item = items[slot] - 1;
+        boolean grows = influence > leaves.get(item, INFLUENCE) || reach > leaves.get(item, REACH);
+        leaves.set(item, INFLUENCE, influence);
+        leaves.set(item, REACH, reach);
+        if (grows) {
+            widenAncestors(item);
+        }
+    }
+
+    /** Visits the trucks no worse than {@code criteria} within the visitor's radius of {@code centre}, near ones early. */
+    public void searchDominators(long criteria, Ball centre, Visitor visitor) {
+        searchDominators(levels.length - 1, 0, criteria, centre, visitor);
+    }
+
+    /** Adds the slots of the trucks no better than {@code criteria} whose influence meets {@code ball}. */
+    public void collectInfluenced(long criteria, Ball ball, IntArrayList result) {
+        collectInfluenced(levels.length - 1, 0, criteria, ball, result);
+    }
+
+    /** Adds the slots of the trucks whose reach meets one of two balls. */
+    public void collectReaching(Ball first, Ball second, IntArrayList result) {
+        collectReaching(levels.length - 1, 0, first, second, result);
+    }
+
+    private void searchDominators(int depth, int block, long criteria, Ball centre, Visitor visitor) {
+        Level level = levels[depth];
+        int mask = level.matchNoWorse(block, criteria);
+        float radius = Float.MAX_VALUE;
+        while (mask != 0) {
+            float newRadius = visitor.getSearchRadius();
+            if (newRadius < 0) {
+                return;
+            }
+            int lane = Integer.numberOfTrailingZeros(mask);
+            if (newRadius < 0.75f * radius) {
+                radius = newRadius;
+                mask &= level.matchOverlap(block, CLOUD, centre.x(), centre.y(), centre.z(), radius);
+                if (depth == 0 || mask == 0) {
+                    visitLeaf(block, mask, visitor);
+                    return;
+                }
+                lane = findNearestLane(level, block, mask, centre);
+            }
+            mask &= ~(1 << lane);
+            searchDominators(depth - 1, block * WIDTH + lane, criteria, centre, visitor);
+        }
+    }
+
+    private void visitLeaf(int leaf, int mask, Visitor visitor) {
+        for (int lanes = mask; lanes != 0; lanes &= lanes - 1) {
+            int item = leaf * WIDTH + Integer.numberOfTrailingZeros(lanes);
+            visitor.visitDominator(
+                    slots[item],
+                    leaves.best[item],
+                    leaves.get(item, X),
+                    leaves.get(item, Y),
+                    leaves.get(item, Z),
+                    leaves.get(item, CLOUD));
+        }
+    }
+
+    private static int findNearestLane(Level level, int block, int mask, Ball centre) {
+        int nearestKey = Integer.MAX_VALUE;
+        for (int lanes = mask; lanes != 0; lanes &= lanes - 1) {
+            int lane = Integer.numberOfTrailingZeros(lanes);
+            float chord = level.computeChord(block * WIDTH + lane, centre.x(), centre.y(), centre.z());
+            nearestKey = Math.min(nearestKey, (Float.floatToRawIntBits(chord) & -WIDTH) | lane);
+        }
+        return nearestKey & (WIDTH - 1);
+    }
+
+    private void collectInfluenced(int depth, int block, long criteria, Ball ball, IntArrayList result) {
+        Level level = levels[depth];
+        int mask = level.matchNoBetter(block, criteria);
+        if (mask != 0) {
+            mask &= level.matchOverlap(block, INFLUENCE, ball.x(), ball.y(), ball.z(), ball.radius());
+        }
+        for (; mask != 0; mask &= mask - 1) {
+            int item = block * WIDTH + Integer.numberOfTrailingZeros(mask);
+            if (depth == 0) {
+                result.add(slots[item]);
+            } else {
+                collectInfluenced(depth - 1, item, criteria, ball, result);
+            }
+        }
+    }
+
+    private void collectReaching(int depth, int block, Ball first, Ball second, IntArrayList result) {
+        Level level = levels[depth];
+        int mask = level.matchOverlap(block, REACH, first.x(), first.y(), first.z(), first.radius())
+                | level.matchOverlap(block, REACH, second.x(), second.y(), second.z(), second.radius());
+        for (mask &= level.occupied[block]; mask != 0; mask &= mask - 1) {
+            int item = block * WIDTH + Integer.numberOfTrailingZeros(mask);
+            if (depth == 0) {
+                result.add(slots[item]);
+            } else {
+                collectReaching(depth - 1, item, first, second, result);
+            }
+        }
+    }
+
+    private boolean containsSlot(int slot) {
+        return slot < items.length && items[slot] != 0;
+    }
+
+    /** Returns the leaf with a free lane that shares the smallest subtree with {@code idealLeaf}. */
+    private int findFreeLeaf(int idealLeaf) {
+        for (int distance = 0; ; distance++) {
+            int leaf = idealLeaf ^ distance;
+            if (leaf < leaves.occupied.length && leaves.occupied[leaf] != -1) {
+                return leaf;
+            }
+        }
+    }
+
+    private int occupyItem(int slot, int leaf) {
+        int item = leaf * WIDTH + Integer.numberOfTrailingZeros(~leaves.occupied[leaf]);
+        leaves.occupied[leaf] |= 1 << item;
+        slots[item] = slot;
+        truckCount++;
+        return item;
+    }
+
+    private void writeTruck(int item, long criteria, Ball ball) {
+        resetItem(leaves, item, criteria, ball.x(), ball.y(), ball.z());
+        leaves.set(item, CLOUD, ball.radius());
+    }
+
+    private static void resetItem(Level level, int item, long criteria, float x, float y, float z) {
+        level.best[item] = criteria;
+        level.worst[item] = criteria;
+        level.set(item, X, x);
+        level.set(item, Y, y);
+        level.set(item, Z, z);
+        level.set(item, CLOUD, 0);
+        level.set(item, INFLUENCE, 0);
+        level.set(item, REACH, 0);
+    }
+
+    private void widenAncestors(int leafItem) {
+        for (int depth = 1, child = leafItem; depth < levels.length; depth++, child /= WIDTH) {
+            widenParent(levels[depth - 1], child, levels[depth]);
+        }
+    }
+
+    private static void widenParent(Level children, int child, Level parents) {
+        int parent = child / WIDTH;
+        float x = children.get(child, X);
+        float y = children.get(child, Y);
+        float z = children.get(child, Z);
+        if ((parents.occupied[parent / WIDTH] & 1 << parent) == 0) {
+            parents.occupied[parent / WIDTH] |= 1 << parent;
+            resetItem(parents, parent, children.best[child], x, y, z);
+        }
+        parents.best[parent] = Criteria.selectBest(parents.best[parent], children.best[child]);
+        parents.worst[parent] = Criteria.selectWorst(parents.worst[parent], children.worst[child]);
+        float chord = parents.computeChord(parent, x, y, z);
+        for (int column = CLOUD; column <= REACH; column += WIDTH) {
+            float radius = (chord + children.get(child, column)) * ROUNDING_FACTOR;
+            if (radius > parents.get(parent, column)) {
+                parents.set(parent, column, radius);
+            }
+        }
+    }
+
+    /** Shrinks the summaries, which changes only widen. */
+    private void refitSummaries() {
+        changeCountSinceRefit = 0;
+        for (int depth = 1; depth < levels.length; depth++) {
+            Level children = levels[depth - 1];
+            Arrays.fill(levels[depth].occupied, 0);
+            for (int block = 0; block < children.occupied.length; block++) {
+                if (children.occupied[block] != 0) {
+                    refitSummary(children, block, levels[depth]);
+                }
+            }
+        }
+    }
+
+    private static void refitSummary(Level children, int block, Level parents) {
+        int mask = children.occupied[block];
+        parents.occupied[block / WIDTH] |= 1 << block;
+        resetItem(
+                parents,
+                block,
+                children.best[block * WIDTH + Integer.numberOfTrailingZeros(mask)],
+                findMidrange(children, block, X),
+                findMidrange(children, block, Y),
+                findMidrange(children, block, Z));
+        for (; mask != 0; mask &= mask - 1) {
+            widenParent(children, block * WIDTH + Integer.numberOfTrailingZeros(mask), parents);
+        }
+    }
+
+    private static float findMidrange(Level level, int block, int column) {
+        float minimum = 1;
+        float maximum = -1;
+        for (int mask = level.occupied[block]; mask != 0; mask &= mask - 1) {
+            float value = level.get(block * WIDTH + Integer.numberOfTrailingZeros(mask), column);
+            minimum = Math.min(minimum, value);
+            maximum = Math.max(maximum, value);
+        }
+        return (minimum + maximum) / 2;
+    }
+}

@@ -1,0 +1,70 @@
+package com.dellwyn.skyline.engine.model;
+
+import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Point;
+import java.util.Arrays;
+
+/**
+ * A truck as the engine holds and ships it: its {@link TruckRecord}, then the {@link Point} of each fix, then a
+ * {@link Ball} around them, in one immutable byte array. The partition pays for the trigonometry once.
+ */
+public final class Candidate {
+    private static final int POINT_BYTES = 3 * Integer.BYTES;
+    private static final int BALL_BYTES = 4 * Float.BYTES;
+
+    private Candidate() {}
+
+    public static byte[] fromRecord(byte[] record) {
+        Point[] points = new Point[TruckRecord.getFixCount(record)];
+        int offset = TruckRecord.getByteCount(record);
+        byte[] truck = Arrays.copyOf(record, offset + points.length * POINT_BYTES + BALL_BYTES);
+        for (int index = 0; index < points.length; index++, offset += POINT_BYTES) {
+            points[index] = Point.fromE7(TruckRecord.getLatE7(record, index), TruckRecord.getLonE7(record, index));
+            Bytes.INT.set(truck, offset, points[index].x());
+            Bytes.INT.set(truck, offset + 4, points[index].y());
+            Bytes.INT.set(truck, offset + 8, points[index].z());
+        }
+        Ball ball = Ball.enclose(points);
+        Bytes.FLOAT.set(truck, offset, ball.x());
+        Bytes.FLOAT.set(truck, offset + 4, ball.y());
+        Bytes.FLOAT.set(truck, offset + 8, ball.z());
+        Bytes.FLOAT.set(truck, offset + 12, ball.radius());
+        return truck;
+    }
+
+    public static Ball getBall(byte[] truck) {
+        int offset = truck.length - BALL_BYTES;
+        return new Ball(
+                (float) Bytes.FLOAT.get(truck, offset),
+                (float) Bytes.FLOAT.get(truck, offset + 4),
+                (float) Bytes.FLOAT.get(truck, offset + 8),
+                (float) Bytes.FLOAT.get(truck, offset + 12));
+    }
+
+    /** Fills the squared chord from {@code pickup} and the weight of each fix, and returns the fix count. */
+    public static int measureFixes(byte[] truck, Point pickup, long[] squaredChords, double[] weights) {
+        int fixCount = TruckRecord.getFixCount(truck);
+        int offset = TruckRecord.getByteCount(truck);
+        for (int index = 0; index < fixCount; index++, offset += POINT_BYTES) {
+            squaredChords[index] = pickup.computeSquaredChord(
+                    (int) Bytes.INT.get(truck, offset), (int) Bytes.INT.get(truck, offset + 4), (int)
+                            Bytes.INT.get(truck, offset + 8));
+            weights[index] = TruckRecord.getWeight(truck, index);
+        }
+        return fixCount;
+    }
+
+    /** Returns the weighted mean of the great-circle distances from {@code pickup} to the fixes. */
+    public static double computeExpectedMiles(byte[] truck, Point pickup) {
+        long[] squaredChords = new long[TruckRecord.getFixCount(truck)];
+        double[] weights = new double[squaredChords.length];
+        measureFixes(truck, pickup, squaredChords, weights);
+        double weightedMiles = 0;
+        double totalWeight = 0;
+        for (int index = 0; index < weights.length; index++) {
+            weightedMiles += weights[index] * Point.convertToMiles(squaredChords[index]);
+            totalWeight += weights[index];
+        }
+        return weightedMiles / totalWeight;
+    }
+}

@@ -1,0 +1,118 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.StreamId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Queues the batches of each partition, and releases them in causally closed cuts that never decrease. */
+final class CutAssembler {
+    /** The queued bytes of a partition, snapshots aside, at which its stream is abandoned. */
+    private static final long MAX_BLOCKED_BYTES = 32 << 20;
+
+    private static final int BATCH_OVERHEAD_BYTES = 4 << 10;
+    private static final long NO_SNAPSHOT = -1;
+
+    private final List<List<CandidateBatch>> queues;
+    private final @Nullable StreamId[] streams;
+    private final long[] blockedBytes;
+    private final long[] cut;
+
+    CutAssembler(int partitionCount) {
+        queues = IntStream.range(0, partitionCount)
+                .<List<CandidateBatch>>mapToObj(partition -> new ArrayList<>())
+                .toList();
+        streams = new StreamId[partitionCount];
+        blockedBytes = new long[partitionCount];
+        cut = new long[partitionCount];
+        Arrays.fill(cut, NO_SNAPSHOT);
+    }
+
+    long[] copyCut() {
+        return cut.clone();
+    }
+
+    /** Returns whether every partition is in the cut. */
+    boolean isComplete() {
+        return Arrays.stream(cut).noneMatch(sequence -> sequence == NO_SNAPSHOT);
+    }
+
+    /** Queues a batch, unless it is from a superseded stream. Returns false if its stream must be started again. */
+    boolean addBatch(CandidateBatch batch) {
+        int partition = batch.stream().partition();
+        StreamId current = streams[partition];
+        List<CandidateBatch> queue = queues.get(partition);
+        if (batch.isSnapshot()) {
+            if (current != null && !batch.stream().isNewerThan(current)) {
+                return true;
+            }
+            if (batch.sequence() < cut[partition]) {
+                return false;
+            }
+            streams[partition] = batch.stream();
+            blockedBytes[partition] = 0;
+            queue.clear();
+        } else if (!batch.stream().equals(current) || blockedBytes[partition] > MAX_BLOCKED_BYTES) {
+            return true;
+        } else {
+            blockedBytes[partition] += measureBatch(batch);
+        }
+        queue.add(batch);
+        if (blockedBytes[partition] > MAX_BLOCKED_BYTES) {
+            queue.clear();
+            return false;
+        }
+        return true;
+    }
+
+    /** Passes on the batches of the highest closed cut, in order per partition, and returns whether there were any. */
+    boolean releaseBatches(Consumer<CandidateBatch> consumer) {
+        int[] counts = queues.stream().mapToInt(List::size).toArray();
+        boolean isShortened;
+        do {
+            isShortened = false;
+            for (int partition = 0; partition < counts.length; partition++) {
+                int satisfiedCount = countSatisfied(partition, counts);
+                isShortened |= satisfiedCount < counts[partition];
+                counts[partition] = satisfiedCount;
+            }
+        } while (isShortened);
+        boolean hasReleased = false;
+        for (int partition = 0; partition < counts.length; partition++) {
+            List<CandidateBatch> released = queues.get(partition).subList(0, counts[partition]);
+            for (CandidateBatch batch : released) {
+                consumer.accept(batch);
+                cut[partition] = batch.sequence();
+                blockedBytes[partition] -= batch.isSnapshot() ? 0 : measureBatch(batch);
+                hasReleased = true;
+            }
+            released.clear();
+        }
+        return hasReleased;
+    }
+
+    private int countSatisfied(int partition, int[] counts) {
+        for (int index = 0; index < counts[partition]; index++) {
+            for (Map.Entry<Integer, Long> dependency :
+                    queues.get(partition).get(index).dependencies().entrySet()) {
+                int other = dependency.getKey();
+                long reached = counts[other] == 0
+                        ? cut[other]
+                        : queues.get(other).get(counts[other] - 1).sequence();
+                if (reached < dependency.getValue()) {
+                    return index;
+                }
+            }
+        }
+        return counts[partition];
+    }
+
+    private static long measureBatch(CandidateBatch batch) {
+        return BATCH_OVERHEAD_BYTES + (long) batch.changes().length;
+    }
+}

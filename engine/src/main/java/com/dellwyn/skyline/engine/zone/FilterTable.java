@@ -1,0 +1,177 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.geometry.Area;
+import com.dellwyn.skyline.engine.stream.Filter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The filters that partitions use for one zone, each linked to {@code reserveDepth} different supporters. A filter that
+ * cannot replace a lost supporter is retracted while the others still hold, so one truck's change never blocks a cut.
+ *
+ * <p>Link {@code filter * reserveDepth + i} joins a filter to one supporter, and is in that supporter's linked list.
+ */
+final class FilterTable {
+    private static final int NONE = -1;
+
+    private final Area area;
+    private final CertifiedFleet fleet;
+    private final SupportFinder finder;
+    private final int reserveDepth;
+    private final LongConsumer onRetraction;
+    private final List<@Nullable Filter> filters = new ArrayList<>();
+    private final LongArrayList origins = new LongArrayList();
+    private final IntArrayList freeIndices = new IntArrayList();
+    private final BitSet isRetracted = new BitSet();
+    private final IntLinkedOpenHashSet uncheckedIndices = new IntLinkedOpenHashSet();
+    private final IntArrayList unsupportedIndices = new IntArrayList();
+    private final IntArrayList supporterSlots = new IntArrayList();
+    private final IntArrayList nextLinks = new IntArrayList();
+    private final IntArrayList previousLinks = new IntArrayList();
+    private final IntArrayList firstLinksBySlot = new IntArrayList();
+
+    /** {@code onRetraction} receives the origin of each filter that its partition must stop using. */
+    FilterTable(Area area, CertifiedFleet fleet, SupportFinder finder, int reserveDepth, LongConsumer onRetraction) {
+        this.area = area;
+        this.fleet = fleet;
+        this.finder = finder;
+        this.reserveDepth = reserveDepth;
+        this.onRetraction = onRetraction;
+    }
+
+    int getFilterCount() {
+        return filters.size() - freeIndices.size();
+    }
+
+    /** Records that {@code origin} uses {@code filter}, and returns the filter's index. */
+    int addFilter(long origin, Filter filter) {
+        if (freeIndices.isEmpty()) {
+            freeIndices.add(filters.size());
+            filters.add(null);
+            origins.add(0);
+            for (int count = 0; count < reserveDepth; count++) {
+                supporterSlots.add(NONE);
+                nextLinks.add(NONE);
+                previousLinks.add(NONE);
+            }
+        }
+        int index = freeIndices.popInt();
+        filters.set(index, filter);
+        origins.set(index, origin);
+        isRetracted.clear(index);
+        uncheckedIndices.add(index);
+        return index;
+    }
+
+    void removeFilter(int index) {
+        unlinkSupporters(index);
+        filters.set(index, null);
+        uncheckedIndices.remove(index);
+        freeIndices.add(index);
+    }
+
+    /** Unlinks the truck in {@code slot}, which changed, from the filters that it no longer supports. */
+    void onTruckChanged(int slot) {
+        byte[] truck = fleet.getTruck(slot);
+        int link = slot < firstLinksBySlot.size() ? firstLinksBySlot.getInt(slot) : NONE;
+        while (link != NONE) {
+            int nextLink = nextLinks.getInt(link);
+            if (truck == null || !getFilter(link / reserveDepth).isSupportedBy(area, truck)) {
+                unlinkSupporter(link);
+                uncheckedIndices.add(link / reserveDepth);
+            }
+            link = nextLink;
+        }
+    }
+
+    /** Replaces lost supporters, retracts the filters with too few, and returns whether every filter has support. */
+    boolean checkSupport() {
+        unsupportedIndices.clear();
+        while (!uncheckedIndices.isEmpty()) {
+            int index = uncheckedIndices.removeFirstInt();
+            List<SupportFinder.Supporter> supporters = finder.findSupporters(getFilter(index));
+            unlinkSupporters(index);
+            for (int rank = 0; rank < Math.min(reserveDepth, supporters.size()); rank++) {
+                linkSupporter(index * reserveDepth + rank, supporters.get(rank).slot());
+            }
+            if (supporters.size() < reserveDepth) {
+                retractFilter(index);
+            }
+            if (supporters.isEmpty()) {
+                unsupportedIndices.add(index);
+            }
+        }
+        uncheckedIndices.addAll(unsupportedIndices);
+        return unsupportedIndices.isEmpty();
+    }
+
+    /** Retracts the filters of every partition. */
+    void retractAll() {
+        for (int index = 0; index < filters.size(); index++) {
+            if (filters.get(index) != null) {
+                retractFilter(index);
+            }
+        }
+    }
+
+    /** Returns whether the last check found a filter without support in a partition that {@code partitions} holds. */
+    boolean isUnsupportedIn(BitSet partitions) {
+        return unsupportedIndices
+                .intStream()
+                .anyMatch(index -> partitions.get(CandidateStore.getPartition(origins.getLong(index))));
+    }
+
+    private void retractFilter(int index) {
+        if (!isRetracted.get(index)) {
+            isRetracted.set(index);
+            onRetraction.accept(origins.getLong(index));
+        }
+    }
+
+    private Filter getFilter(int index) {
+        return Objects.requireNonNull(filters.get(index));
+    }
+
+    private void linkSupporter(int link, int slot) {
+        while (firstLinksBySlot.size() <= slot) {
+            firstLinksBySlot.add(NONE);
+        }
+        int nextLink = firstLinksBySlot.set(slot, link);
+        supporterSlots.set(link, slot);
+        nextLinks.set(link, nextLink);
+        previousLinks.set(link, NONE);
+        if (nextLink != NONE) {
+            previousLinks.set(nextLink, link);
+        }
+    }
+
+    private void unlinkSupporters(int index) {
+        for (int link = index * reserveDepth; link < (index + 1) * reserveDepth; link++) {
+            if (supporterSlots.getInt(link) != NONE) {
+                unlinkSupporter(link);
+            }
+        }
+    }
+
+    private void unlinkSupporter(int link) {
+        int slot = supporterSlots.set(link, NONE);
+        int nextLink = nextLinks.getInt(link);
+        int previousLink = previousLinks.getInt(link);
+        if (previousLink == NONE) {
+            firstLinksBySlot.set(slot, nextLink);
+        } else {
+            nextLinks.set(previousLink, nextLink);
+        }
+        if (nextLink != NONE) {
+            previousLinks.set(nextLink, previousLink);
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.geometry.Point;
+import com.dellwyn.skyline.engine.model.Criteria;
+
+/**
+ * What a query asks for.
+ *
+ * @param worstCriteria members are no worse than this; {@link Criteria#WORST} for no limit
+ * @param maxSquaredChord only fixes within this count toward a probability; {@link Long#MAX_VALUE} for no limit
+ * @param includesDetails whether a member is sent again when its record or the pickup changes
+ */
+public record QueryParameters(
+        Point pickup, double threshold, long worstCriteria, long maxSquaredChord, boolean includesDetails) {
+    /** Half of the tolerance of 1e-9, so that rounding can neither drop an exact tie nor admit a truck below it. */
+    private static final double THRESHOLD_TOLERANCE = 5e-10;
+
+    public static QueryParameters createPlain(Point pickup, double threshold) {
+        return new QueryParameters(pickup, threshold, Criteria.WORST, Long.MAX_VALUE, false);
+    }
+
+    double getCutoff() {
+        return threshold - THRESHOLD_TOLERANCE;
+    }
+
+    /** Returns whether an unbeaten truck is a member whose entry never changes, whatever its record. */
+    boolean isPlain() {
+        return !includesDetails && worstCriteria == Criteria.WORST && maxSquaredChord == Long.MAX_VALUE;
+    }
+}

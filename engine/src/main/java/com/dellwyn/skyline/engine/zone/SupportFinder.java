@@ -1,0 +1,95 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.geometry.Area;
+import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.index.TruckIndex;
+import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.stream.Filter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the candidates that support a filter, and designs filters that both sides can keep for long. */
+final class SupportFinder implements TruckIndex.Visitor {
+    /** A candidate, with the strongest filter that it supports. */
+    record Supporter(int slot, Filter strongest) {}
+
+    private static final int MAX_SUPPORTER_COUNT = 6;
+
+    /** How far a hidden truck may approach the zone before it escapes its filter. */
+    private static final float MAX_CHORD_SLACK = (float) (15_000 * Direction.METRE);
+
+    private static final Comparator<Supporter> BY_PRICE = Comparator.comparingInt(
+            supporter -> Criteria.getPrice(supporter.strongest().criteria()));
+
+    private final Area area;
+    private final CertifiedFleet fleet;
+    private final List<Supporter> supporters = new ArrayList<>();
+    private Filter filter = new Filter(0, 0, 0, 0, 0);
+    private float searchRadius;
+
+    SupportFinder(Area area, CertifiedFleet fleet) {
+        this.area = area;
+        this.fleet = fleet;
+    }
+
+    /** Returns a few supporters, the cheapest first, or all if there are fewer. The list is reused. */
+    List<Supporter> findSupporters(Filter newFilter) {
+        filter = newFilter;
+        int nearest = 0;
+        for (int corner = 1; corner < Area.CORNER_COUNT; corner++) {
+            nearest = filter.getChord(corner) < filter.getChord(nearest) ? corner : nearest;
+        }
+        searchRadius = filter.getChord(nearest) + Ball.MARGIN;
+        supporters.clear();
+        fleet.getIndex().searchDominators(filter.criteria(), Ball.encloseDirection(area.getCorner(nearest)), this);
+        supporters.sort(BY_PRICE);
+        return supporters;
+    }
+
+    /** Returns a filter between {@code truck} and {@code supporterCount} witnesses against it, if it has that many. */
+    @Nullable
+    Filter designFilter(byte[] truck, int supporterCount) {
+        Filter weakest = Filter.createWeakest(area, truck);
+        List<Supporter> found = findSupporters(weakest);
+        if (found.size() < supporterCount) {
+            return null;
+        }
+        List<Supporter> chosen = found.subList(0, supporterCount);
+        float slack = MAX_CHORD_SLACK;
+        for (Supporter supporter : chosen) {
+            for (int corner = 0; corner < Area.CORNER_COUNT; corner++) {
+                slack = Math.min(
+                        slack, (weakest.getChord(corner) - supporter.strongest().getChord(corner)) / 2);
+            }
+        }
+        // Of the static criteria only the price changes often, so the others are left as weak as possible.
+        long criteria = weakest.criteria();
+        int price = Math.ceilDiv(
+                Criteria.getPrice(criteria)
+                        + Criteria.getPrice(chosen.getLast().strongest().criteria()),
+                2);
+        return new Filter(
+                Criteria.pack(price, Criteria.getRating(criteria), Criteria.getHours(criteria)),
+                weakest.chord0() - slack,
+                weakest.chord1() - slack,
+                weakest.chord2() - slack,
+                weakest.chord3() - slack);
+    }
+
+    @Override
+    public float getSearchRadius() {
+        return supporters.size() < MAX_SUPPORTER_COUNT ? searchRadius : -1;
+    }
+
+    @Override
+    public void visitDominator(int slot, long criteria, float x, float y, float z, float radius) {
+        Filter strongest = Filter.createStrongest(area, criteria, new Ball(x, y, z, radius));
+        if (strongest.isNoWeakerThan(filter)) {
+            supporters.add(new Supporter(slot, strongest));
+        }
+    }
+}

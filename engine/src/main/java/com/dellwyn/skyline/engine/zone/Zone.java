@@ -1,0 +1,223 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.certificate.Certificate;
+import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.certificate.Events;
+import com.dellwyn.skyline.engine.certificate.Scope;
+import com.dellwyn.skyline.engine.geometry.Area;
+import com.dellwyn.skyline.engine.geometry.Point;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.Filter;
+import com.dellwyn.skyline.engine.stream.StreamId;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The engine of one zone: it merges the candidate streams of all partitions into cuts, keeps the answers of its queries
+ * exact at the published cut, and feeds filters back. Not thread-safe.
+ *
+ * <p>A zone is <em>consistent</em> while its trucks are those of the published cut. It is not before its first cut, and
+ * not while a filter in the applied batches has no support; it then holds its last cut and can open or move no query.
+ */
+public final class Zone {
+    /** The number of different trucks that support each filter, unless a measurement chooses another. */
+    public static final int DEFAULT_RESERVE_DEPTH = 2;
+
+    /** After this many blocked rounds in a row, the zone retracts all filters and offers none for a while. */
+    private static final int MAX_BLOCKED_ROUND_COUNT = 6;
+
+    private static final int SUSPENDED_CUT_COUNT = 100;
+    private static final int MAX_OFFERS_PER_CUT = 1_000;
+
+    /** Carries a zone's messages to the partitions. */
+    public interface Upstream {
+        /** Sends encoded offers and retractions of filters. */
+        void sendFeedback(StreamId stream, byte[] feedback);
+
+        /** Replaces the stream's subscription with a new one. */
+        void resubscribe(StreamId stream);
+    }
+
+    private final Upstream upstream;
+    private final int reserveDepth;
+    public final CertifiedFleet fleet;
+    private final CutAssembler assembler;
+    private final CandidateStore store;
+    private final SupportFinder finder;
+    private final FilterTable filters;
+    private final PartitionMirror[] mirrors;
+    private final AnswerTracker tracker;
+    private final CertifiedFleet.Listener listener = new CertificateListener();
+    private final IntLinkedOpenHashSet prunedSlots = new IntLinkedOpenHashSet();
+    private final BitSet advancedPartitions = new BitSet();
+    private boolean isConsistent;
+    private int blockedRoundCount;
+    private int suspendedCutCount;
+    private long refetchCount;
+
+    /** A {@code reserveDepth} of 0 turns feedback off. */
+    public Zone(Tile tile, int partitionCount, int reserveDepth, Upstream upstream) {
+        Area area = new Area(tile);
+        this.upstream = upstream;
+        this.reserveDepth = reserveDepth;
+        fleet = new CertifiedFleet(new Scope.Inside(area));
+        assembler = new CutAssembler(partitionCount);
+        finder = new SupportFinder(area, fleet);
+        mirrors = new PartitionMirror[partitionCount];
+        filters = new FilterTable(
+                area,
+                fleet,
+                finder,
+                reserveDepth,
+                origin -> getMirror(origin).feedback.addEmpty((int) origin));
+        store = new CandidateStore(fleet, filters::onTruckChanged);
+        Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters));
+        tracker = new AnswerTracker(fleet);
+    }
+
+    /** Queues a batch for {@link #advanceCut}. The batches of one stream must arrive in order and without gaps. */
+    public void receiveBatch(CandidateBatch batch) {
+        if (!assembler.addBatch(batch)) {
+            upstream.resubscribe(batch.stream());
+        }
+    }
+
+    /**
+     * Applies the queued batches that form a closed cut. If every filter in it has support, sends the changes of the
+     * answers to their sinks, and returns the cut. Otherwise returns null, and the answers are unchanged.
+     */
+    public long @Nullable [] advanceCut() {
+        advancedPartitions.clear();
+        boolean hasAdvanced = assembler.releaseBatches(batch -> {
+            advancedPartitions.set(batch.stream().partition());
+            mirrors[batch.stream().partition()].applyBatch(batch);
+        });
+        if (!hasAdvanced || !assembler.isComplete()) {
+            return null;
+        }
+        store.removeVacatedTrucks();
+        boolean wasConsistent = isConsistent;
+        isConsistent = filters.checkSupport();
+        if (isConsistent) {
+            blockedRoundCount = 0;
+            fleet.recertify(listener);
+            store.freeRemovedSlots();
+            offerFilters();
+        } else {
+            refetchCount += wasConsistent ? 1 : 0;
+            // Waiting for a silent partition is not a round: retracting the other filters would not end the wait.
+            if (filters.isUnsupportedIn(advancedPartitions) && ++blockedRoundCount >= MAX_BLOCKED_ROUND_COUNT) {
+                filters.retractAll();
+                suspendedCutCount = SUSPENDED_CUT_COUNT;
+            }
+        }
+        for (PartitionMirror mirror : mirrors) {
+            if (!mirror.feedback.isEmpty()) {
+                upstream.sendFeedback(mirror.getStream(), mirror.feedback.drain());
+            }
+        }
+        return isConsistent ? assembler.copyCut() : null;
+    }
+
+    public boolean isConsistent() {
+        return isConsistent;
+    }
+
+    /** Sends the whole answer to {@code sink}. The zone must be consistent, and its tile must contain the pickup. */
+    public Query openQuery(QueryParameters parameters, AnswerSink sink) {
+        requireConsistent();
+        return tracker.openQuery(parameters, sink);
+    }
+
+    /** Sends the difference to the query's sink, under the conditions of {@link #openQuery}. */
+    public void moveQuery(Query query, QueryParameters parameters) {
+        requireConsistent();
+        tracker.moveQuery(query, parameters);
+    }
+
+    public void closeQuery(Query query) {
+        tracker.closeQuery(query);
+    }
+
+    /** Evaluates any candidate against the other trucks, under the conditions of {@link #openQuery}. */
+    public Explanation explainTruck(byte[] truck, Point pickup) {
+        requireConsistent();
+        return Explanation.compute(fleet, truck, pickup);
+    }
+
+    public int getQueryCount() {
+        return tracker.getQueryCount();
+    }
+
+    public int getCandidateCount() {
+        return fleet.getTruckCount();
+    }
+
+    public int getFilterCount() {
+        return filters.getFilterCount();
+    }
+
+    /** Returns how often a cut had to wait for the retraction of a filter. */
+    public long getRefetchCount() {
+        return refetchCount;
+    }
+
+    public long[] stats() {
+        return new long[] {
+            fleet.nChanges,
+            fleet.nBuild,
+            fleet.nHits,
+            fleet.nEvents,
+            fleet.nIndex,
+            tracker.nTiles,
+            tracker.nEval,
+            tracker.nRivals,
+            tracker.nReaching
+        };
+    }
+
+    private void requireConsistent() {
+        if (!isConsistent) {
+            throw new IllegalStateException("the zone's trucks are not those of a published cut");
+        }
+    }
+
+    private PartitionMirror getMirror(long origin) {
+        return mirrors[CandidateStore.getPartition(origin)];
+    }
+
+    /** Offers filters for pruned candidates, the latest changed first: those are the likeliest to cause traffic. */
+    private void offerFilters() {
+        if (suspendedCutCount > 0) {
+            suspendedCutCount--;
+            return;
+        }
+        for (int count = 0; count < MAX_OFFERS_PER_CUT && !prunedSlots.isEmpty(); count++) {
+            int slot = prunedSlots.removeLastInt();
+            byte[] truck = fleet.getTruck(slot);
+            Filter filter = truck == null ? null : finder.designFilter(truck, reserveDepth);
+            if (filter != null) {
+                long origin = store.getOrigin(slot);
+                getMirror(origin).feedback.addFilter((int) origin, filter);
+            }
+        }
+    }
+
+    private final class CertificateListener implements CertifiedFleet.Listener {
+        @Override
+        public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
+            tracker.compareCertificates(slot, before, after, null);
+            if (after != null && after.isClosed() && reserveDepth > 0) {
+                prunedSlots.addAndMoveToLast(slot);
+            }
+        }
+
+        @Override
+        public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events, boolean isRebuilt) {
+            tracker.compareCertificates(slot, before, after, events);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package com.dellwyn.skyline.server.candidate;
+
+import com.dellwyn.skyline.server.model.Messages;
+import com.dellwyn.skyline.server.partition.PartitionObserver;
+import com.dellwyn.skyline.server.peer.BoundedSender;
+import com.dellwyn.skyline.server.proto.CandidatesGrpc;
+import com.dellwyn.skyline.server.proto.FilterFeedback;
+import com.dellwyn.skyline.server.proto.SealedBatches;
+import com.dellwyn.skyline.server.proto.SubscriptionCommands;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import io.grpc.BindableService;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** Streams the candidates of the partitions that this node leads to the zones that subscribed to this node. */
+public final class CandidateRole implements PartitionObserver, AutoCloseable {
+    /** Large enough for the snapshots of all zones of a coordinator that starts cold. */
+    private static final long MAX_BACKLOG_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    private final ScheduledExecutorService enginePool;
+    private final MeterRegistry registry;
+    private final Map<Integer, Leadership> leaderships = new ConcurrentHashMap<>();
+
+    /** Guarded by this, so that every leadership learns of each subscription exactly once. */
+    private final Map<Subscription, ZoneKey> subscriptions = new LinkedHashMap<>();
+
+    public CandidateRole(ScheduledExecutorService enginePool, MeterRegistry registry) {
+        this.enginePool = enginePool;
+        this.registry = registry;
+    }
+
+    public List<BindableService> getServices() {
+        return List.of(new CandidatesGrpc.CandidatesImplBase() {
+            @Override
+            public StreamObserver<SubscriptionCommands> streamCandidates(StreamObserver<SealedBatches> batches) {
+                return new CommandReceiver(new BoundedSender<>(batches, MAX_BACKLOG_BYTES));
+            }
+        });
+    }
+
+    @Override
+    public synchronized void onLeadershipAcquired(
+            int partition, long term, long sequence, byte[] @Nullable [] records, Map<Integer, Long> dependencies) {
+        onLeadershipLost(partition);
+        Leadership leadership = new Leadership(partition, term, sequence, records, dependencies, registry);
+        subscriptions.forEach((subscription, zone) -> startStream(leadership, subscription, zone));
+        leadership.start(enginePool);
+        leaderships.put(partition, leadership);
+    }
+
+    @Override
+    public void onEntryApplied(
+            int partition, long sequence, int[] slots, byte[] @Nullable [] records, Map<Integer, Long> dependencies) {
+        Leadership leadership = leaderships.get(partition);
+        if (leadership != null) {
+            leadership.submit(source -> source.applyEntry(sequence, slots, records, dependencies));
+        }
+    }
+
+    @Override
+    public void onLeadershipLost(int partition) {
+        Leadership leadership = leaderships.remove(partition);
+        if (leadership != null) {
+            leadership.stop();
+        }
+    }
+
+    @Override
+    public void close() {
+        leaderships.keySet().forEach(this::onLeadershipLost);
+    }
+
+    private synchronized void subscribe(Subscription subscription, ZoneKey zone) {
+        subscriptions.put(subscription, zone);
+        leaderships.values().forEach(leadership -> startStream(leadership, subscription, zone));
+    }
+
+    private synchronized void unsubscribe(Subscription subscription) {
+        subscriptions.remove(subscription);
+        leaderships.values().forEach(leadership -> leadership.submit(source -> source.unsubscribe(subscription)));
+    }
+
+    private synchronized void unsubscribeAll(BoundedSender<SealedBatches> sender) {
+        subscriptions.keySet().stream()
+                .filter(subscription -> subscription.sender().equals(sender))
+                .toList()
+                .forEach(this::unsubscribe);
+    }
+
+    private static void startStream(Leadership leadership, Subscription subscription, ZoneKey zone) {
+        leadership.submit(
+                source -> source.subscribe(subscription, Messages.toTile(zone.getTile()), zone.getEquipment()));
+    }
+
+    private final class CommandReceiver implements StreamObserver<SubscriptionCommands> {
+        private final BoundedSender<SealedBatches> sender;
+
+        CommandReceiver(BoundedSender<SealedBatches> sender) {
+            this.sender = sender;
+        }
+
+        @Override
+        public void onNext(SubscriptionCommands commands) {
+            commands.getSubscribeList()
+                    .forEach(command ->
+                            subscribe(new Subscription(sender, command.getSubscription()), command.getZone()));
+            commands.getUnsubscribeList().forEach(id -> unsubscribe(new Subscription(sender, id)));
+            for (FilterFeedback feedback : commands.getFeedbackList()) {
+                Leadership leadership = leaderships.get(feedback.getPartition());
+                if (leadership != null && leadership.getTerm() == feedback.getTerm()) {
+                    leadership.submit(source -> source.applyFeedback(
+                            new Subscription(sender, feedback.getSubscription()),
+                            feedback.getChanges().toByteArray()));
+                }
+            }
+        }
+
+        @Override
+        public void onError(Throwable error) {
+            onCompleted();
+        }
+
+        @Override
+        public void onCompleted() {
+            sender.close(Status.CANCELLED);
+            unsubscribeAll(sender);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package com.dellwyn.skyline.server.candidate;
+
+import com.dellwyn.skyline.engine.candidate.CandidateSource;
+import com.dellwyn.skyline.engine.candidate.ShippingCounters;
+import com.dellwyn.skyline.server.peer.BoundedSender;
+import com.dellwyn.skyline.server.proto.SealedBatches;
+import com.dellwyn.skyline.server.proto.ZoneBatch;
+import com.google.protobuf.UnsafeByteOperations;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the {@link CandidateSource} of one term of one partition: each tick takes the queued input and seals a batch. */
+final class Leadership implements CandidateSource.Sink<Subscription> {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+
+    /** The property is for measurements; see journal/ticks.md. */
+    private static final long TICK_MS = Long.getLong("skyline.sealIntervalMs", 25);
+
+    private final int partition;
+    private final long term;
+    private final CandidateSource<Subscription> source;
+    private final Queue<Consumer<CandidateSource<Subscription>>> tasks = new ConcurrentLinkedQueue<>();
+    private final Map<BoundedSender<SealedBatches>, SealedBatches.Builder> messages = new HashMap<>();
+    private final Counter shippedCounter;
+    private final Counter filteredCounter;
+    private final Timer tickTimer;
+    private long reportedShippedCount;
+    private long reportedFilteredCount;
+    private @Nullable Future<?> ticks;
+    private volatile boolean isStopped;
+
+    Leadership(
+            int partition,
+            long term,
+            long sequence,
+            byte[] @Nullable [] records,
+            Map<Integer, Long> dependencies,
+            MeterRegistry registry) {
+        this.partition = partition;
+        this.term = term;
+        shippedCounter = registry.counter("skyline.candidate.changes.shipped");
+        filteredCounter = registry.counter("skyline.candidate.changes.filtered");
+        tickTimer = registry.timer("skyline.candidate.ticks");
+        source = new CandidateSource<>(sequence, records, dependencies, this);
+    }
+
+    long getTerm() {
+        return term;
+    }
+
+    void start(ScheduledExecutorService pool) {
+        ticks = pool.scheduleWithFixedDelay(
+                () -> tickTimer.record(this::runTick),
+                ThreadLocalRandom.current().nextLong(TICK_MS),
+                TICK_MS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    void stop() {
+        isStopped = true;
+        if (ticks != null) {
+            ticks.cancel(false);
+        }
+    }
+
+    void submit(Consumer<CandidateSource<Subscription>> task) {
+        if (!isStopped) {
+            tasks.add(task);
+        }
+    }
+
+    @Override
+    public void onBatch(
+            Subscription subscription,
+            boolean isSnapshot,
+            long sequence,
+            Map<Integer, Long> dependencies,
+            byte[] changes) {
+        SealedBatches.Builder message = messages.computeIfAbsent(
+                subscription.sender(),
+                sender -> SealedBatches.newBuilder()
+                        .setPartition(partition)
+                        .setTerm(term)
+                        .setSequence(sequence));
+        if (isSnapshot || changes.length > 0 || !dependencies.isEmpty()) {
+            ZoneBatch.Builder batch = ZoneBatch.newBuilder()
+                    .setSubscription(subscription.id())
+                    .setSnapshot(isSnapshot)
+                    .setChanges(UnsafeByteOperations.unsafeWrap(changes));
+            message.addBatches((dependencies.isEmpty() ? batch : batch.putAllDependencies(dependencies)).build());
+        }
+    }
+
+    @Override
+    public void onSealed() {
+        messages.forEach((sender, message) -> sender.send(message.build()));
+        messages.clear();
+    }
+
+    private void runTick() {
+        if (isStopped) {
+            return;
+        }
+        try {
+            for (int count = tasks.size(); count > 0; count--) {
+                tasks.remove().accept(source);
+            }
+            source.sealBatches();
+        } catch (RuntimeException e) {
+            isStopped = true;
+            LOG.error(
+                    "The candidate streams of partition {} stopped, so answers are stale until its leader changes",
+                    partition,
+                    e);
+        }
+        ShippingCounters counters = source.getCounters();
+        shippedCounter.increment((double) (counters.getShippedCount() - reportedShippedCount));
+        filteredCounter.increment((double) (counters.getFilteredCount() - reportedFilteredCount));
+        reportedShippedCount = counters.getShippedCount();
+        reportedFilteredCount = counters.getFilteredCount();
+    }
+}

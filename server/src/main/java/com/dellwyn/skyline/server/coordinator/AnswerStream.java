@@ -1,0 +1,85 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.server.peer.BoundedSender;
+import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.QueryCommand;
+import com.dellwyn.skyline.server.proto.QueryCommands;
+import com.dellwyn.skyline.server.proto.ZoneFrames;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One gateway's call to this coordinator. It routes the gateway's commands to the zones. Thread-safe. */
+final class AnswerStream implements StreamObserver<QueryCommands> {
+    private static final long MAX_BACKLOG_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    private final ZoneRegistry zones;
+    private final BoundedSender<ZoneFrames> sender;
+    private final Map<Long, ZoneActor> zonesByQueryKey = new HashMap<>();
+    private final Multiset<ZoneActor> usedZones = HashMultiset.create();
+
+    AnswerStream(ZoneRegistry zones, StreamObserver<ZoneFrames> frames) {
+        this.zones = zones;
+        sender = new BoundedSender<>(frames, MAX_BACKLOG_BYTES);
+    }
+
+    /** Sends a heartbeat and returns true, or releases the queries of a stream that has ended and returns false. */
+    synchronized boolean sendHeartbeat() {
+        if (usedZones.elementSet().stream().anyMatch(ZoneActor::hasFailed)) {
+            sender.close(Status.UNAVAILABLE.withDescription("a zone of this stream failed"));
+        }
+        if (sender.isClosed()) {
+            List.copyOf(zonesByQueryKey.keySet()).forEach(this::closeQuery);
+            return false;
+        }
+        sender.send(ZoneFrames.getDefaultInstance());
+        return true;
+    }
+
+    @Override
+    public synchronized void onNext(QueryCommands commands) {
+        if (sender.isClosed()) {
+            return;
+        }
+        for (QueryCommand command : commands.getCommandsList()) {
+            if (command.hasOpen()) {
+                OpenQuery open = command.getOpen();
+                ZoneActor zone =
+                        zonesByQueryKey.computeIfAbsent(open.getQueryKey(), key -> acquireZone(open.getZone()));
+                zone.openQuery(sender, open);
+            } else {
+                closeQuery(command.getCloseQueryKey());
+            }
+        }
+    }
+
+    @Override
+    public void onError(Throwable error) {
+        onCompleted();
+    }
+
+    @Override
+    public void onCompleted() {
+        sender.close(Status.CANCELLED);
+    }
+
+    private ZoneActor acquireZone(ZoneKey key) {
+        ZoneActor zone = zones.acquireZone(key);
+        usedZones.add(zone);
+        return zone;
+    }
+
+    private void closeQuery(long queryKey) {
+        ZoneActor zone = zonesByQueryKey.remove(queryKey);
+        if (zone != null) {
+            zone.closeQuery(sender, queryKey);
+            usedZones.remove(zone);
+            zones.releaseZone(zone);
+        }
+    }
+}

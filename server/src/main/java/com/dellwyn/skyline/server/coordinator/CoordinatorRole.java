@@ -1,0 +1,117 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.api.ExplainResponse;
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
+import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
+import com.dellwyn.skyline.server.proto.QueryCommands;
+import com.dellwyn.skyline.server.proto.ZoneFrames;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import io.grpc.BindableService;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the zones that gateways ask for. All of its state is rebuilt from the partitions. */
+public final class CoordinatorRole implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorRole.class);
+    private static final long MAINTENANCE_INTERVAL_MS = 80;
+
+    private final Supplier<ClusterView> views;
+    private final PartitionLinks links;
+    private final ZoneRegistry zones;
+    private final Set<AnswerStream> streams = ConcurrentHashMap.newKeySet();
+
+    /** Apart from the engine pool, so that zones that are loading cannot delay heartbeats. */
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("coordinator-timer").daemon().factory());
+
+    private final Future<?> maintenance;
+
+    public CoordinatorRole(
+            PeerChannels channels,
+            Supplier<ClusterView> views,
+            int nodeId,
+            ScheduledExecutorService enginePool,
+            MeterRegistry registry) {
+        this.views = views;
+        links = new PartitionLinks(channels);
+        zones = new ZoneRegistry(nodeId, views, links, enginePool, timer, registry);
+        registerGauge(registry, "skyline.zones", load -> 1);
+        registerGauge(registry, "skyline.zone.queries", ZoneLoad::getQueryCount);
+        registerGauge(registry, "skyline.zone.candidates", ZoneLoad::getCandidateCount);
+        registerGauge(registry, "skyline.zone.filters", ZoneLoad::getFilterCount);
+        maintenance = timer.scheduleWithFixedDelay(
+                this::runMaintenance, MAINTENANCE_INTERVAL_MS, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    public List<BindableService> getServices() {
+        return List.of(new Service());
+    }
+
+    public List<ZoneLoad> getLoads() {
+        return zones.getLoads();
+    }
+
+    @Override
+    public void close() {
+        maintenance.cancel(false);
+        timer.shutdownNow();
+        streams.forEach(AnswerStream::onCompleted);
+        links.close();
+    }
+
+    private void registerGauge(MeterRegistry registry, String name, ToIntFunction<ZoneLoad> quantity) {
+        Gauge.builder(name, () -> zones.getLoads().stream().mapToInt(quantity).sum())
+                .register(registry);
+    }
+
+    private void runMaintenance() {
+        try {
+            streams.removeIf(stream -> !stream.sendHeartbeat());
+            ClusterView view = views.get();
+            zones.reconcile(view);
+            links.reconcile(view);
+        } catch (RuntimeException e) {
+            LOG.error("The coordinator's maintenance failed and will run again", e);
+        }
+    }
+
+    private final class Service extends CoordinatorGrpc.CoordinatorImplBase {
+        @Override
+        public StreamObserver<QueryCommands> streamAnswers(StreamObserver<ZoneFrames> frames) {
+            AnswerStream stream = new AnswerStream(zones, frames);
+            streams.add(stream);
+            return stream;
+        }
+
+        @Override
+        public void explainRecord(ExplainRecordRequest request, StreamObserver<ExplainResponse> observer) {
+            ZoneActor zone = zones.acquireZone(request.getZone());
+            CompletableFuture<ExplainResponse> result = new CompletableFuture<>();
+            ((ServerCallStreamObserver<ExplainResponse>) observer).setOnCancelHandler(() -> result.cancel(false));
+            var unused = result.whenComplete((response, error) -> {
+                zones.releaseZone(zone);
+                if (error == null) {
+                    observer.onNext(response);
+                    observer.onCompleted();
+                }
+            });
+            zone.explainRecord(request, result);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.engine.geometry.Point;
+import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.zone.Query;
+import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.peer.BoundedSender;
+import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.ZoneFrame;
+import com.dellwyn.skyline.server.proto.ZoneFrames;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** The queries that one gateway has in one zone. Used on the zone's thread. */
+final class GatewayQueries {
+    private record OpenEntry(Query query, DeltaBuffer buffer) {}
+
+    private final Zone zone;
+    private final BoundedSender<ZoneFrames> sender;
+    private final Map<Long, OpenEntry> openQueries = new HashMap<>();
+
+    /** The latest opening or move of each query that waits for a cut. */
+    private final Map<Long, OpenQuery> waitingCommands = new LinkedHashMap<>();
+
+    GatewayQueries(Zone zone, BoundedSender<ZoneFrames> sender) {
+        this.zone = zone;
+        this.sender = sender;
+    }
+
+    boolean isEmpty() {
+        return openQueries.isEmpty() && waitingCommands.isEmpty();
+    }
+
+    void addCommand(OpenQuery command) {
+        waitingCommands.merge(
+                command.getQueryKey(),
+                command,
+                (earlier, later) -> later.getMinCutCount() > 0
+                        ? later
+                        : later.toBuilder()
+                                .addAllMinCut(earlier.getMinCutList())
+                                .build());
+    }
+
+    void closeQuery(long queryKey) {
+        waitingCommands.remove(queryKey);
+        OpenEntry entry = openQueries.remove(queryKey);
+        if (entry != null) {
+            zone.closeQuery(entry.query());
+        }
+    }
+
+    /** Runs the waiting commands whose min_cut {@code isReached}, and sends each result at once. */
+    void runCommands(Predicate<List<Long>> isReached, ZoneFrame header) {
+        waitingCommands.values().removeIf(command -> {
+            if (!isReached.test(command.getMinCutList())) {
+                return false;
+            }
+            QueryParameters parameters = toParameters(command.getSpec());
+            OpenEntry entry = openQueries.get(command.getQueryKey());
+            boolean isReset = entry == null;
+            if (entry == null) {
+                DeltaBuffer buffer = new DeltaBuffer(command.getQueryKey(), parameters, command.getRevision());
+                entry = new OpenEntry(zone.openQuery(parameters, buffer), buffer);
+                openQueries.put(command.getQueryKey(), entry);
+            } else {
+                entry.buffer().startRevision(parameters, command.getRevision());
+                zone.moveQuery(entry.query(), parameters);
+            }
+            sendFrame(header.toBuilder().addDeltas(entry.buffer().drainDelta(isReset)));
+            return true;
+        });
+    }
+
+    /** Sends the changes that led to the cut in {@code header}. */
+    void publishCut(ZoneFrame header) {
+        if (openQueries.isEmpty()) {
+            return;
+        }
+        ZoneFrame.Builder frame = header.toBuilder();
+        for (OpenEntry entry : openQueries.values()) {
+            if (!entry.buffer().isEmpty()) {
+                frame.addDeltas(entry.buffer().drainDelta(false));
+            }
+        }
+        sendFrame(frame);
+    }
+
+    private void sendFrame(ZoneFrame.Builder frame) {
+        sender.send(ZoneFrames.newBuilder().addFrames(frame).build());
+    }
+
+    private static QueryParameters toParameters(QuerySpec spec) {
+        boolean hasLimits = spec.hasMaxPrice() || spec.getMinRating() > 0 || spec.getMinHours() > 0;
+        int maxPrice = spec.hasMaxPrice() ? spec.getMaxPrice() : Criteria.MAX_PRICE;
+        return new QueryParameters(
+                Point.fromE7(spec.getLatE7(), spec.getLonE7()),
+                spec.getThreshold(),
+                hasLimits ? Criteria.pack(maxPrice, spec.getMinRating(), spec.getMinHours()) : Criteria.WORST,
+                spec.hasMaxDistanceMiles() ? Point.convertToSquaredChord(spec.getMaxDistanceMiles()) : Long.MAX_VALUE,
+                spec.getIncludeDetails());
+    }
+}

@@ -1,0 +1,119 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.SlotChanges;
+import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.server.proto.CandidatesGrpc;
+import com.dellwyn.skyline.server.proto.FilterFeedback;
+import com.dellwyn.skyline.server.proto.SealedBatches;
+import com.dellwyn.skyline.server.proto.SubscriptionCommands;
+import com.dellwyn.skyline.server.proto.ZoneBatch;
+import com.dellwyn.skyline.server.proto.ZoneSubscription;
+import io.grpc.Channel;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/** One call from this coordinator to a node with partitions. It carries a subscription for each zone. Thread-safe. */
+final class PartitionLink implements StreamObserver<SealedBatches> {
+    private final LongSupplier subscriptionIds;
+    private final Map<Long, ZoneActor> zones = new ConcurrentHashMap<>();
+    private final StreamObserver<SubscriptionCommands> commands;
+    private volatile boolean isClosed;
+
+    PartitionLink(Channel channel, LongSupplier subscriptionIds) {
+        this.subscriptionIds = subscriptionIds;
+        commands = CandidatesGrpc.newStub(channel).streamCandidates(this);
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    synchronized void subscribe(Collection<ZoneActor> newZones) {
+        SubscriptionCommands.Builder message = SubscriptionCommands.newBuilder();
+        for (ZoneActor zone : newZones) {
+            long id = subscriptionIds.getAsLong();
+            zones.put(id, zone);
+            message.addSubscribe(
+                    ZoneSubscription.newBuilder().setSubscription(id).setZone(zone.getKey()));
+        }
+        send(message);
+    }
+
+    synchronized void unsubscribe(ZoneActor zone) {
+        zones.forEach((id, subscribed) -> {
+            if (subscribed.equals(zone)) {
+                zones.remove(id);
+                send(SubscriptionCommands.newBuilder().addUnsubscribe(id));
+            }
+        });
+    }
+
+    /** Replaces the subscription with {@code id}, if it is one of this link's. */
+    synchronized void resubscribe(long id) {
+        ZoneActor zone = zones.remove(id);
+        if (zone != null) {
+            subscribe(List.of(zone));
+            send(SubscriptionCommands.newBuilder().addUnsubscribe(id));
+        }
+    }
+
+    /** Sends the feedback that is for this link's subscriptions. */
+    void sendFeedback(List<FilterFeedback> allFeedback) {
+        SubscriptionCommands.Builder message = SubscriptionCommands.newBuilder();
+        for (FilterFeedback feedback : allFeedback) {
+            if (zones.containsKey(feedback.getSubscription())) {
+                message.addFeedback(feedback);
+            }
+        }
+        if (message.getFeedbackCount() > 0) {
+            send(message);
+        }
+    }
+
+    synchronized void close() {
+        if (!isClosed) {
+            isClosed = true;
+            commands.onError(Status.CANCELLED.asRuntimeException());
+        }
+    }
+
+    @Override
+    public void onNext(SealedBatches sealed) {
+        Map<Long, ZoneBatch> batches = new HashMap<>();
+        sealed.getBatchesList().forEach(batch -> batches.put(batch.getSubscription(), batch));
+        zones.forEach((id, zone) -> {
+            ZoneBatch batch = batches.getOrDefault(id, ZoneBatch.getDefaultInstance());
+            zone.receiveBatch(new CandidateBatch(
+                    new StreamId(sealed.getPartition(), sealed.getTerm(), id),
+                    batch.getSnapshot(),
+                    sealed.getSequence(),
+                    batch.getDependenciesCount() == 0 ? Map.of() : batch.getDependenciesMap(),
+                    batch.getChanges().isEmpty()
+                            ? SlotChanges.NONE
+                            : batch.getChanges().toByteArray()));
+        });
+    }
+
+    @Override
+    public void onError(Throwable error) {
+        isClosed = true;
+    }
+
+    @Override
+    public void onCompleted() {
+        isClosed = true;
+    }
+
+    private synchronized void send(SubscriptionCommands.Builder message) {
+        if (!isClosed) {
+            commands.onNext(message.build());
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.proto.FilterFeedback;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Subscribes every zone to every node that hosts a partition. Whichever leads a partition then streams it, so a
+ * coordinator needs no leader discovery. Thread-safe.
+ */
+final class PartitionLinks {
+    private final PeerChannels channels;
+    private final AtomicLong lastSubscriptionId = new AtomicLong();
+    private final Map<Integer, PartitionLink> links = new ConcurrentHashMap<>();
+    private final Set<ZoneActor> zones = new HashSet<>();
+    private final Set<Integer> nodeIds = new HashSet<>();
+    private long viewVersion = -1;
+
+    PartitionLinks(PeerChannels channels) {
+        this.channels = channels;
+    }
+
+    /** Opens the links that are missing or broken, and closes those to nodes that no longer host a partition. */
+    synchronized void reconcile(ClusterView view) {
+        if (view.getVersion() != viewVersion) {
+            viewVersion = view.getVersion();
+            nodeIds.clear();
+            for (int partition = 0; partition < view.getPartitionCount(); partition++) {
+                nodeIds.addAll(view.getReplicaNodeIds(partition));
+            }
+        }
+        links.forEach((nodeId, link) -> {
+            if (link.isClosed() || !nodeIds.contains(nodeId)) {
+                link.close();
+                links.remove(nodeId);
+            }
+        });
+        for (int nodeId : nodeIds) {
+            if (!zones.isEmpty() && !links.containsKey(nodeId)) {
+                PartitionLink link = new PartitionLink(
+                        channels.getChannel(nodeId, PeerChannels.Lane.BULK), lastSubscriptionId::incrementAndGet);
+                links.put(nodeId, link);
+                link.subscribe(zones);
+            }
+        }
+    }
+
+    synchronized void subscribe(ZoneActor zone) {
+        zones.add(zone);
+        links.values().forEach(link -> link.subscribe(List.of(zone)));
+    }
+
+    synchronized void unsubscribe(ZoneActor zone) {
+        zones.remove(zone);
+        links.values().forEach(link -> link.unsubscribe(zone));
+    }
+
+    void resubscribe(long subscriptionId) {
+        links.values().forEach(link -> link.resubscribe(subscriptionId));
+    }
+
+    void sendFeedback(List<FilterFeedback> feedback) {
+        links.values().forEach(link -> link.sendFeedback(feedback));
+    }
+
+    void close() {
+        links.values().forEach(PartitionLink::close);
+    }
+}

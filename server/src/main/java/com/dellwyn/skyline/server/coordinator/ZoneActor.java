@@ -1,0 +1,216 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.api.ExplainResponse;
+import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.model.Messages;
+import com.dellwyn.skyline.server.peer.BoundedSender;
+import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
+import com.dellwyn.skyline.server.proto.FilterFeedback;
+import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.ZoneFrame;
+import com.dellwyn.skyline.server.proto.ZoneFrames;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.UnsafeByteOperations;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one {@link Zone} on the engine pool, one task at a time. Its methods are thread-safe and do not block. */
+final class ZoneActor implements Zone.Upstream {
+    private static final Logger LOG = LoggerFactory.getLogger(ZoneActor.class);
+
+    /**
+     * The property is for measurements. 0 turns feedback off, and 3 trades fewer refetches for more shipping; see
+     * journal/feedback.md.
+     */
+    private static final int RESERVE_DEPTH = Integer.getInteger("skyline.reserveDepth", Zone.DEFAULT_RESERVE_DEPTH);
+
+    private static final long LOAD_WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private final ZoneKey key;
+    private final Zone zone;
+    private final PartitionLinks links;
+    private final Executor executor;
+    private final Counter refetchCounter;
+    private final Timer tickTimer;
+    private final Timer commandTimer;
+    private final Queue<CandidateBatch> batches = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isTickQueued = new AtomicBoolean();
+    private final Map<BoundedSender<ZoneFrames>, GatewayQueries> gateways = new HashMap<>();
+    private final Map<CompletableFuture<ExplainResponse>, ExplainRecordRequest> explanations = new HashMap<>();
+    private final List<FilterFeedback> feedback = new ArrayList<>();
+
+    /** The zone instance and the published cut, which is empty before the first. */
+    private ZoneFrame header = ZoneFrame.newBuilder()
+            .setZoneInstance(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
+            .build();
+
+    private long windowStartNs = System.nanoTime();
+    private long busyNs;
+    private double utilization;
+    private volatile ZoneLoad load;
+    private volatile boolean hasFailed;
+
+    ZoneActor(ZoneKey key, int partitionCount, PartitionLinks links, Executor enginePool, MeterRegistry registry) {
+        this.key = key;
+        this.links = links;
+        executor = MoreExecutors.newSequentialExecutor(enginePool);
+        refetchCounter = registry.counter("skyline.refetches");
+        tickTimer = registry.timer("skyline.zone.ticks");
+        commandTimer = registry.timer("skyline.zone.commands");
+        load = ZoneLoad.newBuilder().setZone(key).build();
+        zone = new Zone(Messages.toTile(key.getTile()), partitionCount, RESERVE_DEPTH, this);
+    }
+
+    ZoneKey getKey() {
+        return key;
+    }
+
+    ZoneLoad getLoad() {
+        return load;
+    }
+
+    /** Returns whether a task threw. The zone's state is then unknown, so it publishes nothing more. */
+    boolean hasFailed() {
+        return hasFailed;
+    }
+
+    void receiveBatch(CandidateBatch batch) {
+        batches.add(batch);
+    }
+
+    void requestTick() {
+        if (isTickQueued.compareAndSet(false, true)) {
+            submit(tickTimer, this::runTick);
+        }
+    }
+
+    void openQuery(BoundedSender<ZoneFrames> sender, OpenQuery command) {
+        submit(commandTimer, () -> {
+            GatewayQueries queries = gateways.computeIfAbsent(sender, unused -> new GatewayQueries(zone, sender));
+            queries.addCommand(command);
+            queries.runCommands(this::isReached, header);
+        });
+    }
+
+    void closeQuery(BoundedSender<ZoneFrames> sender, long queryKey) {
+        submit(
+                commandTimer,
+                () -> gateways.computeIfPresent(sender, (unused, queries) -> {
+                    queries.closeQuery(queryKey);
+                    return queries.isEmpty() ? null : queries;
+                }));
+    }
+
+    /** Completes {@code result} at the first cut that reaches the request's min_cut, unless it is done before. */
+    void explainRecord(ExplainRecordRequest request, CompletableFuture<ExplainResponse> result) {
+        submit(commandTimer, () -> {
+            explanations.put(result, request);
+            runExplanations();
+        });
+    }
+
+    @Override
+    public void sendFeedback(StreamId stream, byte[] changes) {
+        feedback.add(FilterFeedback.newBuilder()
+                .setSubscription(stream.subscription())
+                .setPartition(stream.partition())
+                .setTerm(stream.term())
+                .setChanges(UnsafeByteOperations.unsafeWrap(changes))
+                .build());
+    }
+
+    @Override
+    public void resubscribe(StreamId stream) {
+        links.resubscribe(stream.subscription());
+    }
+
+    private void submit(Timer timer, Runnable task) {
+        executor.execute(() -> {
+            long startNs = System.nanoTime();
+            try {
+                if (!hasFailed) {
+                    task.run();
+                }
+            } catch (RuntimeException e) {
+                hasFailed = true;
+                LOG.error("Zone {} failed and will be rebuilt", key, e);
+            }
+            long elapsedNs = System.nanoTime() - startNs;
+            busyNs += elapsedNs;
+            timer.record(elapsedNs, TimeUnit.NANOSECONDS);
+        });
+    }
+
+    private void runTick() {
+        isTickQueued.set(false);
+        for (CandidateBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
+            zone.receiveBatch(batch);
+        }
+        long refetchCount = zone.getRefetchCount();
+        long[] cut = zone.advanceCut();
+        refetchCounter.increment((double) (zone.getRefetchCount() - refetchCount));
+        links.sendFeedback(feedback);
+        feedback.clear();
+        if (cut != null) {
+            header = header.toBuilder()
+                    .clearCut()
+                    .addAllCut(Arrays.stream(cut).boxed().toList())
+                    .build();
+            gateways.values().forEach(queries -> queries.publishCut(header));
+            gateways.values().forEach(queries -> queries.runCommands(this::isReached, header));
+        }
+        runExplanations();
+        updateLoad();
+    }
+
+    private void runExplanations() {
+        explanations.forEach((result, request) -> {
+            if (!result.isDone() && isReached(request.getMinCutList())) {
+                result.complete(Explainer.explainRecord(zone, header.getCutList(), request));
+            }
+        });
+        explanations.keySet().removeIf(CompletableFuture::isDone);
+    }
+
+    private boolean isReached(List<Long> minCut) {
+        return zone.isConsistent()
+                && IntStream.range(0, minCut.size())
+                        .allMatch(partition -> header.getCut(partition) >= minCut.get(partition));
+    }
+
+    private void updateLoad() {
+        long elapsedNs = System.nanoTime() - windowStartNs;
+        if (elapsedNs >= LOAD_WINDOW_NS) {
+            utilization = Math.min(1, (double) busyNs / elapsedNs);
+            windowStartNs += elapsedNs;
+            busyNs = 0;
+        }
+        load = load.toBuilder()
+                .setReady(header.getCutCount() > 0)
+                .setQueryCount(zone.getQueryCount())
+                .setCandidateCount(zone.getCandidateCount())
+                .setFilterCount(zone.getFilterCount())
+                .setUtilization(utilization)
+                .build();
+    }
+}

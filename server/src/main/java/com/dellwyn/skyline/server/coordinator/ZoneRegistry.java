@@ -1,0 +1,107 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** The zones of one coordinator. A zone starts at its first use, and stays warm while it is assigned. Thread-safe. */
+final class ZoneRegistry {
+    /** The property is for measurements; see journal/ticks.md. */
+    private static final long TICK_MS = Long.getLong("skyline.publishIntervalMs", 50);
+
+    private static final long UNASSIGNED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Equipment names are free text, so their zones cannot stay warm for ever. */
+    private static final long EQUIPMENT_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(10);
+
+    private final int nodeId;
+    private final Supplier<ClusterView> views;
+    private final PartitionLinks links;
+    private final Executor enginePool;
+    private final ScheduledExecutorService timer;
+    private final MeterRegistry registry;
+    private final Map<ZoneKey, Entry> entries = new HashMap<>();
+
+    private static final class Entry {
+        final ZoneActor actor;
+        final Future<?> ticks;
+        int userCount;
+        long lastUseNs = System.nanoTime();
+
+        Entry(ZoneActor actor, Future<?> ticks) {
+            this.actor = actor;
+            this.ticks = ticks;
+        }
+    }
+
+    ZoneRegistry(
+            int nodeId,
+            Supplier<ClusterView> views,
+            PartitionLinks links,
+            Executor enginePool,
+            ScheduledExecutorService timer,
+            MeterRegistry registry) {
+        this.nodeId = nodeId;
+        this.views = views;
+        this.links = links;
+        this.enginePool = enginePool;
+        this.timer = timer;
+        this.registry = registry;
+    }
+
+    /** Returns the zone, which stays until it is released. */
+    synchronized ZoneActor acquireZone(ZoneKey key) {
+        Entry entry = entries.computeIfAbsent(key, this::startZone);
+        entry.userCount++;
+        return entry.actor;
+    }
+
+    synchronized void releaseZone(ZoneActor actor) {
+        Entry entry = entries.get(actor.getKey());
+        if (entry != null && entry.actor.equals(actor)) {
+            entry.userCount--;
+            entry.lastUseNs = System.nanoTime();
+        }
+    }
+
+    synchronized List<ZoneLoad> getLoads() {
+        return entries.values().stream().map(entry -> entry.actor.getLoad()).toList();
+    }
+
+    /** Starts the zones that control is warming, and stops those that failed or are no longer needed. */
+    synchronized void reconcile(ClusterView view) {
+        view.getWarmingZones(nodeId).forEach(key -> releaseZone(acquireZone(key)));
+        entries.values().removeIf(entry -> {
+            boolean stops = entry.actor.hasFailed() || isExpired(entry, view);
+            if (stops) {
+                entry.ticks.cancel(false);
+                links.unsubscribe(entry.actor);
+            }
+            return stops;
+        });
+    }
+
+    private boolean isExpired(Entry entry, ClusterView view) {
+        ZoneKey key = entry.actor.getKey();
+        long idleNs = entry.userCount > 0 ? 0 : System.nanoTime() - entry.lastUseNs;
+        return (idleNs > UNASSIGNED_TIMEOUT_NS && !view.isZoneAssigned(key, nodeId))
+                || (idleNs > EQUIPMENT_TIMEOUT_NS && !key.getEquipment().isEmpty());
+    }
+
+    private Entry startZone(ZoneKey key) {
+        ZoneActor actor = new ZoneActor(key, views.get().getPartitionCount(), links, enginePool, registry);
+        links.subscribe(actor);
+        long phaseMs = ThreadLocalRandom.current().nextLong(TICK_MS);
+        return new Entry(actor, timer.scheduleAtFixedRate(actor::requestTick, phaseMs, TICK_MS, TimeUnit.MILLISECONDS));
+    }
+}
