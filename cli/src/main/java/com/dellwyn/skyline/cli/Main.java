@@ -1,0 +1,134 @@
+package com.dellwyn.skyline.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dellwyn.skyline.cli.output.Terminal;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.Locale;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.logging.LogManager;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The entry point of the command line. It turns every failure into one line on standard error and an exit code. */
+@Command(
+        name = "skyline",
+        description = "Finds the trucks that no other truck beats on distance, price, rating and hours left.",
+        subcommands = {
+            QueryCommand.class,
+            WatchCommand.class,
+            ExplainCommand.class,
+            ImportCommand.class,
+            ExportCommand.class,
+            StatusCommand.class,
+            DrainCommand.class,
+            HelpCommand.class
+        })
+public final class Main {
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean versionRequested;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        Locale.setDefault(Locale.ROOT);
+        if (arguments.length == 0 || !(arguments[0].equals("node") || arguments[0].equals("bench"))) {
+            // These commands report their own failures, and start faster without a logging framework.
+            System.setProperty("slf4j.provider", "org.slf4j.helpers.NOP_FallbackServiceProvider");
+            System.setProperty("slf4j.internal.verbosity", "WARN");
+            LogManager.getLogManager().reset();
+        }
+        // Unlike System.out, this writer reports a closed pipe through checkError.
+        var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+        var commandLine = new CommandLine(new Main())
+                .setOut(out)
+                .setErr(new PrintWriter(System.err, true, UTF_8))
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setUsageHelpWidth(110)
+                .setUsageHelpLongOptionsMaxWidth(32)
+                .setParameterExceptionHandler(Main::reportUsageError)
+                .setExecutionExceptionHandler(Main::reportFailure);
+        commandLine
+                .getCommandSpec()
+                .version("skyline " + Main.class.getPackage().getImplementationVersion());
+        addHelpOptions(commandLine);
+        int exitCode = commandLine.execute(arguments);
+        out.flush();
+        System.exit(exitCode);
+    }
+
+    private static void addHelpOptions(CommandLine command) {
+        if (command.getCommandSpec().findOption("--help") == null) {
+            command.getCommandSpec()
+                    .addOption(OptionSpec.builder("-h", "--help")
+                            .usageHelp(true)
+                            .description("Show this help.")
+                            .build());
+        }
+        command.getCommandSpec().usageMessage().sortOptions(false).sortSynopsis(false);
+        command.getSubcommands().values().forEach(Main::addHelpOptions);
+    }
+
+    private static int reportUsageError(ParameterException error, String[] arguments) {
+        CommandLine command = error.getCommandLine();
+        if (!command.getSubcommands().isEmpty() && !(error instanceof UnmatchedArgumentException)) {
+            command.usage(command.getErr());
+        }
+        String helpCommand = command.getCommandSpec().qualifiedName() + " --help";
+        printError(command, error.getMessage() + " (see '" + helpCommand + "')");
+        return ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Exception failure, CommandLine command, ParseResult parseResult) {
+        Throwable cause = unwrapFailure(failure);
+        printError(command, describeFailure(cause));
+        if (System.getenv("SKYLINE_DEBUG") != null) {
+            failure.printStackTrace(command.getErr());
+        }
+        boolean isBadInput = cause instanceof IllegalArgumentException
+                || Status.fromThrowable(cause).getCode() == Status.Code.INVALID_ARGUMENT;
+        return isBadInput ? ExitCode.USAGE : ExitCode.SOFTWARE;
+    }
+
+    private static Throwable unwrapFailure(Throwable failure) {
+        boolean isWrapper = failure instanceof CompletionException
+                || failure instanceof ExecutionException
+                || failure instanceof UncheckedIOException;
+        Throwable cause = failure.getCause();
+        return isWrapper && cause != null ? unwrapFailure(cause) : failure;
+    }
+
+    private static String describeFailure(Throwable failure) {
+        String message = failure.getMessage();
+        return switch (failure) {
+            case NoSuchFileException e -> e.getFile() + ": no such file or directory";
+            case AccessDeniedException e -> e.getFile() + ": permission denied";
+            case FileAlreadyExistsException e -> e.getFile() + ": a file with this name exists";
+            case StatusRuntimeException e
+            when e.getStatus().getCode() == Status.Code.UNAUTHENTICATED ->
+                message + " (pass --token-file, or set SKYLINE_TOKEN)";
+            default -> message == null ? failure.toString() : message;
+        };
+    }
+
+    private static void printError(CommandLine command, String message) {
+        command.getErr().println("skyline: " + Terminal.escapeText(message.replaceAll("\\s*\\n\\s*", " ")));
+    }
+}

@@ -1,0 +1,32 @@
+package com.dellwyn.skyline.cli;
+
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.SkylineResponse;
+import com.dellwyn.skyline.cli.output.AnswerTable;
+import com.dellwyn.skyline.cli.output.Json;
+import com.dellwyn.skyline.client.SkylineClient;
+import java.io.PrintWriter;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "query", description = "Print the answer for a pickup once.")
+final class QueryCommand extends ClientCommand {
+    @Mixin
+    QueryOptions query = new QueryOptions();
+
+    @Override
+    void runWithClient(SkylineClient client, PrintWriter out) {
+        int rowLimit = query.getRowLimit(Integer.MAX_VALUE);
+        SkylineResponse answer = client.querySkyline(query.toRequest());
+        if (query.json) {
+            out.println(Json.formatMessage(answer));
+            return;
+        }
+        List<Member> shown = query.order.selectMembers(answer.getTrucksList(), rowLimit);
+        if (!shown.isEmpty()) {
+            out.println(String.join("\n", AnswerTable.formatMembers(shown, "PROBABILITY")));
+        }
+        out.println(AnswerTable.formatSummary(shown.size(), answer.getTrucksCount(), answer.getStale()));
+    }
+}

@@ -1,0 +1,75 @@
+package com.dellwyn.skyline.cli.output;
+
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.Truck;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/** Formats members that have details as a table. */
+public final class AnswerTable {
+    private static final MathContext PROBABILITY_PRECISION = new MathContext(4);
+
+    /** A sort key. The best value comes first. */
+    public enum Order {
+        DISTANCE(Member::getExpectedDistanceMiles),
+        PROBABILITY(member -> -member.getProbability()),
+        PRICE(member -> member.getTruck().getPricePerMile()),
+        RATING(member -> -member.getTruck().getRating()),
+        HOURS(member -> -member.getTruck().getHoursLeft());
+
+        @SuppressWarnings("ImmutableEnumChecker") // The functions are stateless.
+        private final ToDoubleFunction<Member> key;
+
+        Order(ToDoubleFunction<Member> key) {
+            this.key = key;
+        }
+
+        public List<Member> selectMembers(Collection<Member> members, int limit) {
+            return members.stream()
+                    .sorted(Comparator.comparingDouble(key)
+                            .thenComparingDouble(Member::getExpectedDistanceMiles)
+                            .thenComparing(Member::getTruckId))
+                    .limit(limit)
+                    .toList();
+        }
+    }
+
+    private AnswerTable() {}
+
+    public static List<String> formatMembers(List<Member> members, String probabilityHeader) {
+        var table = new Table("TRUCK", ">" + probabilityHeader, ">MILES", ">$/MILE", ">RATING", ">HOURS", "EQUIPMENT");
+        for (Member member : members) {
+            Truck truck = member.getTruck();
+            table.addRow(
+                    member.getTruckId(),
+                    formatProbability(member.getProbability()),
+                    "%,.2f".formatted(member.getExpectedDistanceMiles()),
+                    "%.3f".formatted(truck.getPricePerMile()),
+                    "%.2f".formatted(truck.getRating()),
+                    "%.2f".formatted(truck.getHoursLeft()),
+                    truck.getEquipment().isEmpty() ? "-" : truck.getEquipment());
+        }
+        return table.formatLines();
+    }
+
+    /** Returns up to four significant digits, so that a small probability is not shown as 0. */
+    public static String formatProbability(double probability) {
+        return BigDecimal.valueOf(probability)
+                .round(PROBABILITY_PRECISION)
+                .stripTrailingZeros()
+                .toString();
+    }
+
+    public static String formatSummary(int shownCount, int memberCount, boolean stale) {
+        String count = "%,d %s".formatted(memberCount, memberCount == 1 ? "truck" : "trucks");
+        return (shownCount < memberCount ? "%,d of %s".formatted(shownCount, count) : count) + formatStale(stale);
+    }
+
+    public static String formatStale(boolean stale) {
+        return stale ? ". STALE: recent updates may be missing" : "";
+    }
+}

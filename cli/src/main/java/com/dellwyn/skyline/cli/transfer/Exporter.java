@@ -1,0 +1,71 @@
+package com.dellwyn.skyline.cli.transfer;
+
+import com.dellwyn.skyline.api.ExportPage;
+import com.dellwyn.skyline.cli.output.ProgressBar;
+import com.dellwyn.skyline.client.SkylineClient;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** Writes one export of the fleet. */
+public final class Exporter {
+    private final SkylineClient client;
+    private final FileFormat format;
+    private final ProgressBar progress;
+    private long truckCount;
+    private long expectedTruckCount;
+
+    public Exporter(SkylineClient client, FileFormat format, ProgressBar progress) {
+        this.client = client;
+        this.format = format;
+        this.progress = progress;
+    }
+
+    /** Returns the number of trucks. A failed export leaves an existing {@code file} as it was. */
+    public long exportToFile(Path file) throws IOException {
+        if (Files.exists(file) && !Files.isRegularFile(file)) {
+            try (OutputStream output = Files.newOutputStream(file)) {
+                return exportToStream(output);
+            }
+        }
+        Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+        Path directory = target.resolveSibling(".").toRealPath();
+        Path temporaryFile = Files.createTempFile(directory, ".export", ".tmp");
+        temporaryFile.toFile().deleteOnExit();
+        try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+            exportToStream(Channels.newOutputStream(channel));
+            channel.force(true);
+        }
+        Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+        return truckCount;
+    }
+
+    /** Returns the number of trucks. */
+    public long exportToStream(OutputStream output) throws IOException {
+        var writer = new FleetWriter(format, output);
+        client.exportFleet(page -> writePage(writer, page));
+        writer.writeTrucks(List.of());
+        if (truckCount != expectedTruckCount) {
+            throw new IOException("the export has " + truckCount + " trucks; expected " + expectedTruckCount);
+        }
+        return truckCount;
+    }
+
+    private void writePage(FleetWriter writer, ExportPage page) {
+        try {
+            writer.writeTrucks(page.getTrucksList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        truckCount += page.getTrucksCount();
+        expectedTruckCount = page.getTotalTruckCount();
+        progress.showProgress((double) truckCount / expectedTruckCount, truckCount, "trucks");
+    }
+}

@@ -1,0 +1,26 @@
+package com.dellwyn.skyline.cli.transfer;
+
+import java.nio.charset.Charset;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the user states about a file.
+ *
+ * @param format null to decide by the first character
+ * @param encoding applies unless the file has a byte order mark
+ * @param timeZone the zone of times without an offset, which are errors if it is null
+ * @param timeFormat a {@link java.time.format.DateTimeFormatter} pattern that replaces RFC 3339
+ */
+public record ImportOptions(
+        @Nullable FileFormat format,
+        Charset encoding,
+        @Nullable ZoneId timeZone,
+        @Nullable String timeFormat,
+        List<String> ignoredColumns) {
+
+    boolean isIgnored(String columnName) {
+        return ignoredColumns.stream().map(Column::normalizeName).anyMatch(Column.normalizeName(columnName)::equals);
+    }
+}

@@ -1,0 +1,128 @@
+package com.dellwyn.skyline.cli.transfer;
+
+import com.dellwyn.skyline.api.Update;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** Reads one update per line, in the form of the HTTP API or with a plain lat and lon, and passes each on at once. */
+final class JsonLinesReader {
+    private static final JsonFactory JSON = new JsonFactory();
+    private static final String FIXES_KEY = "fixes";
+    private static final Set<Column> FIX_COLUMNS = EnumSet.of(Column.LAT, Column.LON, Column.WEIGHT);
+
+    private final ImportOptions options;
+    private final RowParser rowParser;
+    private final UpdateSink sink;
+
+    JsonLinesReader(ImportOptions options, RowParser rowParser, UpdateSink sink) {
+        this.options = options;
+        this.rowParser = rowParser;
+        this.sink = sink;
+    }
+
+    void readLines(BufferedReader reader) throws IOException {
+        long lineNumber = 0;
+        for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+            lineNumber++;
+            String text = SpreadsheetText.trimCell(line);
+            if (text.isEmpty()) {
+                continue;
+            }
+            if (text.equals("{") || text.startsWith("[")) {
+                throw new IllegalArgumentException("line " + lineNumber + ": a JSON array or a multi-line object starts"
+                        + " here; expected JSON Lines, with one object per line");
+            }
+            try (JsonParser parser = JSON.createParser(text)) {
+                sink.onUpdate(lineNumber, parseUpdate(parser));
+            } catch (BadValueException e) {
+                sink.onError(lineNumber, e.getMessage());
+            } catch (JsonProcessingException e) {
+                String position = e.getLocation() == null ? "" : " at column " + e.getLocation().getColumnNr();
+                sink.onError(
+                        lineNumber,
+                        "malformed JSON" + position + ": "
+                                + e.getOriginalMessage().replaceFirst("(?s) \\((start marker|for ).*", ""));
+            }
+        }
+    }
+
+    private Update parseUpdate(JsonParser parser) throws IOException, BadValueException {
+        if (parser.nextToken() != JsonToken.START_OBJECT) {
+            throw new BadValueException("the line is not a JSON object");
+        }
+        rowParser.startRow();
+        Set<Column> seenFields = EnumSet.noneOf(Column.class);
+        boolean hasFixes = false;
+        for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+            parser.nextToken();
+            if (!key.equalsIgnoreCase(FIXES_KEY)) {
+                parseField(parser, key, seenFields, false);
+            } else if (hasFixes) {
+                throw new BadValueException("fixes is given twice");
+            } else if (parser.currentToken() != JsonToken.VALUE_NULL) {
+                hasFixes = true;
+                parseFixes(parser);
+            }
+        }
+        if (hasFixes && (seenFields.contains(Column.LAT) || seenFields.contains(Column.LON))) {
+            throw new BadValueException("the line has both fixes and a plain lat or lon; expected one of them");
+        }
+        if (parser.nextToken() != null) {
+            throw new BadValueException("text follows the object; expected one object per line");
+        }
+        return rowParser.finishRow().build();
+    }
+
+    private void parseFixes(JsonParser parser) throws IOException, BadValueException {
+        if (parser.currentToken() == JsonToken.START_ARRAY) {
+            int fixCount = 0;
+            while (parser.nextToken() == JsonToken.START_OBJECT) {
+                Set<Column> seenFields = EnumSet.noneOf(Column.class);
+                for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+                    parser.nextToken();
+                    parseField(parser, key, seenFields, true);
+                }
+                rowParser.finishFix();
+                if (rowParser.getPartialRow().getFixesCount() != ++fixCount) {
+                    throw new BadValueException("fixes[" + (fixCount - 1) + "] is empty; a fix needs lat and lon");
+                }
+            }
+            if (parser.currentToken() == JsonToken.END_ARRAY && fixCount > 0) {
+                return;
+            }
+        }
+        throw new BadValueException("fixes is malformed; expected an array of 1 to 32 objects with lat and lon");
+    }
+
+    private void parseField(JsonParser parser, String key, Set<Column> seenFields, boolean isInFix)
+            throws IOException, BadValueException {
+        if (!options.ignoredColumns().isEmpty() && options.isIgnored(key)) {
+            parser.skipChildren();
+            return;
+        }
+        Column column = Column.findByName(key);
+        if (column == null || (isInFix ? !FIX_COLUMNS.contains(column) : column == Column.WEIGHT)) {
+            throw new BadValueException("field " + BadValueException.quoteValue(key) + " is unknown "
+                    + (isInFix ? "in a fix" : "in an update") + "; correct it, or name it in --ignore-columns");
+        }
+        if (parser.currentToken() == JsonToken.VALUE_NULL) {
+            return;
+        }
+        if (!seenFields.add(column.getField())) {
+            throw new BadValueException(column.fieldName + " is given twice");
+        }
+        boolean isText = column == Column.TRUCK_ID || column == Column.EQUIPMENT;
+        String text = isText ? parser.getText() : SpreadsheetText.trimCell(parser.getText());
+        boolean isMisplacedBoolean = parser.currentToken().isBoolean() && column != Column.REMOVE;
+        if (!parser.currentToken().isScalarValue() || isMisplacedBoolean || (text.isEmpty() && !isText)) {
+            throw new BadValueException(column.fieldName, text, "expected " + (isText ? "a string" : "a single value"));
+        }
+        rowParser.setValue(column, text);
+    }
+}

@@ -1,0 +1,122 @@
+package com.dellwyn.skyline.cli.transfer;
+
+import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateOrBuilder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The CSV rows of one truck at one time, which form one update. It is compact, because a whole file is held. */
+final class RowGroup {
+    private static final int MAX_FIX_COUNT = 32;
+    private static final int VALUES_PER_FIX = 3;
+    private static final double[] NO_FIXES = {};
+
+    /** The time of rows that have none. They sort last, and are stamped when they are sent. */
+    static final long NO_TIME = Long.MAX_VALUE;
+
+    record Key(String truckId, long timeMs) implements Comparable<Key> {
+        static Key of(UpdateOrBuilder row) {
+            return new Key(row.getTruckId(), row.hasObservedAtMs() ? row.getObservedAtMs() : NO_TIME);
+        }
+
+        /** An order bounds the cost of colliding keys in a hash map. */
+        @Override
+        public int compareTo(Key other) {
+            return timeMs != other.timeMs ? Long.compare(timeMs, other.timeMs) : truckId.compareTo(other.truckId);
+        }
+    }
+
+    final Key key;
+    final long lineNumber;
+    boolean rejected;
+
+    // NaN stands for an absent value.
+    private double pricePerMile = Double.NaN;
+    private double rating = Double.NaN;
+    private double hoursLeft = Double.NaN;
+    private @Nullable String equipment;
+    private boolean remove;
+    private double[] fixValues = NO_FIXES;
+    private int fixValueCount;
+
+    RowGroup(Key key, long lineNumber) {
+        this.key = key;
+        this.lineNumber = lineNumber;
+    }
+
+    void addRow(UpdateOrBuilder row) throws BadValueException {
+        if (row.hasPricePerMile()) {
+            pricePerMile = mergeNumber(Column.PRICE_PER_MILE, pricePerMile, row.getPricePerMile());
+        }
+        if (row.hasRating()) {
+            rating = mergeNumber(Column.RATING, rating, row.getRating());
+        }
+        if (row.hasHoursLeft()) {
+            hoursLeft = mergeNumber(Column.HOURS_LEFT, hoursLeft, row.getHoursLeft());
+        }
+        if (row.hasEquipment()) {
+            if (equipment == null) {
+                equipment = row.getEquipment().intern();
+            } else if (!equipment.equals(row.getEquipment()) && !Column.normalizeName(equipment).equals(Column.normalizeName(row.getEquipment()))) {
+                throw createConflict(Column.EQUIPMENT, equipment, row.getEquipment());
+            }
+        }
+        remove |= row.getRemove();
+        if (row.getFixesCount() > 0) {
+            addFix(row.getFixes(0));
+        }
+    }
+
+    Update toUpdate() {
+        Update.Builder update = Update.newBuilder().setTruckId(key.truckId).setRemove(remove);
+        if (key.timeMs != NO_TIME) {
+            update.setObservedAtMs(key.timeMs);
+        }
+        if (!Double.isNaN(pricePerMile)) {
+            update.setPricePerMile(pricePerMile);
+        }
+        if (!Double.isNaN(rating)) {
+            update.setRating(rating);
+        }
+        if (!Double.isNaN(hoursLeft)) {
+            update.setHoursLeft(hoursLeft);
+        }
+        if (equipment != null) {
+            update.setEquipment(equipment);
+        }
+        for (int index = 0; index < fixValueCount; index += VALUES_PER_FIX) {
+            Fix.Builder fix = Fix.newBuilder().setLat(fixValues[index]).setLon(fixValues[index + 1]);
+            update.addFixes(Double.isNaN(fixValues[index + 2]) ? fix : fix.setWeight(fixValues[index + 2]));
+        }
+        return update.build();
+    }
+
+    private void addFix(Fix fix) throws BadValueException {
+        if (fixValueCount == MAX_FIX_COUNT * VALUES_PER_FIX) {
+            throw new BadValueException("the truck has more than " + MAX_FIX_COUNT + " fixes at one time");
+        }
+        if (fixValueCount == fixValues.length) {
+            fixValues = Arrays.copyOf(fixValues, Math.max(VALUES_PER_FIX, 2 * fixValueCount));
+        }
+        fixValues[fixValueCount++] = fix.getLat();
+        fixValues[fixValueCount++] = fix.getLon();
+        fixValues[fixValueCount++] = fix.hasWeight() ? fix.getWeight() : Double.NaN;
+    }
+
+    private double mergeNumber(Column column, double earlier, double value) throws BadValueException {
+        if (!Double.isNaN(earlier) && earlier != value) {
+            throw createConflict(column, String.valueOf(earlier), String.valueOf(value));
+        }
+        return value;
+    }
+
+    private BadValueException createConflict(Column column, String earlier, String value) {
+        return new BadValueException(
+                column.fieldName,
+                value,
+                "an earlier row of this truck, from line " + lineNumber + " on, has "
+                        + BadValueException.quoteValue(earlier)
+                        + ": make them equal, or give the rows different observed_at times");
+    }
+}

@@ -1,0 +1,79 @@
+package com.dellwyn.skyline.cli.transfer;
+
+import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.api.Update;
+import java.util.Locale;
+
+/** Builds the update of one row or one JSON line from its values, in any order. Not thread-safe. */
+final class RowParser {
+    private final TimeParser timeParser;
+    private final Update.Builder update = Update.newBuilder();
+    private final Fix.Builder fix = Fix.newBuilder();
+
+    RowParser(ImportOptions options) {
+        timeParser = new TimeParser(options.timeFormat(), options.timeZone());
+    }
+
+    void startRow() {
+        update.clear();
+        fix.clear();
+    }
+
+    /** Sets a field. {@code text} is trimmed unless it is a truck id, and is empty only if it is text. */
+    void setValue(Column column, String text) throws BadValueException {
+        switch (column) {
+            case TRUCK_ID -> update.setTruckId(requireValidText(column, text));
+            case EQUIPMENT -> update.setEquipment(requireValidText(column, text));
+            case PRICE_PER_MILE -> update.setPricePerMile(NumberParser.parseNumber(column, text));
+            case RATING -> update.setRating(NumberParser.parseNumber(column, text));
+            case HOURS_LEFT -> update.setHoursLeft(NumberParser.parseNumber(column, text));
+            case LAT -> fix.setLat(NumberParser.parseNumber(column, text));
+            case LON -> fix.setLon(NumberParser.parseNumber(column, text));
+            case WEIGHT -> fix.setWeight(NumberParser.parseNumber(column, text));
+            case OBSERVED_AT, OBSERVED_AT_MS -> update.setObservedAtMs(timeParser.parseTimeMs(column, text));
+            case REMOVE -> update.setRemove(parseBoolean(column, text));
+        }
+    }
+
+    /** Adds the fix whose values have been set since the last one, if there are any. */
+    void finishFix() throws BadValueException {
+        if (fix.hasLat() && fix.hasLon()) {
+            update.addFixes(fix.build());
+            fix.clear();
+        } else if (fix.hasLat() || fix.hasLon() || fix.hasWeight()) {
+            throw new BadValueException((fix.hasLat() ? "lon" : "lat") + " is missing; a fix needs lat and lon");
+        }
+    }
+
+    /** Returns the row's values, which stay valid until {@link #startRow}. */
+    Update.Builder finishRow() throws BadValueException {
+        if (update.getTruckId().isEmpty()) {
+            throw new BadValueException("truck_id is missing");
+        }
+        finishFix();
+        return update;
+    }
+
+    /** Returns the values that have been set so far, also after a failure. */
+    Update.Builder getPartialRow() {
+        return update;
+    }
+
+    private static String requireValidText(Column column, String text) throws BadValueException {
+        if (text.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+            throw new BadValueException(
+                    column.fieldName,
+                    text.replace(FleetReader.MALFORMED_INPUT_MARKER, "?"),
+                    "it is not valid text in the file's encoding: save the file as UTF-8, or pass --encoding");
+        }
+        return text;
+    }
+
+    private static boolean parseBoolean(Column column, String text) throws BadValueException {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true", "yes", "y", "1" -> true;
+            case "false", "no", "n", "0" -> false;
+            default -> throw new BadValueException(column.fieldName, text, "expected true or false");
+        };
+    }
+}

@@ -1,0 +1,115 @@
+package com.dellwyn.skyline.cli.transfer;
+
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Parses RFC 3339 and epoch times. It refuses a time that has more than one reading. Not thread-safe. */
+final class TimeParser {
+    private static final Pattern NUMBER = Pattern.compile("-?\\d{1,18}([.,]\\d{1,9})?([eE]\\+?\\d{1,2})?");
+    // Smaller numbers are spreadsheet serial dates or yyyymmdd more often than times before 1973.
+    private static final double MIN_EPOCH_SECONDS = 1e8;
+    private static final double MIN_EPOCH_MS = 1e11;
+    private static final DateTimeFormatter YEAR_FIRST = new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .appendValue(ChronoField.YEAR, 4)
+            .appendPattern("[-M-d][/M/d][.M.d]['T'][ ]H:mm[:ss]")
+            .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+            .appendPattern("[ ]['UTC']['GMT'][XXX][XX][X]")
+            .toFormatter(Locale.US)
+            .withResolverStyle(ResolverStyle.STRICT);
+
+    private final DateTimeFormatter formatter;
+    private final @Nullable String pattern;
+    private final @Nullable ZoneId defaultZone;
+    // Consecutive rows of one truck repeat their time.
+    private @Nullable String lastText;
+    private long lastTimeMs;
+
+    TimeParser(@Nullable String pattern, @Nullable ZoneId defaultZone) {
+        this.pattern = pattern;
+        this.defaultZone = defaultZone;
+        formatter = pattern == null ? YEAR_FIRST : createFormatter(pattern);
+    }
+
+    long parseTimeMs(Column column, String text) throws BadValueException {
+        if (pattern == null && text.indexOf(':') < 0 && NUMBER.matcher(text).matches()) {
+            return parseEpoch(column, text);
+        }
+        if (!text.equals(lastText)) {
+            lastTimeMs = parseDateTime(column, text);
+            lastText = text;
+        }
+        return lastTimeMs;
+    }
+
+    private static long parseEpoch(Column column, String text) throws BadValueException {
+        var number = new BigDecimal(text.replace(',', '.'));
+        if (number.scale() < 0 || number.abs().doubleValue() > 1e18) {
+            throw new BadValueException(
+                    column.fieldName, text, "its last digits are missing; save the column as text or as an integer");
+        }
+        if (column == Column.OBSERVED_AT_MS || number.doubleValue() >= MIN_EPOCH_MS) {
+            return number.longValue();
+        }
+        if (number.doubleValue() < MIN_EPOCH_SECONDS) {
+            throw new BadValueException(
+                    column.fieldName, text, "expected RFC 3339, or epoch seconds or milliseconds after 1973");
+        }
+        return number.movePointRight(3).longValue();
+    }
+
+    private long parseDateTime(Column column, String text) throws BadValueException {
+        try {
+            TemporalAccessor parsed = formatter.parse(text);
+            var localTime = LocalDateTime.of(LocalDate.from(parsed), LocalTime.from(parsed));
+            ZoneId zone = parsed.query(TemporalQueries.zone());
+            if (zone == null) {
+                String upperCase = text.toUpperCase(Locale.ROOT);
+                zone = upperCase.endsWith("UTC") || upperCase.endsWith("GMT") ? ZoneOffset.UTC : defaultZone;
+            }
+            if (zone == null) {
+                throw new BadValueException(column.fieldName, text, "it has no UTC offset: add one, or pass --time-zone");
+            }
+            List<ZoneOffset> offsets = zone.getRules().getValidOffsets(localTime);
+            if (offsets.size() != 1) {
+                throw new BadValueException(
+                        column.fieldName, text, "it falls in a clock change of " + zone + ": add a UTC offset");
+            }
+            return localTime.toInstant(offsets.getFirst()).toEpochMilli();
+        } catch (DateTimeException | ArithmeticException e) {
+            String expectation = pattern != null
+                    ? "expected a date and a time in the pattern " + pattern
+                    : "expected RFC 3339, such as 2026-01-31T08:15:00Z, or an epoch time; for another form pass"
+                            + " --time-format";
+            throw new BadValueException(column.fieldName, text, expectation);
+        }
+    }
+
+    private static DateTimeFormatter createFormatter(String pattern) {
+        try {
+            return new DateTimeFormatterBuilder()
+                    .parseCaseInsensitive()
+                    .appendPattern(pattern)
+                    .parseDefaulting(ChronoField.ERA, 1)
+                    .toFormatter(Locale.US)
+                    .withResolverStyle(ResolverStyle.STRICT);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("--time-format is \"" + pattern + "\": " + e.getMessage(), e);
+        }
+    }
+}

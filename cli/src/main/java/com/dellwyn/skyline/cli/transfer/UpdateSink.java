@@ -1,0 +1,17 @@
+package com.dellwyn.skyline.cli.transfer;
+
+import com.dellwyn.skyline.api.Update;
+
+/** Receives what a file holds. Line numbers start at 1. */
+interface UpdateSink {
+    /** Receives an update whose first row is at {@code lineNumber}. */
+    void onUpdate(long lineNumber, Update update);
+
+    void onError(long lineNumber, String message);
+
+    /** Receives a remark that is not an error. */
+    default void onNote(String message) {}
+
+    /** Reports that {@code count} of the {@code totalCount} updates of a file that was read whole have been passed. */
+    default void onBufferedProgress(long count, long totalCount) {}
+}
