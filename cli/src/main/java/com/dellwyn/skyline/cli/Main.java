@@ -3,6 +3,8 @@ package com.dellwyn.skyline.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dellwyn.skyline.cli.output.Terminal;
+import com.dellwyn.skyline.server.launch.LaunchException;
+import com.dellwyn.skyline.server.node.ConfigException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.FileDescriptor;
@@ -31,6 +33,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
         name = "skyline",
         description = "Finds the trucks that no other truck beats on distance, price, rating and hours left.",
         subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            NodeCommand.class,
             QueryCommand.class,
             WatchCommand.class,
             ExplainCommand.class,
@@ -38,6 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ExportCommand.class,
             StatusCommand.class,
             DrainCommand.class,
+            CredentialsCommand.class,
             HelpCommand.class
         })
 public final class Main {
@@ -98,11 +104,17 @@ public final class Main {
 
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parseResult) {
         Throwable cause = unwrapFailure(failure);
-        printError(command, describeFailure(cause));
+        if (cause instanceof LaunchException) {
+            // Its further lines are the end of a node's log.
+            describeFailure(cause).lines().forEach(line -> printError(command, line));
+        } else {
+            printError(command, describeFailure(cause));
+        }
         if (System.getenv("SKYLINE_DEBUG") != null) {
             failure.printStackTrace(command.getErr());
         }
         boolean isBadInput = cause instanceof IllegalArgumentException
+                || cause instanceof ConfigException
                 || Status.fromThrowable(cause).getCode() == Status.Code.INVALID_ARGUMENT;
         return isBadInput ? ExitCode.USAGE : ExitCode.SOFTWARE;
     }
@@ -129,6 +141,6 @@ public final class Main {
     }
 
     private static void printError(CommandLine command, String message) {
-        command.getErr().println("skyline: " + Terminal.escapeText(message.replaceAll("\\s*\\n\\s*", " ")));
+        command.getErr().println("skyline: " + Terminal.escapeText(message));
     }
 }

@@ -6,6 +6,8 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Converts an option's number of seconds to a duration. */
 final class Seconds implements ITypeConverter<Duration> {
+    static final Duration UNLIMITED = Duration.ofDays(36_500);
+
     @Override
     public Duration convert(String text) {
         if (!text.matches("\\d{1,8}(\\.\\d{1,3})?") || Double.parseDouble(text) == 0) {

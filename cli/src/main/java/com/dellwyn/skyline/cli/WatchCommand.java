@@ -31,7 +31,7 @@ final class WatchCommand extends ClientCommand {
             paramLabel = "SECONDS",
             converter = Seconds.class,
             description = "Stop this long after the first answer. Default: run until interrupted.")
-    Duration duration = Duration.ofDays(36_500);
+    Duration duration = Seconds.UNLIMITED;
 
     private final WatchFrame.Builder lastFrame = WatchFrame.newBuilder();
 

@@ -29,7 +29,9 @@ enum Column {
         for (Column column : values()) {
             COLUMNS_BY_NAME.put(column.fieldName, column);
             COLUMNS_BY_NAME.put(normalizeName(column.fieldName), column);
-            column.aliases.lines().flatMap(line -> Arrays.stream(line.split(" ")))
+            column.aliases
+                    .lines()
+                    .flatMap(line -> Arrays.stream(line.split(" ")))
                     .forEach(alias -> COLUMNS_BY_NAME.put(alias, column));
         }
     }

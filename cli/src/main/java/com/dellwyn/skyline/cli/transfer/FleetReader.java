@@ -52,7 +52,9 @@ public final class FleetReader {
     private static FileFormat detectFormat(BufferedReader reader) throws IOException {
         reader.mark(LOOKAHEAD_LENGTH);
         int character = reader.read();
-        for (int count = 1; count < LOOKAHEAD_LENGTH && (character == '[' || Character.isWhitespace(character)); count++) {
+        for (int count = 1;
+                count < LOOKAHEAD_LENGTH && (character == '[' || Character.isWhitespace(character));
+                count++) {
             character = reader.read();
         }
         reader.reset();

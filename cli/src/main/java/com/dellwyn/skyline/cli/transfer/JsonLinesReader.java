@@ -43,7 +43,9 @@ final class JsonLinesReader {
             } catch (BadValueException e) {
                 sink.onError(lineNumber, e.getMessage());
             } catch (JsonProcessingException e) {
-                String position = e.getLocation() == null ? "" : " at column " + e.getLocation().getColumnNr();
+                String position = e.getLocation() == null
+                        ? ""
+                        : " at column " + e.getLocation().getColumnNr();
                 sink.onError(
                         lineNumber,
                         "malformed JSON" + position + ": "

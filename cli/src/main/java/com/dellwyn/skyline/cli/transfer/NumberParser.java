@@ -28,7 +28,8 @@ final class NumberParser {
             throw new BadValueException(column.fieldName, text, "expected a decimal number");
         }
         // Only a weight, or a price of exactly 1,000, is in range under both readings.
-        if (column == Column.WEIGHT ? ONE_THOUSANDS_GROUP.matcher(number).matches()
+        if (column == Column.WEIGHT
+                ? ONE_THOUSANDS_GROUP.matcher(number).matches()
                 : column == Column.PRICE_PER_MILE && number.equals("1,000")) {
             throw new BadValueException(
                     column.fieldName,

@@ -58,7 +58,8 @@ final class RowGroup {
         if (row.hasEquipment()) {
             if (equipment == null) {
                 equipment = row.getEquipment().intern();
-            } else if (!equipment.equals(row.getEquipment()) && !Column.normalizeName(equipment).equals(Column.normalizeName(row.getEquipment()))) {
+            } else if (!equipment.equals(row.getEquipment())
+                    && !Column.normalizeName(equipment).equals(Column.normalizeName(row.getEquipment()))) {
                 throw createConflict(Column.EQUIPMENT, equipment, row.getEquipment());
             }
         }

@@ -83,7 +83,8 @@ final class TimeParser {
                 zone = upperCase.endsWith("UTC") || upperCase.endsWith("GMT") ? ZoneOffset.UTC : defaultZone;
             }
             if (zone == null) {
-                throw new BadValueException(column.fieldName, text, "it has no UTC offset: add one, or pass --time-zone");
+                throw new BadValueException(
+                        column.fieldName, text, "it has no UTC offset: add one, or pass --time-zone");
             }
             List<ZoneOffset> offsets = zone.getRules().getValidOffsets(localTime);
             if (offsets.size() != 1) {

@@ -1,0 +1,40 @@
+package com.dellwyn.skyline.cli;
+
+import com.dellwyn.skyline.server.launch.JvmOptions;
+import com.dellwyn.skyline.server.node.NodeConfig;
+import com.dellwyn.skyline.server.node.NodeMain;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Run one node in the foreground, until SIGTERM or Ctrl-C.")
+final class NodeCommand implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's JSON configuration.")
+    Path configFile = Path.of("");
+
+    @Option(names = "--insecure", description = "Allow listening beyond loopback without TLS and tokens.")
+    boolean insecure;
+
+    /** The launcher runs the command with this option first, and then in a JVM with the printed flags. */
+    @Option(names = "--print-jvm-flags", hidden = true)
+    boolean printsJvmFlags;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        String file = configFile.toString();
+        if (printsJvmFlags) {
+            NodeConfig config = NodeConfig.load(configFile);
+            if (!insecure) {
+                config.checkExposure();
+            }
+            JvmOptions.main(new String[] {file});
+        } else {
+            NodeMain.main(insecure ? new String[] {file, "--insecure"} : new String[] {file});
+            // Returning would exit the JVM. The node ends through its shutdown hook.
+            Thread.currentThread().join();
+        }
+        return ExitCode.OK;
+    }
+}
