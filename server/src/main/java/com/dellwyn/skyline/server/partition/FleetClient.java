@@ -1,0 +1,101 @@
+package com.dellwyn.skyline.server.partition;
+
+import com.dellwyn.skyline.api.ChangesRequest;
+import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.routing.FeedReader;
+import com.dellwyn.skyline.server.partition.routing.Leaders;
+import com.dellwyn.skyline.server.partition.routing.OwnerCache;
+import com.dellwyn.skyline.server.partition.routing.Peers;
+import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
+import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.partition.routing.TruckReader;
+import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** The {@link Fleet} of one gateway, over the peer services of the nodes that host partitions. */
+public final class FleetClient implements Fleet, AutoCloseable {
+    private static final int MAX_PENDING_READ_COUNT = 10_000;
+
+    private final Peers peers;
+    private final Supplier<ClusterView> views;
+    private final Leaders leaders;
+    private final UpdateRouter router;
+    private final TruckReader truckReader;
+    private final FeedReader feedReader;
+    private final SequenceConfirmer confirmer;
+    private final Semaphore readPermits = new Semaphore(MAX_PENDING_READ_COUNT);
+
+    public FleetClient(PeerChannels channels, Supplier<ClusterView> views, MeterRegistry registry) {
+        this.peers = new Peers(channels);
+        this.views = views;
+        this.leaders = new Leaders(peers, views);
+        OwnerCache owners = new OwnerCache();
+        router = new UpdateRouter(peers, views, leaders, owners, registry);
+        truckReader = new TruckReader(peers, views, leaders, owners);
+        feedReader = new FeedReader(peers, views, leaders);
+        confirmer = new SequenceConfirmer(peers, views, leaders);
+    }
+
+    @Override
+    public CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request) {
+        try {
+            return router.applyUpdates(request);
+        } catch (StatusRuntimeException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
+    }
+
+    @Override
+    public CompletableFuture<GetTruckResponse> getTruck(String truckId) {
+        return startRead(() -> truckReader.readTruck(truckId));
+    }
+
+    @Override
+    public CompletableFuture<ChangesResponse> getChanges(ChangesRequest request) {
+        return startRead(() -> feedReader.readChanges(request));
+    }
+
+    @Override
+    public CompletableFuture<Export> openExport() {
+        return startRead(() -> {
+            FleetExport export = new FleetExport(peers, leaders);
+            export.captureCut(views.get().getPartitionCount());
+            return export;
+        });
+    }
+
+    @Override
+    public CompletableFuture<long[]> confirmSequences() {
+        return confirmer.confirmSequences();
+    }
+
+    @Override
+    public void close() {
+        router.close();
+    }
+
+    private <T> CompletableFuture<T> startRead(Supplier<T> read) {
+        if (!readPermits.tryAcquire()) {
+            return CompletableFuture.failedFuture(Status.RESOURCE_EXHAUSTED
+                    .withDescription("the gateway has " + MAX_PENDING_READ_COUNT + " pending reads, which is the limit")
+                    .asRuntimeException());
+        }
+        return Tasks.startBlocking(() -> {
+            try {
+                return read.get();
+            } finally {
+                readPermits.release();
+            }
+        });
+    }
+}

@@ -1,0 +1,207 @@
+package com.dellwyn.skyline.server.partition;
+
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
+import com.dellwyn.skyline.server.partition.handoff.LeaderTasks;
+import com.dellwyn.skyline.server.partition.handoff.LedPartition;
+import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
+import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.partition.state.Effects;
+import com.dellwyn.skyline.server.partition.state.Formats;
+import com.dellwyn.skyline.server.partition.state.PartitionState;
+import com.dellwyn.skyline.server.partition.state.RowRange;
+import com.dellwyn.skyline.server.partition.state.Snapshots;
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.replication.StateMachine;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The local replica of one partition. It connects the state to Raft, the change feed and the observer. */
+final class HostedPartition implements StateMachine<Effects>, LedPartition {
+    /** What all partitions of a node share. */
+    record Environment(
+            PartitionObserver observer,
+            RemotePartitions remotes,
+            Supplier<ClusterView> views,
+            MeterRegistry registry) {}
+
+    static final long NOT_LEADER = -1;
+
+    /** A replica completes its futures sooner, unless it is closed. */
+    private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(10);
+
+    private final int partition;
+    private final ChangeFeed feed;
+    private final Environment environment;
+    private final Counter appliedCounter;
+    private final Counter entryCounter;
+    private final Counter adoptedCounter;
+    private final CompletableFuture<Replica<Effects>> replica = new CompletableFuture<>();
+    private final AtomicLong lastProposalMs = new AtomicLong();
+    private PartitionState state;
+    private @Nullable LeaderTasks leaderTasks;
+    private volatile long leaderTerm = NOT_LEADER;
+    private volatile long appliedSequence;
+
+    HostedPartition(int partition, ChangeFeed feed, Environment environment) {
+        this.partition = partition;
+        this.feed = feed;
+        this.environment = environment;
+        this.state = new PartitionState(partition);
+        appliedCounter = environment.registry().counter("skyline.updates.applied");
+        entryCounter = environment.registry().counter("skyline.partition.entries");
+        adoptedCounter = environment.registry().counter("skyline.handoff.trucks");
+    }
+
+    /** Must precede every call other than those of {@link StateMachine}. */
+    void openReplica(ReplicaHost host, List<Integer> initialNodeIds) {
+        replica.complete(host.openReplica(partition, initialNodeIds, this));
+    }
+
+    Replica<Effects> getReplica() {
+        return Tasks.awaitResult(replica, REPLICA_TIMEOUT);
+    }
+
+    ChangeFeed getFeed() {
+        return feed;
+    }
+
+    /** Returns the term that this replica leads, or {@link #NOT_LEADER}. */
+    long getLeaderTerm() {
+        return leaderTerm;
+    }
+
+    /** Returns a committed sequence whose changes have been passed to the feed. */
+    long getAppliedSequence() {
+        return appliedSequence;
+    }
+
+    /** Stamps and proposes a command that {@link Formats#checkCommand} accepts. */
+    CompletableFuture<Effects> proposeCommand(Command.Builder command) {
+        if (leaderTerm == NOT_LEADER) {
+            return CompletableFuture.failedFuture(createNotLeader(partition));
+        }
+        long nowMs = readMonotonicMs();
+        long elapsedMs = Math.max(0, nowMs - lastProposalMs.getAndAccumulate(nowMs, Math::max));
+        return getReplica()
+                .propose(command.setFormatVersion(Formats.VERSION)
+                        .setTimeMs(System.currentTimeMillis())
+                        .setElapsedMs(elapsedMs)
+                        .build()
+                        .toByteArray());
+    }
+
+    <T> CompletableFuture<T> readLinearizable(Function<PartitionState, T> reader) {
+        return leaderTerm == NOT_LEADER
+                ? CompletableFuture.failedFuture(createNotLeader(partition))
+                : getReplica().readLinearizable(() -> reader.apply(state));
+    }
+
+    /** Runs {@code reader} on the group's thread, without confirming that the state is current. */
+    <T> CompletableFuture<T> readLocal(Function<PartitionState, T> reader) {
+        return CompletableFuture.supplyAsync(
+                () -> reader.apply(state), getReplica().getExecutor());
+    }
+
+    static <T> T awaitReplica(Future<T> future) {
+        return Tasks.awaitResult(future, REPLICA_TIMEOUT);
+    }
+
+    static StatusRuntimeException createNotLeader(int partition) {
+        return Status.FAILED_PRECONDITION
+                .withDescription("this node does not lead partition " + partition)
+                .asRuntimeException();
+    }
+
+    @Override
+    public int getPartition() {
+        return partition;
+    }
+
+    @Override
+    public <T> T readState(Function<PartitionState, T> reader) {
+        return awaitReplica(readLocal(reader));
+    }
+
+    @Override
+    public long commitCommand(Command.Builder command) {
+        return awaitReplica(proposeCommand(command)).getSequence();
+    }
+
+    @Override
+    public Effects apply(long index, byte[] entry) {
+        Command command = Formats.parseCommand(entry);
+        long previousSequence = state.getSequence();
+        Effects effects = state.apply(index, command);
+        feed.addEntry(new ChangeFeed.Entry(previousSequence, index, effects.getUpdatedRows()));
+        appliedSequence = index;
+        if (leaderTerm != NOT_LEADER) {
+            int[] slots = effects.copySlots();
+            entryCounter.increment();
+            appliedCounter.increment(effects.getUpdatedRows().size());
+            adoptedCounter.increment(command.hasAdopt() ? slots.length : 0);
+            environment
+                    .observer()
+                    .onEntryApplied(partition, index, slots, effects.copyRecords(), effects.getDependencies());
+        }
+        return effects;
+    }
+
+    @Override
+    public Supplier<List<byte[]>> captureSnapshot() {
+        Supplier<List<byte[]>> chunks = Snapshots.captureState(state);
+        return () -> {
+            feed.syncEntries();
+            return chunks.get();
+        };
+    }
+
+    @Override
+    public void installSnapshot(List<byte[]> chunks) {
+        state = Snapshots.restoreState(partition, chunks);
+        appliedSequence = state.getSequence();
+    }
+
+    @Override
+    public void onLeadershipAcquired(long term) {
+        RowRange rows = state.getTrucks().copyAll();
+        byte[] @Nullable [] records = new byte[rows.getSlotCount()][];
+        for (int slot = 0; slot < records.length; slot++) {
+            records[slot] = rows.getTruck(slot);
+        }
+        lastProposalMs.set(readMonotonicMs());
+        leaderTerm = term;
+        environment
+                .observer()
+                .onLeadershipAcquired(partition, term, state.getSequence(), records, state.copyDependencies());
+        leaderTasks = new LeaderTasks(this, environment.remotes(), environment.views());
+        leaderTasks.startTasks();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        leaderTerm = NOT_LEADER;
+        if (leaderTasks != null) {
+            leaderTasks.stopTasks();
+            leaderTasks = null;
+        }
+        environment.observer().onLeadershipLost(partition);
+    }
+
+    private static long readMonotonicMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}

@@ -1,0 +1,126 @@
+package com.dellwyn.skyline.server.partition;
+
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.export.ExportCaptures;
+import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
+import com.dellwyn.skyline.server.partition.routing.Leaders;
+import com.dellwyn.skyline.server.partition.routing.Peers;
+import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.partition.state.PartitionState;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.proto.PartitionLoad;
+import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
+import io.grpc.BindableService;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+
+/** The partitions of one node. Close the {@link ReplicaHost} first, so that the feeds have every applied entry. */
+public final class PartitionRole implements AutoCloseable {
+    private static final Duration FEED_FLUSH_INTERVAL = Duration.ofMillis(200);
+    private static final Duration EXPORT_CHECK_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration LOAD_TIMEOUT = Duration.ofMillis(200);
+    private static final int SAMPLE_COUNT = 64;
+
+    private final Path feedDirectory;
+    private final ReplicaHost host;
+    private final HostedPartition.Environment environment;
+    private final Map<Integer, HostedPartition> partitions = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService proposalExecutor;
+    private final ScheduledExecutorService feedExecutor;
+    private final PartitionService service;
+
+    public PartitionRole(
+            int nodeId,
+            Path dataDirectory,
+            ReplicaHost host,
+            PeerChannels channels,
+            Supplier<ClusterView> views,
+            PartitionObserver observer,
+            MeterRegistry registry) {
+        this.feedDirectory = dataDirectory.resolve("feed");
+        this.host = host;
+        RemoteLeaders remotes = new RemoteLeaders(new Leaders(new Peers(channels), views));
+        environment = new HostedPartition.Environment(observer, remotes, views, registry);
+        proposalExecutor = Tasks.createScheduler("proposal-batcher-" + nodeId);
+        feedExecutor = Tasks.createScheduler("feed-writer-" + nodeId);
+        ExportCaptures exports = new ExportCaptures();
+        service = new PartitionService(partitions, exports, proposalExecutor);
+        Tasks.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeIdleExports);
+        Tasks.repeatTask(
+                feedExecutor,
+                FEED_FLUSH_INTERVAL,
+                () -> partitions.values().forEach(hosted -> hosted.getFeed().flushEntries()));
+    }
+
+    public List<BindableService> getServices() {
+        return List.of(service);
+    }
+
+    /** Starts the local replica of {@code partition}, or returns the one that is running. */
+    public synchronized Replica<?> openPartition(int partition, List<Integer> initialNodeIds) {
+        HostedPartition hosted = partitions.get(partition);
+        if (hosted == null) {
+            try {
+                ChangeFeed feed = new ChangeFeed(feedDirectory.resolve(Integer.toString(partition)), System::nanoTime);
+                hosted = new HostedPartition(partition, feed, environment);
+            } catch (IOException exception) {
+                throw new UncheckedIOException("cannot open the change feed of partition " + partition, exception);
+            }
+            hosted.openReplica(host, initialNodeIds);
+            partitions.put(partition, hosted);
+        }
+        return hosted.getReplica();
+    }
+
+    /** Stops a replica that has left its group, and deletes its state and its change feed. */
+    public synchronized void deletePartition(int partition) {
+        HostedPartition hosted = partitions.remove(partition);
+        host.deleteReplica(partition);
+        if (hosted != null) {
+            try {
+                hosted.getFeed().deleteFeed();
+            } catch (IOException exception) {
+                throw new UncheckedIOException("cannot delete the change feed of partition " + partition, exception);
+            }
+        }
+    }
+
+    /** Returns the load of each partition that this node leads. Blocks for at most 200 ms, and omits a slower one. */
+    public List<PartitionLoad> getLoads() {
+        return Tasks.collectResults(
+                partitions.values().stream()
+                        .filter(hosted -> hosted.getLeaderTerm() != HostedPartition.NOT_LEADER)
+                        .map(hosted -> hosted.readLocal(state -> measureLoad(hosted.getPartition(), state)))
+                        .toList(),
+                LOAD_TIMEOUT);
+    }
+
+    @Override
+    public void close() {
+        proposalExecutor.close();
+        feedExecutor.close();
+        partitions.values().forEach(hosted -> hosted.getFeed().closeFeed());
+    }
+
+    private static PartitionLoad measureLoad(int partition, PartitionState state) {
+        PartitionLoad.Builder load = PartitionLoad.newBuilder()
+                .setPartition(partition)
+                .setSequence(state.getSequence())
+                .setTruckCount(state.getTrucks().getTruckCount());
+        for (byte[] row : state.getTrucks().sampleTrucks(SAMPLE_COUNT, ThreadLocalRandom.current())) {
+            load.addSampleLatE7(TruckRecord.getLatE7(row, 0)).addSampleLonE7(TruckRecord.getLonE7(row, 0));
+        }
+        return load.build();
+    }
+}

@@ -1,0 +1,214 @@
+package com.dellwyn.skyline.server.partition;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.dellwyn.skyline.server.partition.export.CapturedPartition;
+import com.dellwyn.skyline.server.partition.export.ExportCaptures;
+import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.partition.state.Formats;
+import com.dellwyn.skyline.server.partition.state.PartitionState;
+import com.dellwyn.skyline.server.proto.partition.BatchReplies;
+import com.dellwyn.skyline.server.proto.partition.Capture;
+import com.dellwyn.skyline.server.proto.partition.CaptureRequest;
+import com.dellwyn.skyline.server.proto.partition.CloseExportRequest;
+import com.dellwyn.skyline.server.proto.partition.CloseExportResponse;
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.ConfirmRequest;
+import com.dellwyn.skyline.server.proto.partition.ConfirmResponse;
+import com.dellwyn.skyline.server.proto.partition.ExportRows;
+import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
+import com.dellwyn.skyline.server.proto.partition.FeedPage;
+import com.dellwyn.skyline.server.proto.partition.FeedRequest;
+import com.dellwyn.skyline.server.proto.partition.FindOwnersRequest;
+import com.dellwyn.skyline.server.proto.partition.FindOwnersResponse;
+import com.dellwyn.skyline.server.proto.partition.Leaderships;
+import com.dellwyn.skyline.server.proto.partition.LeadershipsRequest;
+import com.dellwyn.skyline.server.proto.partition.Ownership;
+import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc;
+import com.dellwyn.skyline.server.proto.partition.ReadTruckRequest;
+import com.dellwyn.skyline.server.proto.partition.ReadTruckResponse;
+import com.dellwyn.skyline.server.proto.partition.StepRequest;
+import com.dellwyn.skyline.server.proto.partition.StepResponse;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The peer service of the partitions on this node. Calls that wait run on virtual threads. */
+final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
+    /** How long a partition without a quorum may delay the response for the others. */
+    private static final Duration CONFIRM_TIMEOUT = Duration.ofMillis(350);
+
+    private static final Duration SEARCH_TIMEOUT = Duration.ofMillis(200);
+
+    private final Map<Integer, HostedPartition> partitions;
+    private final ScheduledExecutorService executor;
+    private final ProposalBatcher batcher;
+    private final ExportCaptures exports;
+
+    PartitionService(
+            Map<Integer, HostedPartition> partitions, ExportCaptures exports, ScheduledExecutorService executor) {
+        this.partitions = partitions;
+        this.executor = executor;
+        this.batcher = new ProposalBatcher(executor);
+        this.exports = exports;
+    }
+
+    @Override
+    public void applyBatches(UpdateBatches request, StreamObserver<BatchReplies> observer) {
+        try {
+            checkArgument(request.getBatchesCount() > 0, "batches is empty");
+            request.getBatchesList().forEach(Formats::checkBatch);
+        } catch (IllegalArgumentException exception) {
+            observer.onError(toInvalidArgument(exception));
+            return;
+        }
+        ReplyStream replies =
+                new ReplyStream((ServerCallStreamObserver<BatchReplies>) observer, request.getBatchesCount(), executor);
+        for (UpdateBatch batch : request.getBatchesList()) {
+            batcher.submitBatch(partitions.get(batch.getPartition()), batch, replies::addReply);
+        }
+        batcher.requestFlush();
+    }
+
+    @Override
+    public void getLeaderships(LeadershipsRequest request, StreamObserver<Leaderships> observer) {
+        Leaderships.Builder response = Leaderships.newBuilder();
+        partitions.forEach((partition, hosted) -> {
+            long term = hosted.getLeaderTerm();
+            if (term != HostedPartition.NOT_LEADER) {
+                response.putTerms(partition, term);
+            }
+        });
+        observer.onNext(response.build());
+        observer.onCompleted();
+    }
+
+    @Override
+    public void confirmSequences(ConfirmRequest request, StreamObserver<ConfirmResponse> observer) {
+        respondBlocking(observer, () -> {
+            List<CompletableFuture<Map.Entry<Integer, Long>>> reads = request.getPartitionsList().stream()
+                    .map(partitions::get)
+                    .filter(Objects::nonNull)
+                    .map(hosted ->
+                            hosted.readLinearizable(state -> Map.entry(hosted.getPartition(), state.getSequence())))
+                    .toList();
+            ConfirmResponse.Builder response = ConfirmResponse.newBuilder();
+            Tasks.collectResults(reads, CONFIRM_TIMEOUT)
+                    .forEach(read -> response.putSequences(read.getKey(), read.getValue()));
+            return response.build();
+        });
+    }
+
+    @Override
+    public void readTruck(ReadTruckRequest request, StreamObserver<ReadTruckResponse> observer) {
+        respondBlocking(observer, () -> readLinearizable(request.getPartition(), state -> state.readTruck(request)));
+    }
+
+    @Override
+    public void findOwners(FindOwnersRequest request, StreamObserver<FindOwnersResponse> observer) {
+        respondBlocking(observer, () -> {
+            List<CompletableFuture<List<Ownership>>> reads = partitions.values().stream()
+                    .filter(hosted -> hosted.getLeaderTerm() != HostedPartition.NOT_LEADER)
+                    .map(hosted -> hosted.readLocal(state -> state.findOwnedTrucks(request.getTruckIdsList())))
+                    .toList();
+            FindOwnersResponse.Builder response = FindOwnersResponse.newBuilder();
+            Tasks.collectResults(reads, SEARCH_TIMEOUT).forEach(response::addAllTrucks);
+            return response.build();
+        });
+    }
+
+    @Override
+    public void commitStep(StepRequest request, StreamObserver<StepResponse> observer) {
+        respondBlocking(observer, () -> {
+            HostedPartition hosted = getPartition(request.getPartition());
+            Command command = request.getCommand();
+            try {
+                Formats.checkCommand(command);
+            } catch (IllegalArgumentException exception) {
+                throw toInvalidArgument(exception);
+            }
+            // Each new leader of a source repeats its last settlement with every target, which needs no entry.
+            boolean isDone = command.hasSettle()
+                    && hosted.readState(state -> state.getHandoffs().isSettled(command.getSettle()));
+            return StepResponse.newBuilder()
+                    .setSequence(isDone ? hosted.getAppliedSequence() : hosted.commitCommand(command.toBuilder()))
+                    .build();
+        });
+    }
+
+    @Override
+    public void readFeed(FeedRequest request, StreamObserver<FeedPage> observer) {
+        respondBlocking(observer, () -> {
+            HostedPartition hosted = getPartition(request.getPartition());
+            long sequence = hosted.getAppliedSequence();
+            if (sequence <= request.getAfter()) {
+                // An empty page says that the reader has every change, which only a confirmed leader knows.
+                sequence = readLinearizable(request.getPartition(), PartitionState::getSequence);
+            }
+            if (sequence > request.getAfter()) {
+                return hosted.getFeed().readPage(request.getAfter(), sequence);
+            }
+            return FeedPage.newBuilder()
+                    .setCoverage(
+                            sequence == request.getAfter() ? FeedPage.Coverage.COVERED : FeedPage.Coverage.NOT_REACHED)
+                    .setThrough(sequence)
+                    .build();
+        });
+    }
+
+    @Override
+    public void captureExport(CaptureRequest request, StreamObserver<Capture> observer) {
+        respondBlocking(
+                observer,
+                () -> exports.addCapture(request, readLinearizable(request.getPartition(), CapturedPartition::new)));
+    }
+
+    @Override
+    public void readExport(ExportRowsRequest request, StreamObserver<ExportRows> observer) {
+        respondBlocking(observer, () -> exports.getCapture(request).readRows(request));
+    }
+
+    @Override
+    public void closeExport(CloseExportRequest request, StreamObserver<CloseExportResponse> observer) {
+        exports.removeExport(request.getExportId());
+        observer.onNext(CloseExportResponse.getDefaultInstance());
+        observer.onCompleted();
+    }
+
+    private HostedPartition getPartition(int partition) {
+        HostedPartition hosted = partitions.get(partition);
+        if (hosted == null) {
+            throw HostedPartition.createNotLeader(partition);
+        }
+        return hosted;
+    }
+
+    private <T> T readLinearizable(int partition, Function<PartitionState, T> reader) {
+        return HostedPartition.awaitReplica(getPartition(partition).readLinearizable(reader));
+    }
+
+    private static StatusRuntimeException toInvalidArgument(IllegalArgumentException exception) {
+        return Status.INVALID_ARGUMENT.withDescription(exception.getMessage()).asRuntimeException();
+    }
+
+    private static <T> void respondBlocking(StreamObserver<T> observer, Supplier<T> handler) {
+        Tasks.observeFuture(
+                Tasks.startBlocking(handler),
+                response -> {
+                    observer.onNext(response);
+                    observer.onCompleted();
+                },
+                status -> observer.onError(status.asRuntimeException()));
+    }
+}

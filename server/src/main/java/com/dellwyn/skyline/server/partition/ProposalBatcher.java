@@ -1,0 +1,143 @@
+package com.dellwyn.skyline.server.partition;
+
+import com.dellwyn.skyline.server.partition.routing.Pacer;
+import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.proto.partition.BatchReply;
+import com.dellwyn.skyline.server.proto.partition.BatchResult;
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.Operation;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the batches of all gateways into one log entry per partition. All partitions of the node propose at the same
+ * moment, so their entries can share an fsync and a message per follower. Thread-safe.
+ */
+final class ProposalBatcher {
+    private static final Duration MAX_FLUSH_DELAY = Duration.ofMillis(20);
+    private static final int MAX_ENTRY_BYTES = 256 << 10;
+
+    /** Keeps the changes of one entry, which a feed page cannot split, within gRPC's default message limit. */
+    private static final int MAX_ENTRY_UPDATE_COUNT = 2_048;
+
+    private static final long MAX_PENDING_BYTES = 16 << 20;
+
+    private record Submission(
+            HostedPartition target, UpdateBatch batch, int updateCount, Consumer<BatchReply> callback) {}
+
+    private final Queue<Submission> queue = new ConcurrentLinkedQueue<>();
+    private final Map<Integer, AtomicLong> pendingBytesByPartition = new ConcurrentHashMap<>();
+    private final Pacer pacer;
+
+    ProposalBatcher(ScheduledExecutorService executor) {
+        pacer = new Pacer(executor, MAX_FLUSH_DELAY, this::flushQueue);
+    }
+
+    /** Queues {@code batch} until the flush that follows {@link #requestFlush}. {@code callback} must not block. */
+    void submitBatch(@Nullable HostedPartition target, UpdateBatch batch, Consumer<BatchReply> callback) {
+        if (target == null || target.getLeaderTerm() == HostedPartition.NOT_LEADER) {
+            callback.accept(createFailure(
+                    batch, HostedPartition.createNotLeader(batch.getPartition()).getStatus()));
+            return;
+        }
+        AtomicLong pendingBytes = pendingBytesByPartition.computeIfAbsent(batch.getPartition(), _ -> new AtomicLong());
+        if (pendingBytes.get() > MAX_PENDING_BYTES) {
+            callback.accept(createFailure(
+                    batch,
+                    Status.RESOURCE_EXHAUSTED.withDescription(
+                            "partition %d has %d uncommitted bytes, and accepts at most %d"
+                                    .formatted(batch.getPartition(), pendingBytes.get(), MAX_PENDING_BYTES))));
+            return;
+        }
+        pendingBytes.addAndGet(batch.getSerializedSize());
+        int updateCount = 0;
+        for (Operation operation : batch.getOperationsList()) {
+            updateCount += Math.max(1, operation.getUpdatesCount());
+        }
+        queue.add(new Submission(target, batch, updateCount, reply -> {
+            pendingBytes.addAndGet(-batch.getSerializedSize());
+            callback.accept(reply);
+        }));
+    }
+
+    void requestFlush() {
+        pacer.requestFlush();
+    }
+
+    private int flushQueue() {
+        Map<HostedPartition, List<Submission>> submissionsByTarget = new HashMap<>();
+        int updateCount = 0;
+        for (Submission submission; (submission = queue.poll()) != null; ) {
+            submissionsByTarget
+                    .computeIfAbsent(submission.target(), _ -> new ArrayList<>())
+                    .add(submission);
+            updateCount += submission.updateCount();
+        }
+        submissionsByTarget.values().forEach(ProposalBatcher::proposeEntries);
+        return updateCount;
+    }
+
+    private static void proposeEntries(List<Submission> submissions) {
+        int start = 0;
+        int byteCount = 0;
+        int updateCount = 0;
+        for (int index = 0; index < submissions.size(); index++) {
+            Submission submission = submissions.get(index);
+            byteCount += submission.batch().getSerializedSize();
+            updateCount += submission.updateCount();
+            if (index > start && (byteCount > MAX_ENTRY_BYTES || updateCount > MAX_ENTRY_UPDATE_COUNT)) {
+                proposeEntry(submissions.subList(start, index));
+                start = index;
+                byteCount = submission.batch().getSerializedSize();
+                updateCount = submission.updateCount();
+            }
+        }
+        proposeEntry(submissions.subList(start, submissions.size()));
+    }
+
+    private static void proposeEntry(List<Submission> submissions) {
+        UpdateBatches.Builder batches = UpdateBatches.newBuilder();
+        submissions.forEach(submission -> batches.addBatches(submission.batch()));
+        Tasks.observeFuture(
+                submissions
+                        .getFirst()
+                        .target()
+                        .proposeCommand(Command.newBuilder().setUpdates(batches)),
+                effects -> {
+                    Iterator<BatchResult> results = effects.getBatchResults().iterator();
+                    submissions.forEach(submission -> submission
+                            .callback()
+                            .accept(createReply(submission.batch())
+                                    .setResult(results.next())
+                                    .build()));
+                },
+                status -> submissions.forEach(
+                        submission -> submission.callback().accept(createFailure(submission.batch(), status))));
+    }
+
+    private static BatchReply createFailure(UpdateBatch batch, Status status) {
+        return createReply(batch)
+                .setErrorCode(status.getCode().value())
+                .setErrorMessage(Objects.requireNonNullElse(status.getDescription(), ""))
+                .build();
+    }
+
+    private static BatchReply.Builder createReply(UpdateBatch batch) {
+        return BatchReply.newBuilder().setPartition(batch.getPartition()).setNumber(batch.getNumber());
+    }
+}

@@ -1,0 +1,58 @@
+package com.dellwyn.skyline.server.partition.export;
+
+import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.proto.partition.Capture;
+import com.dellwyn.skyline.server.proto.partition.CaptureRequest;
+import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The captures that a node holds for open exports. They keep replaced rows in memory, so they are limited. */
+public final class ExportCaptures {
+    private static final int MAX_EXPORT_COUNT = 8;
+
+    /** Frees the captures of a gateway that failed before it closed its export. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+    private record CaptureKey(int partition, long sequence) {}
+
+    private static final class OpenExport {
+        final Map<CaptureKey, CapturedPartition> captures = new HashMap<>();
+        long lastUseNanos = System.nanoTime();
+    }
+
+    private final Map<Long, OpenExport> exports = new HashMap<>();
+
+    public synchronized Capture addCapture(CaptureRequest request, CapturedPartition capture) {
+        if (!exports.containsKey(request.getExportId()) && exports.size() >= MAX_EXPORT_COUNT) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription(MAX_EXPORT_COUNT + " exports are open, which is the limit")
+                    .asRuntimeException();
+        }
+        exports.computeIfAbsent(request.getExportId(), _ -> new OpenExport())
+                .captures
+                .put(new CaptureKey(request.getPartition(), capture.getSummary().getSequence()), capture);
+        return capture.getSummary();
+    }
+
+    public synchronized CapturedPartition getCapture(ExportRowsRequest request) {
+        OpenExport export = exports.getOrDefault(request.getExportId(), new OpenExport());
+        export.lastUseNanos = System.nanoTime();
+        CapturedPartition capture = export.captures.get(new CaptureKey(request.getPartition(), request.getSequence()));
+        if (capture == null) {
+            throw Tasks.createUnavailable(
+                    "the node restarted, or the export was idle for %d minutes".formatted(IDLE_TIMEOUT.toMinutes()));
+        }
+        return capture;
+    }
+
+    public synchronized void removeExport(long exportId) {
+        exports.remove(exportId);
+    }
+
+    public synchronized void removeIdleExports() {
+        exports.values().removeIf(export -> System.nanoTime() - export.lastUseNanos > IDLE_TIMEOUT.toNanos());
+    }
+}

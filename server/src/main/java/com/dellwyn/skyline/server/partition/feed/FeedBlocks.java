@@ -1,0 +1,92 @@
+package com.dellwyn.skyline.server.partition.feed;
+
+import com.dellwyn.skyline.api.Change;
+import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.api.Truck;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.server.model.Messages;
+import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.proto.partition.FeedPage;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * The changes of one log entry, as stored and as sent to gateways. Little-endian: the block's length (4 bytes), the
+ * CRC-32C of all that follows it (4), the sequence (8), then per change the version (8), the length of the record (2)
+ * and the {@link TruckRecord}, which has no fixes for a removal.
+ */
+public final class FeedBlocks {
+    private static final int CHECKSUM_OFFSET = 4;
+    private static final int SEQUENCE_OFFSET = 8;
+    private static final int HEADER_BYTES = 16;
+    private static final int CHANGE_HEADER_BYTES = 10;
+
+    private FeedBlocks() {}
+
+    static int computeLength(List<byte[]> rows) {
+        int length = HEADER_BYTES;
+        for (byte[] row : rows) {
+            length += CHANGE_HEADER_BYTES + TruckRecord.getByteCount(row);
+        }
+        return length;
+    }
+
+    static void writeBlock(ByteBuffer buffer, long sequence, List<byte[]> rows) {
+        int start = buffer.position();
+        buffer.putInt(0).putInt(0).putLong(sequence);
+        for (byte[] row : rows) {
+            int byteCount = TruckRecord.getByteCount(row);
+            buffer.putLong(Rows.getVersion(row)).putShort((short) byteCount).put(row, 0, byteCount);
+        }
+        int length = buffer.position() - start;
+        buffer.putInt(start, length).putInt(start + CHECKSUM_OFFSET, computeChecksum(buffer, start, length));
+    }
+
+    /** Returns the length of the block at {@code offset}, or 0 if there is none or it is truncated or corrupt. */
+    static int verifyBlock(ByteBuffer buffer, int offset) {
+        int remaining = buffer.limit() - offset;
+        int length = remaining < HEADER_BYTES ? 0 : buffer.getInt(offset);
+        boolean isValid = length >= HEADER_BYTES
+                && length <= remaining
+                && buffer.getInt(offset + CHECKSUM_OFFSET) == computeChecksum(buffer, offset, length);
+        return isValid ? length : 0;
+    }
+
+    static long getSequence(ByteBuffer buffer, int offset) {
+        return buffer.getLong(offset + SEQUENCE_OFFSET);
+    }
+
+    /** Decodes a page whose blocks its replica has verified. */
+    public static ChangesResponse decodePage(FeedPage page) {
+        ChangesResponse.Builder response = ChangesResponse.newBuilder().setThrough(page.getThrough());
+        ByteBuffer buffer = page.getBlocks().asReadOnlyByteBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+        while (buffer.hasRemaining()) {
+            int start = buffer.position();
+            int end = start + buffer.getInt(start);
+            buffer.position(start + HEADER_BYTES);
+            while (buffer.position() < end) {
+                response.addChanges(decodeChange(buffer).setSequence(getSequence(buffer, start)));
+            }
+        }
+        return response.build();
+    }
+
+    private static Change.Builder decodeChange(ByteBuffer buffer) {
+        Change.Builder change = Change.newBuilder().setVersion(buffer.getLong());
+        byte[] record = new byte[buffer.getShort()];
+        buffer.get(record);
+        if (!Rows.isTruck(record)) {
+            return change.setTruckId(TruckRecord.getId(record));
+        }
+        Truck truck = Messages.toTruck(record);
+        return change.setTruckId(truck.getTruckId()).setTruck(truck);
+    }
+
+    private static int computeChecksum(ByteBuffer buffer, int offset, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(buffer.slice(offset + SEQUENCE_OFFSET, length - SEQUENCE_OFFSET));
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,162 @@
+package com.dellwyn.skyline.server.partition.feed;
+
+import com.dellwyn.skyline.server.proto.partition.FeedPage;
+import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file with the blocks of consecutive log entries. Its name holds the sequence before its first block and the format
+ * version. It covers the entries up to its first invalid block. Not thread-safe.
+ */
+final class FeedSegment {
+    static final String SUFFIX = ".v1.feed";
+
+    private static final int PAGE_BYTES = 512 << 10;
+
+    private final Path file;
+    private final long startSequence;
+    private final LongArrayList sequences = new LongArrayList();
+
+    /** The offset of each block, then the end of the last one. */
+    private final IntArrayList offsets = IntArrayList.of(0);
+
+    private boolean isIndexed;
+    private boolean needsSync;
+    private long lastWriteNanos;
+
+    private FeedSegment(Path file, long startSequence, boolean isNew, long nowNanos) {
+        this.file = file;
+        this.startSequence = startSequence;
+        this.isIndexed = isNew;
+        // A process that was killed may have left unsynced writes.
+        this.needsSync = true;
+        this.lastWriteNanos = nowNanos;
+    }
+
+    static FeedSegment createSegment(Path directory, long startSequence, long nowNanos) throws IOException {
+        Path file = directory.resolve(startSequence + SUFFIX);
+        Files.write(file, new byte[0]);
+        return new FeedSegment(file, startSequence, true, nowNanos);
+    }
+
+    /** Reads nothing until the first page is requested, so a restart does not scan the whole feed. */
+    static FeedSegment openSegment(Path file, long nowNanos) {
+        long startSequence = Long.parseLong(file.getFileName().toString().replace(SUFFIX, ""));
+        return new FeedSegment(file, startSequence, false, nowNanos);
+    }
+
+    long getStartSequence() {
+        return startSequence;
+    }
+
+    /** Returns the sequence of the last indexed block, or the start sequence if there is none. */
+    long getLastKnownSequence() {
+        return sequences.isEmpty() ? startSequence : sequences.getLong(sequences.size() - 1);
+    }
+
+    long getLastWriteNanos() {
+        return lastWriteNanos;
+    }
+
+    int getByteCount() {
+        return offsets.getInt(offsets.size() - 1);
+    }
+
+    void appendEntries(List<ChangeFeed.Entry> entries, long nowNanos) throws IOException {
+        int[] lengths = entries.stream()
+                .mapToInt(entry -> FeedBlocks.computeLength(entry.rows()))
+                .toArray();
+        ByteBuffer buffer = ByteBuffer.allocate(Arrays.stream(lengths).sum()).order(ByteOrder.LITTLE_ENDIAN);
+        entries.forEach(entry -> FeedBlocks.writeBlock(buffer, entry.sequence(), entry.rows()));
+        buffer.flip();
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            while (buffer.hasRemaining()) {
+                channel.write(buffer, (long) getByteCount() + buffer.position());
+            }
+        }
+        for (int index = 0; index < lengths.length; index++) {
+            addToIndex(entries.get(index).sequence(), lengths[index]);
+        }
+        needsSync = true;
+        lastWriteNanos = nowNanos;
+    }
+
+    /** Returns a page of the blocks in (after, limit], or null if this segment does not have the first of them. */
+    @Nullable
+    FeedPage readPage(long after, long limit) throws IOException {
+        buildIndex();
+        int position = Arrays.binarySearch(sequences.elements(), 0, sequences.size(), after + 1);
+        int first = position >= 0 ? position : -position - 1;
+        int end = first;
+        while (end < sequences.size()
+                && sequences.getLong(end) <= limit
+                && (end == first || offsets.getInt(end + 1) - offsets.getInt(first) <= PAGE_BYTES)) {
+            end++;
+        }
+        if (end == first) {
+            return null;
+        }
+        ByteBuffer buffer = readBytes(offsets.getInt(first), offsets.getInt(end) - offsets.getInt(first));
+        for (int index = first; index < end; index++) {
+            if (FeedBlocks.verifyBlock(buffer, offsets.getInt(index) - offsets.getInt(first)) == 0) {
+                throw new IOException("block at offset %d of %s is corrupt".formatted(offsets.getInt(index), file));
+            }
+        }
+        return FeedPage.newBuilder()
+                .setThrough(sequences.getLong(end - 1))
+                .setBlocks(UnsafeByteOperations.unsafeWrap(buffer))
+                .build();
+    }
+
+    /** Returns the file if it was written since the previous call. The caller must then sync it. */
+    Optional<Path> takeUnsyncedFile() {
+        Optional<Path> unsynced = needsSync ? Optional.of(file) : Optional.empty();
+        needsSync = false;
+        return unsynced;
+    }
+
+    void deleteFile() throws IOException {
+        Files.deleteIfExists(file);
+    }
+
+    private void buildIndex() throws IOException {
+        if (isIndexed) {
+            return;
+        }
+        ByteBuffer buffer = readBytes(0, Math.toIntExact(Files.size(file)));
+        for (int length; (length = FeedBlocks.verifyBlock(buffer, getByteCount())) > 0; ) {
+            addToIndex(FeedBlocks.getSequence(buffer, getByteCount()), length);
+        }
+        isIndexed = true;
+    }
+
+    private void addToIndex(long sequence, int length) {
+        sequences.add(sequence);
+        offsets.add(getByteCount() + length);
+    }
+
+    private ByteBuffer readBytes(int offset, int length) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+        try (FileChannel channel = FileChannel.open(file)) {
+            while (buffer.hasRemaining()) {
+                if (channel.read(buffer, (long) offset + buffer.position()) < 0) {
+                    throw new EOFException("%s ends before offset %d".formatted(file, offset + length));
+                }
+            }
+        }
+        return buffer.flip();
+    }
+}

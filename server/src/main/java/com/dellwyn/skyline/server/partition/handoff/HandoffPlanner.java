@@ -1,0 +1,111 @@
+package com.dellwyn.skyline.server.partition.handoff;
+
+import static java.util.Objects.requireNonNull;
+
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.state.Directory;
+import com.dellwyn.skyline.server.partition.state.RowRange;
+import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.dellwyn.skyline.server.proto.partition.Ownership;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Finds the rows that belong elsewhere, by a cyclic scan that covers both moving trucks and a redrawn region map. A
+ * truck belongs to the region of its first fix, and a tombstone past retention to its directory. Not thread-safe.
+ */
+public final class HandoffPlanner {
+    /** Trucks for one target. */
+    public record Plan(int target, List<Ownership> trucks) {}
+
+    /** Bounds the size of an entry, the trucks that are locked at once, and the engine's work per batch. */
+    private static final int MAX_BATCH_TRUCK_COUNT = 500;
+
+    private static final int MAX_WAITING_TRUCK_COUNT = 4 * MAX_BATCH_TRUCK_COUNT;
+    private static final int MIN_SCAN_SLOT_COUNT = 5_000;
+    private static final int MAX_SCANS_PER_CYCLE = 20;
+
+    /** A truck stays while its owner's region is this close along either axis of the cube face. */
+    private static final double HYSTERESIS = 500 * Direction.METRE;
+
+    private final LedPartition source;
+
+    /** By target, in the order in which targets are served. */
+    private final Map<Integer, Set<Ownership>> waitingTrucks = new LinkedHashMap<>();
+
+    private int nextSlot;
+
+    public HandoffPlanner(LedPartition source) {
+        this.source = source;
+    }
+
+    /** Scans the next rows, and returns a batch for the longest-waiting target that is not in {@code busyTargets}. */
+    public Optional<Plan> planHandoff(ClusterView view, Set<Integer> busyTargets) {
+        scanRows(view);
+        Optional<Integer> next = waitingTrucks.keySet().stream()
+                .filter(target -> !busyTargets.contains(target))
+                .findFirst();
+        return next.map(target -> {
+            List<Ownership> trucks = List.copyOf(requireNonNull(waitingTrucks.remove(target)));
+            int batchSize = Math.min(trucks.size(), MAX_BATCH_TRUCK_COUNT);
+            trucks.subList(batchSize, trucks.size()).forEach(truck -> addWaitingTruck(target, truck));
+            return new Plan(target, trucks.subList(0, batchSize));
+        });
+    }
+
+    private void scanRows(ClusterView view) {
+        record Scan(RowRange rows, int slotCount, long ageMs) {}
+        int firstSlot = nextSlot;
+        Scan scan = source.readState(state -> {
+            int slotCount = state.getTrucks().getSlotCount();
+            int scanCount = Math.max(MIN_SCAN_SLOT_COUNT, slotCount / MAX_SCANS_PER_CYCLE);
+            return new Scan(state.getTrucks().copyRange(firstSlot, scanCount), slotCount, state.getAgeMs());
+        });
+        int endSlot = firstSlot + scan.rows().getSlotCount();
+        nextSlot = endSlot < scan.slotCount() ? endSlot : 0;
+        for (int index = 0; index < scan.rows().getSlotCount(); index++) {
+            byte[] row = scan.rows().getRow(index);
+            int target = row == null ? source.getPartition() : selectOwner(row, view, scan.ageMs());
+            if (target != source.getPartition()) {
+                addWaitingTruck(target, scan.rows().toOwnership(index));
+            }
+        }
+    }
+
+    private void addWaitingTruck(int target, Ownership truck) {
+        Set<Ownership> trucks = waitingTrucks.computeIfAbsent(target, _ -> new LinkedHashSet<>());
+        if (trucks.size() < MAX_WAITING_TRUCK_COUNT) {
+            trucks.add(truck);
+        }
+    }
+
+    private int selectOwner(byte[] row, ClusterView view, long ageMs) {
+        int owner = source.getPartition();
+        if (!Rows.isTruck(row)) {
+            return Directory.isExpiredTombstone(row, ageMs)
+                    ? TruckIds.findDirectory(Rows.getId(row), view.getPartitionCount())
+                    : owner;
+        }
+        FacePoint position = FacePoint.fromE7(TruckRecord.getLatE7(row, 0), TruckRecord.getLonE7(row, 0));
+        int region = view.findRegion(position);
+        boolean stays = region == owner
+                || view.findRegion(shiftPosition(position, HYSTERESIS, 0)) == owner
+                || view.findRegion(shiftPosition(position, -HYSTERESIS, 0)) == owner
+                || view.findRegion(shiftPosition(position, 0, HYSTERESIS)) == owner
+                || view.findRegion(shiftPosition(position, 0, -HYSTERESIS)) == owner;
+        return stays ? owner : region;
+    }
+
+    private static FacePoint shiftPosition(FacePoint position, double deltaU, double deltaV) {
+        return new FacePoint(
+                position.face(), Math.clamp(position.u() + deltaU, -1, 1), Math.clamp(position.v() + deltaV, -1, 1));
+    }
+}

@@ -1,0 +1,103 @@
+package com.dellwyn.skyline.server.partition.handoff;
+
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.routing.Tasks;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The background work of one leadership, on virtual threads: handoffs, and the deletion of old rows. */
+public final class LeaderTasks {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderTasks.class);
+
+    /** One handoff per interval means three entries with a dependency, each of which ends a candidate batch. */
+    private static final Duration HANDOFF_INTERVAL = Duration.ofSeconds(1);
+
+    private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(2);
+
+    private final LedPartition local;
+    private final Supplier<ClusterView> views;
+    private final HandoffProtocol protocol;
+    private final HandoffPlanner planner;
+    private final RowCollector collector;
+    private final Set<Integer> busyTargets = ConcurrentHashMap.newKeySet();
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+    public LeaderTasks(LedPartition local, RemotePartitions remotes, Supplier<ClusterView> views) {
+        this.local = local;
+        this.views = views;
+        this.protocol = new HandoffProtocol(local, remotes);
+        this.planner = new HandoffPlanner(local);
+        this.collector = new RowCollector(local, remotes);
+    }
+
+    public void startTasks() {
+        executor.execute(() -> {
+            runAttempt(this::resumeHandoffs);
+            repeatUntilStopped(HANDOFF_INTERVAL, this::startHandoffs);
+        });
+        executor.execute(() -> repeatUntilStopped(COLLECTION_INTERVAL, this::collectRows));
+    }
+
+    /** Interrupts the tasks without waiting for them. */
+    public void stopTasks() {
+        executor.shutdownNow();
+    }
+
+    private void resumeHandoffs() {
+        protocol.listUnsettledTargets().forEach(target -> startForTarget(target, () -> protocol.finishHandoff(target)));
+    }
+
+    private void startHandoffs() {
+        resumeHandoffs();
+        planner.planHandoff(views.get(), busyTargets)
+                .ifPresent(
+                        plan -> startForTarget(plan.target(), () -> protocol.moveTrucks(plan.target(), plan.trucks())));
+    }
+
+    private void collectRows() {
+        int partitionCount = views.get().getPartitionCount();
+        collector.expireTombstones(partitionCount);
+        collector.dropPointers(partitionCount);
+    }
+
+    /** Each target has its own thread, so an unreachable one does not delay the others. */
+    private void startForTarget(int target, Runnable task) {
+        if (busyTargets.add(target)) {
+            executor.execute(() -> {
+                runAttempt(task);
+                busyTargets.remove(target);
+            });
+        }
+    }
+
+    private void repeatUntilStopped(Duration meanInterval, Runnable task) {
+        while (!executor.isShutdown()) {
+            runAttempt(() -> {
+                // The jitter keeps partitions from acting at the same time.
+                Tasks.sleepFor(meanInterval
+                        .multipliedBy(ThreadLocalRandom.current().nextLong(75, 125))
+                        .dividedBy(100));
+                task.run();
+            });
+        }
+    }
+
+    private void runAttempt(Runnable task) {
+        try {
+            task.run();
+        } catch (StatusRuntimeException | RejectedExecutionException exception) {
+            LOG.debug("A task of partition {} failed and will be repeated", local.getPartition(), exception);
+        } catch (RuntimeException exception) {
+            LOG.error("A task of partition {} failed unexpectedly", local.getPartition(), exception);
+        }
+    }
+}

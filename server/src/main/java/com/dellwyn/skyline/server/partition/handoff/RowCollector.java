@@ -1,0 +1,98 @@
+package com.dellwyn.skyline.server.partition.handoff;
+
+import com.dellwyn.skyline.server.partition.state.Directory;
+import com.dellwyn.skyline.server.partition.state.RowRange;
+import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.DropPointers;
+import com.dellwyn.skyline.server.proto.partition.ExpireTombstones;
+import com.dellwyn.skyline.server.proto.partition.Ownership;
+import com.dellwyn.skyline.server.proto.partition.Relocate;
+import com.google.common.collect.Lists;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Deletes the forwarding pointers and tombstones of one partition that are no longer needed. */
+public final class RowCollector {
+    private static final Logger LOG = LoggerFactory.getLogger(RowCollector.class);
+
+    /** Gateways with an outdated cache entry follow the pointer for this long, and then ask the directory. */
+    private static final long POINTER_RETENTION_MS = Duration.ofMinutes(5).toMillis();
+
+    private static final int MAX_ROWS_PER_ENTRY = 2_000;
+
+    private record AgedRows(RowRange rows, long ageMs) {}
+
+    private final LedPartition local;
+    private final RemotePartitions remotes;
+
+    public RowCollector(LedPartition local, RemotePartitions remotes) {
+        this.local = local;
+        this.remotes = remotes;
+    }
+
+    /** Advances the directory past each old forwarding pointer, and then drops the pointer. */
+    public void dropPointers(int partitionCount) {
+        AgedRows pointers =
+                local.readState(state -> new AgedRows(state.getPointers().copyAll(), state.getAgeMs()));
+        Map<Integer, List<Ownership>> trucksByDirectory = new TreeMap<>();
+        for (int index = 0; index < pointers.rows().getSlotCount(); index++) {
+            byte[] row = pointers.rows().getRow(index);
+            if (row == null || pointers.ageMs() - Rows.getStoredAgeMs(row) < POINTER_RETENTION_MS) {
+                continue;
+            }
+            int directory = TruckIds.findDirectory(Rows.getId(row), partitionCount);
+            if (directory != local.getPartition()) {
+                trucksByDirectory
+                        .computeIfAbsent(directory, _ -> new ArrayList<>())
+                        .add(pointers.rows().toOwnership(index).toBuilder()
+                                .setOwner(Rows.getOwner(row))
+                                .build());
+            }
+        }
+        trucksByDirectory.forEach((directory, trucks) -> {
+            try {
+                Lists.partition(trucks, MAX_ROWS_PER_ENTRY).forEach(batch -> relocateAndDrop(directory, batch));
+            } catch (StatusRuntimeException exception) {
+                LOG.debug(
+                        "Partition {} keeps its pointers for directory {}", local.getPartition(), directory, exception);
+            }
+        });
+    }
+
+    /** Deletes the tombstones past retention whose directory is this partition. Handoff brings the others there. */
+    public void expireTombstones(int partitionCount) {
+        AgedRows trucks =
+                local.readState(state -> new AgedRows(state.getTrucks().copyAll(), state.getAgeMs()));
+        List<Ownership> expired = new ArrayList<>();
+        for (int index = 0; index < trucks.rows().getSlotCount(); index++) {
+            byte[] row = trucks.rows().getRow(index);
+            if (row != null
+                    && Directory.isExpiredTombstone(row, trucks.ageMs())
+                    && TruckIds.findDirectory(Rows.getId(row), partitionCount) == local.getPartition()) {
+                expired.add(trucks.rows().toOwnership(index));
+            }
+        }
+        for (List<Ownership> batch : Lists.partition(expired, MAX_ROWS_PER_ENTRY)) {
+            local.commitCommand(Command.newBuilder()
+                    .setExpireTombstones(ExpireTombstones.newBuilder().addAllTrucks(batch)));
+        }
+    }
+
+    private void relocateAndDrop(int directory, List<Ownership> trucks) {
+        long relocateSequence = remotes.commitStep(
+                directory,
+                Command.newBuilder().setRelocate(Relocate.newBuilder().addAllTrucks(trucks)));
+        local.commitCommand(Command.newBuilder()
+                .setDropPointers(DropPointers.newBuilder()
+                        .addAllTrucks(trucks)
+                        .putRelocateSequences(directory, relocateSequence)));
+    }
+}

@@ -1,0 +1,96 @@
+package com.dellwyn.skyline.server.partition.routing;
+
+import com.dellwyn.skyline.api.ChangesRequest;
+import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.model.Quantity;
+import com.dellwyn.skyline.server.partition.feed.FeedBlocks;
+import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
+import com.dellwyn.skyline.server.proto.partition.FeedPage;
+import com.dellwyn.skyline.server.proto.partition.FeedRequest;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Reads a page of changes from the leader, or else from any replica that has it. Its calls block. */
+public final class FeedReader {
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(1_500);
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    private final Peers peers;
+    private final Supplier<ClusterView> views;
+    private final Leaders leaders;
+
+    public FeedReader(Peers peers, Supplier<ClusterView> views, Leaders leaders) {
+        this.peers = peers;
+        this.views = views;
+        this.leaders = leaders;
+    }
+
+    public ChangesResponse readChanges(ChangesRequest request) {
+        int partition = request.getPartition();
+        Quantity.requireInRange("partition", partition, 0, views.get().getPartitionCount() - 1);
+        if (request.getAfter() < 0) {
+            throw UpdateValidator.createInvalid("after is " + request.getAfter() + ", but must be at least 0");
+        }
+        FeedRequest feedRequest = FeedRequest.newBuilder()
+                .setPartition(partition)
+                .setAfter(request.getAfter())
+                .build();
+        long startNanos = System.nanoTime();
+        do {
+            Optional<FeedPage> page = readFromReplicas(feedRequest);
+            if (page.isPresent()) {
+                return FeedBlocks.decodePage(page.get());
+            }
+            Tasks.sleepFor(Leaders.RETRY_DELAY);
+        } while (System.nanoTime() - startNanos < TIMEOUT.toNanos());
+        throw Tasks.createUnavailable("no reachable replica of partition %d can serve the changes after sequence %d"
+                .formatted(partition, request.getAfter()));
+    }
+
+    /** Returns empty if a replica that did not answer may have the page. */
+    private Optional<FeedPage> readFromReplicas(FeedRequest request) {
+        int partition = request.getPartition();
+        Set<Integer> nodeIds = new LinkedHashSet<>(List.of(leaders.getLeader(partition)));
+        List<Integer> replicaNodeIds = views.get().getReplicaNodeIds(partition);
+        nodeIds.addAll(replicaNodeIds);
+        Set<Integer> missingNodeIds = new HashSet<>();
+        boolean isExpired = false;
+        for (int nodeId : nodeIds) {
+            FeedPage page;
+            try {
+                page = peers.createBlockingStub(nodeId, Lane.BULK, ATTEMPT_TIMEOUT)
+                        .readFeed(request);
+            } catch (StatusRuntimeException exception) {
+                leaders.reportFailure(partition, nodeId);
+                continue;
+            }
+            switch (page.getCoverage()) {
+                case COVERED -> {
+                    return Optional.of(page);
+                }
+                case NOT_REACHED -> throw createOutOfRange(request, "has only reached sequence " + page.getThrough());
+                case EXPIRED -> isExpired = true;
+                default -> missingNodeIds.add(nodeId);
+            }
+        }
+        if (isExpired || missingNodeIds.containsAll(replicaNodeIds)) {
+            throw createOutOfRange(request, "no longer retains the changes that follow it");
+        }
+        return Optional.empty();
+    }
+
+    private static StatusRuntimeException createOutOfRange(FeedRequest request, String cause) {
+        return Status.OUT_OF_RANGE
+                .withDescription(
+                        "after is %d, but partition %d %s".formatted(request.getAfter(), request.getPartition(), cause))
+                .asRuntimeException();
+    }
+}

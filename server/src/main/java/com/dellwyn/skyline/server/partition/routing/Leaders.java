@@ -1,0 +1,156 @@
+package com.dellwyn.skyline.server.partition.routing;
+
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
+import com.dellwyn.skyline.server.proto.partition.Leaderships;
+import com.dellwyn.skyline.server.proto.partition.LeadershipsRequest;
+import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc.PartitionsBlockingStub;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The presumed leader of each partition. Callers report a partition that fails or is slow; its replicas are then asked
+ * which terms they lead, and the highest term wins. A paused or cut-off leader is thus replaced as soon as its
+ * successor exists, without waiting for a timeout. Thread-safe.
+ */
+public final class Leaders {
+    /** A response and the node that gave it. */
+    public record Answer<T>(int nodeId, T response) {}
+
+    /** How long a call may be pending before its partition should be reported. */
+    static final Duration SLOW_CALL = Duration.ofMillis(200);
+
+    static final Duration RETRY_DELAY = Duration.ofMillis(30);
+
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
+    private static final long UNREACHABLE_NANOS = Duration.ofMillis(2_500).toNanos();
+
+    /** Reports further apart than this are not evidence of one outage. */
+    private static final long REPORT_GAP_NANOS = Duration.ofMillis(1_500).toNanos();
+
+    private static final long NO_TERM = -1;
+
+    private static final class Leadership {
+        int nodeId;
+        long term = NO_TERM;
+        boolean isSuspected;
+        long firstReportNanos;
+        long lastReportNanos;
+    }
+
+    private final Peers peers;
+    private final Supplier<ClusterView> views;
+    private final Map<Integer, Leadership> leaderships = new HashMap<>();
+    private final Map<Integer, Long> nextPollNanosByNode = new HashMap<>();
+
+    public Leaders(Peers peers, Supplier<ClusterView> views) {
+        this.peers = peers;
+        this.views = views;
+    }
+
+    public synchronized int getLeader(int partition) {
+        return getLeadership(partition).nodeId;
+    }
+
+    /** Returns whether no replica has claimed to lead {@code partition} for much longer than an election takes. */
+    synchronized boolean isUnreachable(int partition) {
+        Leadership leadership = getLeadership(partition);
+        long nowNanos = System.nanoTime();
+        return leadership.isSuspected
+                && nowNanos - leadership.lastReportNanos < REPORT_GAP_NANOS
+                && nowNanos - leadership.firstReportNanos > UNREACHABLE_NANOS;
+    }
+
+    /** Reports that a call to {@code nodeId} failed, so that any claim replaces its leadership. */
+    void reportFailure(int partition, int nodeId) {
+        synchronized (this) {
+            Leadership leadership = getLeadership(partition);
+            if (leadership.nodeId == nodeId) {
+                leadership.term = NO_TERM;
+            }
+        }
+        reportDelay(partition);
+    }
+
+    /** Polls the replicas of {@code partition}, except those that were just polled. */
+    void reportDelay(int partition) {
+        List<Integer> nodeIds = new ArrayList<>();
+        synchronized (this) {
+            long nowNanos = System.nanoTime();
+            Leadership leadership = getLeadership(partition);
+            if (!leadership.isSuspected || nowNanos - leadership.lastReportNanos >= REPORT_GAP_NANOS) {
+                leadership.isSuspected = true;
+                leadership.firstReportNanos = nowNanos;
+            }
+            leadership.lastReportNanos = nowNanos;
+            for (int nodeId : views.get().getReplicaNodeIds(partition)) {
+                if (nowNanos - nextPollNanosByNode.getOrDefault(nodeId, nowNanos) >= 0) {
+                    nextPollNanosByNode.put(nodeId, nowNanos + POLL_TIMEOUT.toNanos());
+                    nodeIds.add(nodeId);
+                }
+            }
+        }
+        for (int nodeId : nodeIds) {
+            peers.<Leaderships>startCall(
+                    nodeId,
+                    POLL_TIMEOUT,
+                    stub -> stub.getLeaderships(LeadershipsRequest.getDefaultInstance()),
+                    response -> onPollEnded(nodeId, response.orElse(Leaderships.getDefaultInstance())));
+        }
+    }
+
+    /** Blocks until the leader of {@code partition} answers an idempotent call, or throws UNAVAILABLE. */
+    public <T> Answer<T> callLeader(int partition, Function<PartitionsBlockingStub, T> call) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            int nodeId = getLeader(partition);
+            try {
+                return new Answer<>(
+                        nodeId, call.apply(peers.createBlockingStub(nodeId, Lane.REQUESTS, ATTEMPT_TIMEOUT)));
+            } catch (StatusRuntimeException exception) {
+                if (exception.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+                    throw exception;
+                }
+                reportFailure(partition, nodeId);
+            }
+            Tasks.sleepFor(RETRY_DELAY);
+            if (isUnreachable(partition) || System.nanoTime() - startNanos > CALL_TIMEOUT.toNanos()) {
+                throw describeOutage(partition).asRuntimeException();
+            }
+        }
+    }
+
+    static Status describeOutage(int partition) {
+        return Status.UNAVAILABLE.withDescription(
+                "partition " + partition + " has no reachable leader with a majority of its replicas");
+    }
+
+    private synchronized void onPollEnded(int nodeId, Leaderships claims) {
+        nextPollNanosByNode.put(nodeId, System.nanoTime() + RETRY_DELAY.toNanos());
+        claims.getTermsMap().forEach((partition, term) -> {
+            Leadership leadership = leaderships.computeIfAbsent(partition, _ -> new Leadership());
+            if (term >= leadership.term) {
+                leadership.nodeId = nodeId;
+                leadership.term = term;
+                leadership.isSuspected = false;
+            }
+        });
+    }
+
+    private Leadership getLeadership(int partition) {
+        return leaderships.computeIfAbsent(partition, _ -> {
+            Leadership leadership = new Leadership();
+            leadership.nodeId = views.get().getReplicaNodeIds(partition).getFirst();
+            return leadership;
+        });
+    }
+}

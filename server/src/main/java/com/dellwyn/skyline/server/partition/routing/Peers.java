@@ -1,0 +1,58 @@
+package com.dellwyn.skyline.server.partition.routing;
+
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
+import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc;
+import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc.PartitionsBlockingStub;
+import com.google.common.util.concurrent.FutureCallback;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import io.grpc.Context;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Stubs for the partition service of each node. */
+public final class Peers {
+    private final PeerChannels channels;
+
+    public Peers(PeerChannels channels) {
+        this.channels = channels;
+    }
+
+    public PartitionsBlockingStub createBlockingStub(int nodeId, Lane lane, Duration timeout) {
+        return PartitionsGrpc.newBlockingStub(channels.getChannel(nodeId, lane)).withDeadlineAfter(timeout);
+    }
+
+    PartitionsGrpc.PartitionsStub createAsyncStub(int nodeId, Duration timeout) {
+        return PartitionsGrpc.newStub(channels.getChannel(nodeId, Lane.REQUESTS))
+                .withDeadlineAfter(timeout);
+    }
+
+    /** Starts a unary call. {@code callback} runs on a network thread, with an empty response after any failure. */
+    public <T> void startCall(
+            int nodeId,
+            Duration timeout,
+            Function<PartitionsGrpc.PartitionsFutureStub, ListenableFuture<T>> call,
+            Consumer<Optional<T>> callback) {
+        FutureCallback<T> adapter = new FutureCallback<>() {
+            @Override
+            public void onSuccess(@Nullable T response) {
+                callback.accept(Optional.ofNullable(response));
+            }
+
+            @Override
+            public void onFailure(Throwable failure) {
+                callback.accept(Optional.empty());
+            }
+        };
+        // The call must outlive the gRPC context of the request that happened to start it.
+        Context.ROOT.run(() -> Futures.addCallback(
+                call.apply(PartitionsGrpc.newFutureStub(channels.getChannel(nodeId, Lane.REQUESTS))
+                        .withDeadlineAfter(timeout)),
+                adapter,
+                Runnable::run));
+    }
+}

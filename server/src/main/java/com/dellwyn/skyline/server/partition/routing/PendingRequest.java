@@ -1,0 +1,97 @@
+package com.dellwyn.skyline.server.partition.routing;
+
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** The results of one client request so far. After construction, only the router's thread uses it. */
+final class PendingRequest {
+    /** Callers encode a larger response off the router's thread. */
+    private static final int MAX_INLINE_RESULT_COUNT = 256;
+
+    final CompletableFuture<UpdateResponse> response = new CompletableFuture<>();
+    final List<PendingTruck> trucks = new ArrayList<>();
+    final long startNanos = System.nanoTime();
+
+    private final String[] truckIds;
+    private final UpdateResult[] results;
+    private int unfinishedCount;
+
+    /** Validates {@code request}, and groups its valid updates by truck. */
+    PendingRequest(UpdateRequest request, long nowMs) {
+        unfinishedCount = request.getUpdatesCount();
+        truckIds = new String[unfinishedCount];
+        results = new UpdateResult[unfinishedCount];
+        Map<String, PendingTruck> trucksById = HashMap.newHashMap(unfinishedCount);
+        for (int index = 0; index < truckIds.length; index++) {
+            Update update = request.getUpdates(index);
+            truckIds[index] = update.getTruckId();
+            try {
+                ByteString id = UpdateValidator.validateId(update.getTruckId());
+                FieldUpdate stored = UpdateValidator.validateUpdate(update, nowMs);
+                PendingTruck truck = trucksById.get(update.getTruckId());
+                if (truck == null) {
+                    truck = new PendingTruck(this, id);
+                    trucksById.put(update.getTruckId(), truck);
+                    trucks.add(truck);
+                }
+                truck.addUpdate(index, stored);
+            } catch (StatusRuntimeException exception) {
+                setError(index, exception.getStatus());
+            }
+        }
+    }
+
+    boolean isFinished() {
+        return unfinishedCount == 0;
+    }
+
+    void failRemaining(Status status) {
+        trucks.forEach(truck -> truck.failRemaining(status));
+    }
+
+    void setAcknowledged(int index, int partition, long sequence, boolean applied) {
+        setResult(
+                index,
+                UpdateResult.newBuilder()
+                        .setPartition(partition)
+                        .setSequence(sequence)
+                        .setApplied(applied));
+    }
+
+    void setError(int index, Status status) {
+        setResult(
+                index,
+                UpdateResult.newBuilder()
+                        .setError(com.dellwyn.skyline.api.Error.newBuilder()
+                                .setCode(status.getCode().name())
+                                .setMessage(Objects.requireNonNullElse(status.getDescription(), ""))));
+    }
+
+    private void setResult(int index, UpdateResult.Builder result) {
+        results[index] = result.setTruckId(truckIds[index]).build();
+        if (--unfinishedCount > 0) {
+            return;
+        }
+        Runnable completion = () -> response.complete(UpdateResponse.newBuilder()
+                .addAllResults(Arrays.asList(results))
+                .build());
+        if (results.length <= MAX_INLINE_RESULT_COUNT) {
+            completion.run();
+        } else {
+            Thread.startVirtualThread(completion);
+        }
+    }
+}

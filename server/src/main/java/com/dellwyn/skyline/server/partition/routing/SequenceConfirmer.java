@@ -1,0 +1,128 @@
+package com.dellwyn.skyline.server.partition.routing;
+
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.proto.partition.ConfirmRequest;
+import com.dellwyn.skyline.server.proto.partition.ConfirmResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Confirms the sequence of every partition, in rounds with one message per leader node. A caller never joins a round
+ * that has started, because that round may miss an update that was acknowledged before the call. Thread-safe.
+ */
+public final class SequenceConfirmer {
+    private static final long UNCONFIRMED = -1;
+    private static final Duration ROUND_TIMEOUT = Duration.ofMillis(500);
+
+    /** How long a round may delay its successor. */
+    private static final Duration MAX_ROUND_WAIT = Duration.ofMillis(50);
+
+    private record Reply(int nodeId, List<Integer> partitions, Map<Integer, Long> sequences) {}
+
+    private final Peers peers;
+    private final Supplier<ClusterView> views;
+    private final Leaders leaders;
+    private CompletableFuture<long[]> latestRound = CompletableFuture.completedFuture(new long[0]);
+    private boolean isLatestRoundOpen;
+
+    public SequenceConfirmer(Peers peers, Supplier<ClusterView> views, Leaders leaders) {
+        this.peers = peers;
+        this.views = views;
+        this.leaders = leaders;
+    }
+
+    public synchronized CompletableFuture<long[]> confirmSequences() {
+        if (!isLatestRoundOpen) {
+            isLatestRoundOpen = true;
+            CompletableFuture<long[]> previousRound = latestRound;
+            latestRound = Tasks.startBlocking(() -> {
+                Tasks.collectResults(List.of(previousRound), MAX_ROUND_WAIT);
+                synchronized (this) {
+                    isLatestRoundOpen = false;
+                }
+                return runRound();
+            });
+        }
+        return latestRound.thenApply(long[]::clone);
+    }
+
+    private long[] runRound() {
+        long startNanos = System.nanoTime();
+        long[] sequences = new long[views.get().getPartitionCount()];
+        Arrays.fill(sequences, UNCONFIRMED);
+        Map<Integer, Integer> askedNodeIds = new HashMap<>();
+        BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+        boolean hasFailure = false;
+        while (System.nanoTime() - startNanos < ROUND_TIMEOUT.toNanos()) {
+            List<Integer> partitions = IntStream.range(0, sequences.length)
+                    .filter(partition -> sequences[partition] == UNCONFIRMED)
+                    .boxed()
+                    .toList();
+            if (System.nanoTime() - startNanos > Leaders.SLOW_CALL.toNanos()) {
+                partitions.forEach(leaders::reportDelay);
+            }
+            if (partitions.stream().allMatch(leaders::isUnreachable)) {
+                partitions.forEach(leaders::reportDelay);
+                break;
+            }
+            if (hasFailure) {
+                Tasks.sleepFor(Leaders.RETRY_DELAY);
+            }
+            askLeaders(partitions, askedNodeIds, replies);
+            hasFailure = false;
+            for (Reply reply = awaitReply(replies); reply != null; reply = replies.poll()) {
+                for (int partition : reply.partitions()) {
+                    sequences[partition] =
+                            Math.max(sequences[partition], reply.sequences().getOrDefault(partition, UNCONFIRMED));
+                    if (sequences[partition] == UNCONFIRMED) {
+                        askedNodeIds.remove(partition, reply.nodeId());
+                        leaders.reportFailure(partition, reply.nodeId());
+                        hasFailure = true;
+                    }
+                }
+            }
+        }
+        return sequences;
+    }
+
+    /** Asks for each of {@code partitions} whose presumed leader is not already working on it. */
+    private void askLeaders(List<Integer> partitions, Map<Integer, Integer> askedNodeIds, Queue<Reply> replies) {
+        Map<Integer, List<Integer>> partitionsByNode = new HashMap<>();
+        for (int partition : partitions) {
+            int nodeId = leaders.getLeader(partition);
+            if (!Objects.equals(askedNodeIds.put(partition, nodeId), nodeId)) {
+                partitionsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(partition);
+            }
+        }
+        partitionsByNode.forEach((nodeId, asked) -> peers.<ConfirmResponse>startCall(
+                nodeId,
+                ROUND_TIMEOUT,
+                stub -> stub.confirmSequences(
+                        ConfirmRequest.newBuilder().addAllPartitions(asked).build()),
+                response -> replies.add(new Reply(
+                        nodeId,
+                        asked,
+                        response.map(ConfirmResponse::getSequencesMap).orElse(Map.of())))));
+    }
+
+    private static @Nullable Reply awaitReply(BlockingQueue<Reply> replies) {
+        try {
+            return replies.poll(Leaders.RETRY_DELAY.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException exception) {
+            throw Tasks.restoreInterrupt();
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package com.dellwyn.skyline.server.partition.routing;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Executors and blocking waits whose failures are logged or turned into a gRPC status. */
+public final class Tasks {
+    private static final Logger LOG = LoggerFactory.getLogger(Tasks.class);
+
+    private Tasks() {}
+
+    /** Returns an executor with one daemon thread, which discards delayed and new tasks after its shutdown. */
+    public static ScheduledExecutorService createScheduler(String threadName) {
+        ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name(threadName).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+        executor.setRemoveOnCancelPolicy(true);
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        return executor;
+    }
+
+    @CanIgnoreReturnValue
+    public static Future<?> scheduleTask(ScheduledExecutorService executor, long delayNanos, Runnable task) {
+        return executor.schedule(() -> runLogged(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @CanIgnoreReturnValue
+    public static Future<?> repeatTask(ScheduledExecutorService executor, Duration delay, Runnable task) {
+        return executor.scheduleWithFixedDelay(
+                () -> runLogged(task), delay.toNanos(), delay.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** Runs {@code task}, which may block, on a new virtual thread that no gRPC context cancels. */
+    public static <T> CompletableFuture<T> startBlocking(Supplier<T> task) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> {
+            try {
+                future.complete(task.get());
+            } catch (RuntimeException exception) {
+                future.completeExceptionally(toStatus(exception).asRuntimeException());
+            }
+        });
+        return future;
+    }
+
+    /** Returns the result of {@code future}, or throws its status, or UNAVAILABLE after {@code timeout}. */
+    public static <T> T awaitResult(Future<T> future, Duration timeout) {
+        try {
+            return future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException exception) {
+            throw toStatus(exception).asRuntimeException();
+        } catch (TimeoutException exception) {
+            throw createUnavailable("no result within " + timeout.toMillis() + " ms");
+        } catch (InterruptedException exception) {
+            throw restoreInterrupt();
+        }
+    }
+
+    /** Waits until {@code futures} are done or {@code timeout} has passed, and returns the successful results. */
+    @CanIgnoreReturnValue
+    public static <T> List<T> collectResults(Collection<CompletableFuture<T>> futures, Duration timeout) {
+        CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+        return futures.stream()
+                .filter(future -> future.state() == Future.State.SUCCESS)
+                .map(CompletableFuture::resultNow)
+                .toList();
+    }
+
+    /** Calls one of the two callbacks on the thread that completes {@code future}. */
+    @SuppressWarnings("FutureReturnValueIgnored") // runLogged leaves the returned future nothing to report.
+    public static <T> void observeFuture(
+            CompletableFuture<T> future, Consumer<T> onResult, Consumer<Status> onFailure) {
+        future.whenComplete((result, failure) -> runLogged(() -> {
+            if (failure == null) {
+                onResult.accept(result);
+            } else {
+                onFailure.accept(toStatus(failure));
+            }
+        }));
+    }
+
+    /** Sleeps for {@code duration}, or throws UNAVAILABLE if the thread is interrupted. */
+    public static void sleepFor(Duration duration) {
+        try {
+            Thread.sleep(duration);
+        } catch (InterruptedException exception) {
+            throw restoreInterrupt();
+        }
+    }
+
+    public static StatusRuntimeException createUnavailable(String message) {
+        return Status.UNAVAILABLE.withDescription(message).asRuntimeException();
+    }
+
+    /** Returns the status among the causes of {@code failure}. A failure without one is a bug, and is logged. */
+    public static Status toStatus(Throwable failure) {
+        Status status = Status.fromThrowable(failure);
+        if (status.getCode() != Status.Code.UNKNOWN) {
+            return status;
+        }
+        LOG.error("Unexpected failure", failure);
+        return Status.INTERNAL.withDescription(failure.toString());
+    }
+
+    static StatusRuntimeException restoreInterrupt() {
+        Thread.currentThread().interrupt();
+        return createUnavailable("the thread was interrupted");
+    }
+
+    private static void runLogged(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException exception) {
+            LOG.error("Task failed", exception);
+        }
+    }
+}

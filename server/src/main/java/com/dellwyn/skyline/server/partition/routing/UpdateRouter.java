@@ -1,0 +1,292 @@
+package com.dellwyn.skyline.server.partition.routing;
+
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.dellwyn.skyline.server.partition.state.UpdateRules;
+import com.dellwyn.skyline.server.proto.partition.BatchReply;
+import com.dellwyn.skyline.server.proto.partition.BatchResult;
+import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.Grant;
+import com.dellwyn.skyline.server.proto.partition.Outcome;
+import com.dellwyn.skyline.server.proto.partition.Ownership;
+import com.dellwyn.skyline.server.proto.partition.Redirect;
+import io.grpc.Status;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each update to the partition that owns its truck. One thread owns the routing state, and sends one message per
+ * node and flush. Partitions execute a batch at most once, so every batch can be resent after a failure.
+ */
+public final class UpdateRouter implements AutoCloseable {
+    public static final int MAX_REQUEST_UPDATE_COUNT = 10_000;
+
+    private static final int MAX_PENDING_UPDATE_COUNT = 500_000;
+    private static final Duration MAX_FLUSH_DELAY = Duration.ofMillis(10);
+    private static final Duration TIMER_INTERVAL = Duration.ofMillis(25);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final long HANDOFF_RETRY_NANOS = Duration.ofMillis(4).toNanos();
+    private static final int MAX_HANDOFF_RETRY_DOUBLINGS = 6;
+    private static final Status TIMED_OUT = Status.UNAVAILABLE.withDescription(
+            "the update was not acknowledged within " + REQUEST_TIMEOUT.toMillis() + " ms, and its outcome is unknown");
+    private static final Status CLOSED = Status.UNAVAILABLE.withDescription("the gateway is shutting down");
+
+    private final Peers peers;
+    private final Supplier<ClusterView> views;
+    private final Leaders leaders;
+    private final OwnerCache owners;
+    private final OwnerSearch search;
+    private final Counter redirectCounter;
+    private final Counter resendCounter;
+    private final long sessionId = new SecureRandom().nextLong();
+    private final ScheduledExecutorService executor = Tasks.createScheduler("update-router");
+    private final Pacer pacer = new Pacer(executor, MAX_FLUSH_DELAY, this::flushOutboxes);
+    private final Queue<PendingRequest> arrivals = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger pendingUpdateCount = new AtomicInteger();
+    private final Deque<PendingRequest> requests = new ArrayDeque<>();
+    private final Map<Integer, Outbox> outboxes = new HashMap<>();
+    private boolean isClosed;
+
+    public UpdateRouter(
+            Peers peers, Supplier<ClusterView> views, Leaders leaders, OwnerCache owners, MeterRegistry registry) {
+        this.peers = peers;
+        this.views = views;
+        this.leaders = leaders;
+        this.owners = owners;
+        this.search = new OwnerSearch(peers, views);
+        redirectCounter = registry.counter("skyline.router.redirects");
+        resendCounter = registry.counter("skyline.router.failed.attempts");
+        registry.gauge("skyline.router.pending.updates", pendingUpdateCount);
+        Tasks.repeatTask(executor, TIMER_INTERVAL, this::onTimer);
+    }
+
+    /** Validates {@code request} on the calling thread. Throws if it is refused as a whole. */
+    public CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request) {
+        int updateCount = request.getUpdatesCount();
+        if (updateCount > MAX_REQUEST_UPDATE_COUNT) {
+            throw UpdateValidator.createInvalid("updates has %d entries, but must have at most %d"
+                    .formatted(updateCount, MAX_REQUEST_UPDATE_COUNT));
+        }
+        if (updateCount == 0) {
+            return CompletableFuture.completedFuture(UpdateResponse.getDefaultInstance());
+        }
+        if (pendingUpdateCount.get() + updateCount > MAX_PENDING_UPDATE_COUNT) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription("the gateway has %d pending updates, and accepts at most %d"
+                            .formatted(pendingUpdateCount.get(), MAX_PENDING_UPDATE_COUNT))
+                    .asRuntimeException();
+        }
+        PendingRequest pending = new PendingRequest(request, System.currentTimeMillis());
+        synchronized (arrivals) {
+            if (isClosed) {
+                throw CLOSED.asRuntimeException();
+            }
+            arrivals.add(pending);
+        }
+        pendingUpdateCount.addAndGet(updateCount);
+        pacer.requestFlush();
+        Tasks.observeFuture(pending.response, _ -> pendingUpdateCount.addAndGet(-updateCount), _ -> {});
+        // A caller that cancels its copy must not keep the count from falling.
+        return pending.response.copy();
+    }
+
+    @Override
+    public void close() {
+        synchronized (arrivals) {
+            isClosed = true;
+        }
+        executor.close();
+        requests.addAll(arrivals);
+        requests.forEach(request -> request.failRemaining(CLOSED));
+    }
+
+    private void onTimer() {
+        long nowNanos = System.nanoTime();
+        requests.removeIf(request -> {
+            if (nowNanos - request.startNanos > REQUEST_TIMEOUT.toNanos()) {
+                request.failRemaining(TIMED_OUT);
+            }
+            return request.isFinished();
+        });
+        if (!outboxes.values().stream().allMatch(Outbox::isEmpty)) {
+            pacer.requestFlush();
+        }
+    }
+
+    private int flushOutboxes() {
+        for (PendingRequest request; (request = arrivals.poll()) != null; ) {
+            requests.add(request);
+            request.trucks.forEach(this::routeByGuess);
+        }
+        long nowNanos = System.nanoTime();
+        ClusterView view = views.get();
+        Map<Integer, BatchCall> calls = new HashMap<>();
+        int operationCount = 0;
+        for (Map.Entry<Integer, Outbox> entry : outboxes.entrySet()) {
+            int partition = entry.getKey();
+            Outbox outbox = entry.getValue();
+            if (outbox.isEmpty()) {
+                continue;
+            }
+            if (leaders.isUnreachable(partition)) {
+                leaders.reportDelay(partition);
+                searchOwners(outbox.abandonAll(), partition);
+                continue;
+            }
+            int nodeId = leaders.getLeader(partition);
+            for (PendingBatch batch : outbox.collectDueBatches(nodeId, leaders, view, nowNanos)) {
+                calls.computeIfAbsent(nodeId, _ -> new BatchCall(nodeId, executor, this::onReply))
+                        .addBatch(batch, nowNanos);
+                operationCount += batch.trucks.size();
+            }
+        }
+        calls.values().forEach(call -> call.startCall(peers));
+        return operationCount;
+    }
+
+    private void routeByGuess(PendingTruck truck) {
+        int owner = owners.findOwner(truck.hash);
+        FieldUpdate update = truck.getNextUpdate();
+        if (owner != OwnerCache.UNKNOWN) {
+            routeToOwner(truck, owner, null);
+        } else if (update.getFixes().isEmpty() || UpdateRules.isComplete(update)) {
+            routeToDirectory(truck);
+        } else {
+            routeToOwner(truck, views.get().findRegion(UpdateValidator.getPosition(update)), null);
+        }
+    }
+
+    private void routeToOwner(PendingTruck truck, int owner, @Nullable Grant grant) {
+        truck.isLookup = false;
+        truck.grant = grant;
+        getOutbox(owner).addTruck(truck);
+    }
+
+    private void routeToDirectory(PendingTruck truck) {
+        truck.isLookup = true;
+        getOutbox(TruckIds.findDirectory(truck.id, views.get().getPartitionCount()))
+                .addTruck(truck);
+    }
+
+    private void searchOwners(List<PendingTruck> trucks, int unreachablePartition) {
+        Status outage = Leaders.describeOutage(unreachablePartition);
+        trucks.stream().filter(truck -> truck.wasSearched).forEach(truck -> truck.failRemaining(outage));
+        List<PendingTruck> remaining =
+                trucks.stream().filter(truck -> !truck.isFinished()).toList();
+        if (remaining.isEmpty()) {
+            return;
+        }
+        search.findOwners(
+                remaining.stream().map(truck -> truck.id).toList(),
+                found -> Tasks.scheduleTask(executor, 0, () -> {
+                    for (PendingTruck truck : remaining) {
+                        truck.wasSearched = true;
+                        Ownership ownership = found.get(truck.id);
+                        if (ownership == null) {
+                            truck.failRemaining(outage);
+                        } else {
+                            routeToOwner(truck, ownership.getOwner(), null);
+                        }
+                    }
+                    pacer.requestFlush();
+                }));
+    }
+
+    private void onReply(int nodeId, PendingBatch batch, BatchReply reply) {
+        Outbox outbox = getOutbox(batch.message.getPartition());
+        if (!reply.hasResult()) {
+            onFailedAttempt(
+                    nodeId, batch, Status.fromCodeValue(reply.getErrorCode()).withDescription(reply.getErrorMessage()));
+        } else if (outbox.removeBatch(batch)) {
+            onResult(batch, reply.getResult());
+            if (outbox.hasQueuedTrucks()) {
+                pacer.requestFlush();
+            }
+        }
+    }
+
+    private void onFailedAttempt(int nodeId, PendingBatch batch, Status status) {
+        int partition = batch.message.getPartition();
+        boolean isExhausted = status.getCode() == Status.Code.RESOURCE_EXHAUSTED;
+        resendCounter.increment();
+        if (isExhausted || status.getCode() == Status.Code.FAILED_PRECONDITION) {
+            batch.openAttemptCount--;
+        }
+        // RESOURCE_EXHAUSTED tells the client that the update never applies, which an open attempt could contradict.
+        if (isExhausted && batch.openAttemptCount == 0 && getOutbox(partition).removeBatch(batch)) {
+            batch.trucks.forEach(truck -> truck.failRemaining(status));
+        } else if (batch.nodeId == nodeId) {
+            batch.nodeId = PendingBatch.NO_NODE;
+            batch.attemptNanos = System.nanoTime();
+            leaders.reportFailure(partition, nodeId);
+        }
+    }
+
+    private void onResult(PendingBatch batch, BatchResult result) {
+        int partition = batch.message.getPartition();
+        Iterator<Redirect> redirects = result.getRedirectsList().iterator();
+        int outcomeIndex = 0;
+        for (int index = 0; index < batch.trucks.size(); index++) {
+            PendingTruck truck = batch.trucks.get(index);
+            Outcome outcome = result.getOutcomes(outcomeIndex);
+            int outcomeCount = 1;
+            switch (outcome) {
+                case NOT_OWNER -> routeToDirectory(truck);
+                case REDIRECTED -> {
+                    Redirect redirect = redirects.next();
+                    redirectCounter.increment();
+                    routeToOwner(truck, redirect.getOwner(), redirect.hasGrant() ? redirect.getGrant() : null);
+                }
+                case IN_HANDOFF -> retryAfterHandoff(truck, partition);
+                case NOT_REGISTERED -> {
+                    while (!truck.isFinished()) {
+                        truck.finishNext(Outcome.NOT_FOUND, partition, result.getSequence());
+                    }
+                }
+                default -> {
+                    outcomeCount = batch.message.getOperations(index).getUpdatesCount();
+                    for (int offset = 0; offset < outcomeCount && !truck.isFinished(); offset++) {
+                        truck.finishNext(result.getOutcomes(outcomeIndex + offset), partition, result.getSequence());
+                    }
+                    owners.putOwner(truck.hash, partition);
+                    if (!truck.isFinished()) {
+                        routeToOwner(truck, partition, truck.grant);
+                    }
+                }
+            }
+            outcomeIndex += outcomeCount;
+            if (!truck.isFinished()) {
+                pacer.requestFlush();
+            }
+        }
+    }
+
+    private void retryAfterHandoff(PendingTruck truck, int partition) {
+        long delayNanos = HANDOFF_RETRY_NANOS << Math.min(truck.handoffRetryCount++, MAX_HANDOFF_RETRY_DOUBLINGS);
+        Tasks.scheduleTask(executor, delayNanos, () -> {
+            routeToOwner(truck, partition, null);
+            pacer.requestFlush();
+        });
+    }
+
+    private Outbox getOutbox(int partition) {
+        return outboxes.computeIfAbsent(partition, _ -> new Outbox(partition, sessionId));
+    }
+}

@@ -1,0 +1,140 @@
+package com.dellwyn.skyline.server.partition.state;
+
+import com.dellwyn.skyline.server.proto.partition.DirectoryState;
+import com.dellwyn.skyline.server.proto.partition.DropPointers;
+import com.dellwyn.skyline.server.proto.partition.Grant;
+import com.dellwyn.skyline.server.proto.partition.Ownership;
+import com.dellwyn.skyline.server.proto.partition.Redirect;
+import com.dellwyn.skyline.server.proto.partition.Relocate;
+import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a partition knows about trucks that it does not own: directory entries and forwarding pointers, which are the
+ * same kind of row.
+ *
+ * <p>Invariant: a truck is created only under a grant, and a grant creates at most one truck. After the creation the
+ * partition has a row or a pointer with at least the grant's epoch, until it raises its fence above the grant.
+ */
+public final class Directory {
+    /** The least time, on the partition's age, for which a tombstone is kept. */
+    public static final long TOMBSTONE_RETENTION_MS = Duration.ofHours(24).toMillis();
+
+    private final int partition;
+    private final RowTable trucks;
+    private final RowTable pointers;
+    private final Map<Integer, Long> grantFences = new TreeMap<>();
+    private int epochFloor;
+    private long versionFloor;
+    private long expirySequence;
+
+    Directory(int partition, RowTable trucks, RowTable pointers) {
+        this.partition = partition;
+        this.trucks = trucks;
+        this.pointers = pointers;
+    }
+
+    /** As the directory of {@code id} at {@code sequence}, returns its owner with a grant, or null without an entry. */
+    @Nullable
+    Redirect findOwner(ByteString id, long sequence) {
+        int slot = trucks.findSlot(id);
+        if (slot != RowTable.NO_SLOT) {
+            return createGrant(partition, trucks.getEpoch(slot), sequence);
+        }
+        slot = pointers.findSlot(id);
+        return slot == RowTable.NO_SLOT
+                ? null
+                : createGrant(Rows.getOwner(pointers.getRow(slot)), pointers.getEpoch(slot), sequence);
+    }
+
+    Redirect registerOwner(ByteString id, int owner, Effects effects) {
+        pointers.putRow(id, Rows.createPointer(id, owner, effects.ageMs), epochFloor + 1);
+        return createGrant(owner, epochFloor + 1, effects.sequence);
+    }
+
+    /** Returns whether {@code grant} proves that {@code id}, which has no row here, exists nowhere. */
+    boolean provesAbsence(ByteString id, Grant grant) {
+        if (grant.getEpoch() == 0 || grant.getSequence() < grantFences.getOrDefault(grant.getDirectory(), 0L)) {
+            return false;
+        }
+        int slot = pointers.findSlot(id);
+        return slot == RowTable.NO_SLOT
+                || pointers.getEpoch(slot) < grant.getEpoch()
+                || (pointers.getEpoch(slot) == grant.getEpoch() && Rows.getOwner(pointers.getRow(slot)) == partition);
+    }
+
+    /** Returns the other partition that the pointer of {@code id} names, without a grant, or null. */
+    @Nullable
+    Redirect findForwarding(ByteString id) {
+        int slot = pointers.findSlot(id);
+        int owner = slot == RowTable.NO_SLOT ? partition : Rows.getOwner(pointers.getRow(slot));
+        return owner == partition ? null : Redirect.newBuilder().setOwner(owner).build();
+    }
+
+    void applyRelocate(Relocate relocate, Effects effects) {
+        for (Ownership truck : relocate.getTrucksList()) {
+            ByteString id = truck.getTruckId();
+            int slot = pointers.findSlot(id);
+            if (slot != RowTable.NO_SLOT && pointers.getEpoch(slot) < truck.getEpoch()) {
+                pointers.putRow(id, Rows.createPointer(id, truck.getOwner(), effects.ageMs), truck.getEpoch());
+            }
+        }
+    }
+
+    void applyDropPointers(DropPointers drop) {
+        drop.getRelocateSequencesMap().forEach((peer, sequence) -> grantFences.merge(peer, sequence, Math::max));
+        for (Ownership truck : drop.getTrucksList()) {
+            if (pointers.findSlotAtEpoch(truck) != RowTable.NO_SLOT) {
+                pointers.removeRow(truck.getTruckId());
+            }
+        }
+    }
+
+    /** Deletes the row in {@code slot} if it is a tombstone past retention. This must be the truck's directory. */
+    void expireTombstone(int slot, Effects effects) {
+        byte[] row = trucks.getRow(slot);
+        if (isExpiredTombstone(row, effects.ageMs)) {
+            epochFloor = Math.max(epochFloor, trucks.getEpoch(slot));
+            versionFloor = Math.max(versionFloor, Rows.getVersion(row));
+            expirySequence = effects.sequence;
+            grantFences.put(partition, effects.sequence);
+            trucks.removeRow(Rows.getId(row));
+        }
+    }
+
+    public static boolean isExpiredTombstone(byte[] row, long ageMs) {
+        return !Rows.isTruck(row) && ageMs - Rows.getStoredAgeMs(row) > TOMBSTONE_RETENTION_MS;
+    }
+
+    void saveTo(SnapshotHeader.Builder header) {
+        header.setDirectory(DirectoryState.newBuilder()
+                .setEpochFloor(epochFloor)
+                .setVersionFloor(versionFloor)
+                .setExpirySequence(expirySequence)
+                .putAllGrantFences(grantFences));
+    }
+
+    void restoreFrom(SnapshotHeader header) {
+        DirectoryState state = header.getDirectory();
+        epochFloor = state.getEpochFloor();
+        versionFloor = state.getVersionFloor();
+        expirySequence = state.getExpirySequence();
+        grantFences.putAll(state.getGrantFencesMap());
+    }
+
+    private Redirect createGrant(int owner, int epoch, long sequence) {
+        return Redirect.newBuilder()
+                .setOwner(owner)
+                .setGrant(Grant.newBuilder()
+                        .setDirectory(partition)
+                        .setSequence(sequence)
+                        .setEpoch(epoch)
+                        .setVersionFloor(versionFloor)
+                        .setExpirySequence(expirySequence))
+                .build();
+    }
+}

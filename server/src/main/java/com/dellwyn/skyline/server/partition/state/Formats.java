@@ -1,0 +1,87 @@
+package com.dellwyn.skyline.server.partition.state;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.Operation;
+import com.dellwyn.skyline.server.proto.partition.RowList;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+
+/** Parses and checks log entries and rows. Every method throws IllegalArgumentException for malformed input. */
+public final class Formats {
+    /** The version of log entries and snapshots. */
+    public static final int VERSION = 1;
+
+    private Formats() {}
+
+    public static Command parseCommand(byte[] entry) {
+        try {
+            Command command = Command.parseFrom(entry);
+            checkVersion("log entry", command.getFormatVersion());
+            checkCommand(command);
+            return command;
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalArgumentException("log entry of " + entry.length + " bytes is malformed", exception);
+        }
+    }
+
+    static void checkVersion(String subject, int version) {
+        checkArgument(
+                version == VERSION, "%s has format_version %s, but this build reads %s", subject, version, VERSION);
+    }
+
+    /** Checks everything that {@link PartitionState#apply} relies on. */
+    public static void checkCommand(Command command) {
+        checkRange("elapsed_ms", command.getElapsedMs(), 0, Long.MAX_VALUE);
+        switch (command.getStepCase()) {
+            case UPDATES -> command.getUpdates().getBatchesList().forEach(Formats::checkBatch);
+            case ADOPT -> checkRows(command.getAdopt().getTrucks(), Rows.TRAILER_BYTES);
+            case STEP_NOT_SET -> throw new IllegalArgumentException("log entry has no step that this build knows");
+            // The other steps only look up the ids that they name.
+            default -> {}
+        }
+    }
+
+    public static void checkBatch(UpdateBatch batch) {
+        for (Operation operation : batch.getOperationsList()) {
+            checkRange("truck_id length", operation.getTruckId().size(), 1, TruckIds.MAX_BYTE_COUNT);
+            for (FieldUpdate update : operation.getUpdatesList()) {
+                checkRange("time_ms", update.getTimeMs(), 0, Long.MAX_VALUE / 2);
+                checkRange("price", update.getPrice(), 0, Criteria.MAX_PRICE);
+                checkRange("rating", update.getRating(), 0, Criteria.MAX_RATING);
+                checkRange("hours", update.getHours(), 0, Criteria.MAX_HOURS);
+                checkRange("equipment length", update.getEquipment().size(), 0, Rows.MAX_EQUIPMENT_BYTES);
+                int fixBytes = update.getFixes().size();
+                checkRange("fixes length", fixBytes, 0, (long) TruckRecord.MAX_FIX_COUNT * Rows.FIX_BYTES);
+                checkArgument(fixBytes % Rows.FIX_BYTES == 0, "fixes length %s is not a multiple of 16", fixBytes);
+            }
+        }
+    }
+
+    static void checkRows(RowList rows, int trailerBytes) {
+        checkRange("epoch count", rows.getEpochsCount(), rows.getRowsCount(), rows.getRowsCount());
+        for (ByteString row : rows.getRowsList()) {
+            checkRange("row length", row.size(), TruckRecord.ID_OFFSET, Integer.MAX_VALUE);
+            byte[] header = row.substring(0, TruckRecord.ID_OFFSET).toByteArray();
+            int idLength = TruckRecord.getIdLength(header);
+            int equipmentLength = TruckRecord.getFixOffset(header, 0) - TruckRecord.ID_OFFSET - idLength;
+            checkRange("truck_id length", idLength, 1, TruckIds.MAX_BYTE_COUNT);
+            checkRange("equipment length", equipmentLength, 0, Rows.MAX_EQUIPMENT_BYTES);
+            checkRange("fix count", TruckRecord.getFixCount(header), 0, TruckRecord.MAX_FIX_COUNT);
+            int expectedLength = TruckRecord.getByteCount(header) + trailerBytes;
+            checkRange("row length", row.size(), expectedLength, expectedLength);
+        }
+    }
+
+    static void checkRange(String field, long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException(
+                    "%s is %d, but must be in [%d, %d]".formatted(field, value, minimum, maximum));
+        }
+    }
+}

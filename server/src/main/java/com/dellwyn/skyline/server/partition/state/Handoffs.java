@@ -1,0 +1,171 @@
+package com.dellwyn.skyline.server.partition.state;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.dellwyn.skyline.server.proto.partition.Adopt;
+import com.dellwyn.skyline.server.proto.partition.Freeze;
+import com.dellwyn.skyline.server.proto.partition.Handoff;
+import com.dellwyn.skyline.server.proto.partition.Ownership;
+import com.dellwyn.skyline.server.proto.partition.Release;
+import com.dellwyn.skyline.server.proto.partition.RowList;
+import com.dellwyn.skyline.server.proto.partition.Settle;
+import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The handoffs of one partition. A handoff moves a batch of trucks in four entries, each of which depends on the one
+ * before: the source freezes, the target adopts, the source releases, the target settles.
+ *
+ * <p>An ordered pair of partitions has at most one unsettled handoff, named by its freeze sequence. Both sides keep
+ * their latest one, so a repeated or delayed step changes nothing. A truck is locked from the freeze to the settlement.
+ */
+public final class Handoffs {
+    private final RowTable trucks;
+    private final RowTable pointers;
+    private final Map<Integer, Handoff> outgoing = new TreeMap<>();
+    private final Map<Integer, Handoff> incoming = new TreeMap<>();
+    private final BitSet lockedSlots = new BitSet();
+
+    Handoffs(RowTable trucks, RowTable pointers) {
+        this.trucks = trucks;
+        this.pointers = pointers;
+    }
+
+    /** Returns the latest handoff to each target. */
+    public List<Handoff> listOutgoing() {
+        return List.copyOf(outgoing.values());
+    }
+
+    /** Returns the latest handoff from each source. */
+    public List<Handoff> listIncoming() {
+        return List.copyOf(incoming.values());
+    }
+
+    /** Returns the latest handoff to {@code target}, which has freeze sequence 0 if there was none. */
+    public Handoff getOutgoing(int target) {
+        return outgoing.getOrDefault(target, Handoff.getDefaultInstance());
+    }
+
+    public boolean isSettled(Settle settle) {
+        Handoff latest = getIncoming(settle.getSource());
+        return latest.getFreezeSequence() > settle.getFreezeSequence()
+                || (latest.getFreezeSequence() == settle.getFreezeSequence() && latest.getReleaseSequence() > 0);
+    }
+
+    /** Returns the frozen rows of the latest handoff to {@code target}, under their next epoch. */
+    public RowList copyFrozenRows(int target) {
+        RowList.Builder rows = RowList.newBuilder();
+        for (ByteString id : getOutgoing(target).getTruckIdsList()) {
+            int slot = trucks.findSlot(id);
+            rows.addRows(UnsafeByteOperations.unsafeWrap(trucks.getRow(slot))).addEpochs(trucks.getEpoch(slot) + 1);
+        }
+        return rows.build();
+    }
+
+    boolean isLocked(int slot) {
+        return lockedSlots.get(slot);
+    }
+
+    void applyFreeze(Freeze freeze, Effects effects) {
+        Handoff previous = getOutgoing(freeze.getTarget());
+        if (previous.getFreezeSequence() != freeze.getSettledFreezeSequence() || previous.getTruckIdsCount() > 0) {
+            return;
+        }
+        Handoff.Builder handoff =
+                Handoff.newBuilder().setPeer(freeze.getTarget()).setFreezeSequence(effects.sequence);
+        for (Ownership truck : freeze.getTrucksList()) {
+            int slot = trucks.findSlotAtEpoch(truck);
+            if (slot != RowTable.NO_SLOT && !isLocked(slot)) {
+                lockedSlots.set(slot);
+                handoff.addTruckIds(truck.getTruckId());
+            }
+        }
+        if (handoff.getTruckIdsCount() > 0) {
+            outgoing.put(freeze.getTarget(), handoff.build());
+        }
+    }
+
+    void applyAdopt(Adopt adopt, Effects effects) {
+        if (adopt.getFreezeSequence() <= getIncoming(adopt.getSource()).getFreezeSequence()) {
+            return;
+        }
+        Handoff.Builder handoff =
+                Handoff.newBuilder().setPeer(adopt.getSource()).setFreezeSequence(adopt.getFreezeSequence());
+        for (int index = 0; index < adopt.getTrucks().getRowsCount(); index++) {
+            byte[] row = adopt.getTrucks().getRows(index).toByteArray();
+            ByteString id = Rows.getId(row);
+            if (!Rows.isTruck(row)) {
+                // The ages of two partitions are not comparable, so the retention starts again.
+                row = Rows.createTombstone(id, Rows.getVersion(row), Rows.getNewestTimeMs(row), effects.ageMs);
+            }
+            pointers.removeRow(id);
+            int slot = trucks.putRow(id, row, adopt.getTrucks().getEpochs(index));
+            lockedSlots.set(slot);
+            effects.addSlotChange(slot, null, row);
+            handoff.addTruckIds(id);
+        }
+        incoming.put(adopt.getSource(), handoff.build());
+        effects.addDependency(adopt.getSource(), adopt.getFreezeSequence());
+    }
+
+    void applyRelease(Release release, Effects effects) {
+        Handoff handoff = getOutgoing(release.getTarget());
+        if (handoff.getFreezeSequence() != release.getFreezeSequence() || handoff.getTruckIdsCount() == 0) {
+            return;
+        }
+        for (ByteString id : handoff.getTruckIdsList()) {
+            int slot = trucks.findSlot(id);
+            pointers.putRow(id, Rows.createPointer(id, release.getTarget(), effects.ageMs), trucks.getEpoch(slot) + 1);
+            effects.addSlotChange(slot, trucks.getRow(slot), null);
+            lockedSlots.clear(slot);
+            trucks.removeRow(id);
+        }
+        outgoing.put(release.getTarget(), markReleased(handoff, effects.sequence));
+        effects.addDependency(release.getTarget(), release.getAdoptSequence());
+    }
+
+    void applySettle(Settle settle, Effects effects) {
+        Handoff handoff = getIncoming(settle.getSource());
+        if (handoff.getFreezeSequence() != settle.getFreezeSequence() || handoff.getTruckIdsCount() == 0) {
+            return;
+        }
+        handoff.getTruckIdsList().forEach(id -> lockedSlots.clear(trucks.findSlot(id)));
+        incoming.put(settle.getSource(), markReleased(handoff, settle.getReleaseSequence()));
+        effects.addDependency(settle.getSource(), settle.getReleaseSequence());
+    }
+
+    void saveTo(SnapshotHeader.Builder header) {
+        header.addAllOutgoing(outgoing.values()).addAllIncoming(incoming.values());
+    }
+
+    /** The truck table must already be restored. */
+    void restoreFrom(SnapshotHeader header) {
+        header.getOutgoingList().forEach(handoff -> restoreHandoff(outgoing, handoff));
+        header.getIncomingList().forEach(handoff -> restoreHandoff(incoming, handoff));
+    }
+
+    private void restoreHandoff(Map<Integer, Handoff> handoffs, Handoff handoff) {
+        handoffs.put(handoff.getPeer(), handoff);
+        for (ByteString id : handoff.getTruckIdsList()) {
+            int slot = trucks.findSlot(id);
+            checkArgument(slot != RowTable.NO_SLOT, "snapshot has no row for truck %s in handoff", id.toStringUtf8());
+            lockedSlots.set(slot);
+        }
+    }
+
+    private Handoff getIncoming(int source) {
+        return incoming.getOrDefault(source, Handoff.getDefaultInstance());
+    }
+
+    private static Handoff markReleased(Handoff handoff, long releaseSequence) {
+        return handoff.toBuilder()
+                .clearTruckIds()
+                .setReleaseSequence(releaseSequence)
+                .build();
+    }
+}

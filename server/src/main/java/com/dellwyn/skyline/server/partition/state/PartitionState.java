@@ -1,0 +1,226 @@
+package com.dellwyn.skyline.server.partition.state;
+
+import com.dellwyn.skyline.server.proto.partition.BatchResult;
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.ExpireTombstones;
+import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.Grant;
+import com.dellwyn.skyline.server.proto.partition.Operation;
+import com.dellwyn.skyline.server.proto.partition.Outcome;
+import com.dellwyn.skyline.server.proto.partition.Ownership;
+import com.dellwyn.skyline.server.proto.partition.ReadTruckRequest;
+import com.dellwyn.skyline.server.proto.partition.ReadTruckResponse;
+import com.dellwyn.skyline.server.proto.partition.Redirect;
+import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of one partition. Deterministic and single-threaded, with no clock or I/O. */
+public final class PartitionState {
+    private final int partition;
+    private final RowTable trucks = new RowTable();
+    private final RowTable pointers = new RowTable();
+    private final Sessions sessions = new Sessions();
+    private final Handoffs handoffs = new Handoffs(trucks, pointers);
+    private final Directory directory;
+    private final Map<Integer, Long> dependencies = new TreeMap<>();
+    private long sequence;
+    private long ageMs;
+
+    public PartitionState(int partition) {
+        this.partition = partition;
+        this.directory = new Directory(partition, trucks, pointers);
+    }
+
+    /** Applies a command that {@link Formats#checkCommand} accepts. */
+    public Effects apply(long index, Command command) {
+        sequence = index;
+        ageMs += command.getElapsedMs();
+        Effects effects = new Effects(sequence, ageMs);
+        switch (command.getStepCase()) {
+            case UPDATES -> {
+                for (UpdateBatch batch : command.getUpdates().getBatchesList()) {
+                    effects.batchResults.add(sessions.executeOnce(
+                            batch, ageMs, () -> executeBatch(batch, command.getTimeMs(), effects)));
+                }
+            }
+            case FREEZE -> handoffs.applyFreeze(command.getFreeze(), effects);
+            case ADOPT -> handoffs.applyAdopt(command.getAdopt(), effects);
+            case RELEASE -> handoffs.applyRelease(command.getRelease(), effects);
+            case SETTLE -> handoffs.applySettle(command.getSettle(), effects);
+            case RELOCATE -> directory.applyRelocate(command.getRelocate(), effects);
+            case DROP_POINTERS -> directory.applyDropPointers(command.getDropPointers());
+            case EXPIRE_TOMBSTONES -> expireTombstones(command.getExpireTombstones(), effects);
+            case STEP_NOT_SET -> throw new IllegalArgumentException("command at index " + index + " has no step");
+        }
+        effects.dependencies
+                .entrySet()
+                .removeIf(entry -> entry.getKey() == partition
+                        || entry.getValue() <= dependencies.getOrDefault(entry.getKey(), 0L));
+        dependencies.putAll(effects.dependencies);
+        return effects;
+    }
+
+    /** A truck in handoff is readable on both sides: it takes no update while both have it. */
+    public ReadTruckResponse readTruck(ReadTruckRequest request) {
+        ByteString id = request.getTruckId();
+        ReadTruckResponse.Builder response = ReadTruckResponse.newBuilder().setSequence(sequence);
+        int slot = trucks.findSlot(id);
+        if (slot != RowTable.NO_SLOT) {
+            byte[] row = trucks.getRow(slot);
+            return (Rows.isTruck(row) ? response.setRow(ByteString.copyFrom(row)) : response.setAbsent(true)).build();
+        }
+        if (directory.provesAbsence(id, request.getGrant())) {
+            return response.setAbsent(true).build();
+        }
+        Redirect redirect = request.getDirectory() ? directory.findOwner(id, sequence) : directory.findForwarding(id);
+        if (redirect != null) {
+            return response.setRedirect(redirect).build();
+        }
+        return (request.getDirectory() ? response.setAbsent(true) : response).build();
+    }
+
+    public List<Ownership> findOwnedTrucks(List<ByteString> ids) {
+        List<Ownership> owned = new ArrayList<>();
+        for (ByteString id : ids) {
+            int slot = trucks.findSlot(id);
+            if (slot != RowTable.NO_SLOT) {
+                owned.add(Ownership.newBuilder()
+                        .setTruckId(id)
+                        .setEpoch(trucks.getEpoch(slot))
+                        .setOwner(partition)
+                        .build());
+            }
+        }
+        return owned;
+    }
+
+    /** Returns the index of the last applied command. */
+    public long getSequence() {
+        return sequence;
+    }
+
+    /** Returns a replicated clock that never runs faster than real time, whatever the nodes' wall clocks do. */
+    public long getAgeMs() {
+        return ageMs;
+    }
+
+    /** Returns the trucks and tombstones that this partition owns. */
+    public RowTable getTrucks() {
+        return trucks;
+    }
+
+    public RowTable getPointers() {
+        return pointers;
+    }
+
+    public Handoffs getHandoffs() {
+        return handoffs;
+    }
+
+    public Map<Integer, Long> copyDependencies() {
+        return Map.copyOf(dependencies);
+    }
+
+    SnapshotHeader createHeader() {
+        SnapshotHeader.Builder header = SnapshotHeader.newBuilder()
+                .setFormatVersion(Formats.VERSION)
+                .setSequence(sequence)
+                .setAgeMs(ageMs)
+                .setTruckRowCount(trucks.getRowCount())
+                .setPointerRowCount(pointers.getRowCount())
+                .putAllDependencies(dependencies);
+        directory.saveTo(header);
+        handoffs.saveTo(header);
+        sessions.saveTo(header);
+        return header.build();
+    }
+
+    void restoreFrom(SnapshotHeader header) {
+        sequence = header.getSequence();
+        ageMs = header.getAgeMs();
+        dependencies.putAll(header.getDependenciesMap());
+        directory.restoreFrom(header);
+        handoffs.restoreFrom(header);
+        sessions.restoreFrom(header);
+    }
+
+    private BatchResult executeBatch(UpdateBatch batch, long nowMs, Effects effects) {
+        BatchResult.Builder result =
+                BatchResult.newBuilder().setNumber(batch.getNumber()).setSequence(sequence);
+        for (Operation operation : batch.getOperationsList()) {
+            if (operation.getUpdatesCount() == 0) {
+                executeLookup(operation, result, effects);
+            } else {
+                executeUpdates(operation, nowMs, result, effects);
+            }
+        }
+        return result.build();
+    }
+
+    private void executeLookup(Operation operation, BatchResult.Builder result, Effects effects) {
+        Redirect redirect = directory.findOwner(operation.getTruckId(), sequence);
+        if (redirect == null && operation.hasFirstOwner()) {
+            redirect = directory.registerOwner(operation.getTruckId(), operation.getFirstOwner(), effects);
+        }
+        addRedirect(result, redirect, Outcome.NOT_REGISTERED);
+    }
+
+    private void executeUpdates(Operation operation, long nowMs, BatchResult.Builder result, Effects effects) {
+        ByteString id = operation.getTruckId();
+        Grant grant = operation.getGrant();
+        int slot = trucks.findSlot(id);
+        if (slot == RowTable.NO_SLOT && !directory.provesAbsence(id, grant)) {
+            addRedirect(result, directory.findForwarding(id), Outcome.NOT_OWNER);
+            return;
+        }
+        if (slot != RowTable.NO_SLOT && handoffs.isLocked(slot)) {
+            result.addOutcomes(Outcome.IN_HANDOFF);
+            return;
+        }
+        byte[] row = slot == RowTable.NO_SLOT
+                ? UpdateRules.createAbsentRow(id, grant.getVersionFloor())
+                : trucks.getRow(slot);
+        for (FieldUpdate update : operation.getUpdatesList()) {
+            byte[] next = UpdateRules.applyUpdate(row, id, update, nowMs, ageMs);
+            if (next == null || next == row) {
+                result.addOutcomes(next == null ? Outcome.NOT_FOUND : Outcome.SUPERSEDED);
+                continue;
+            }
+            if (slot == RowTable.NO_SLOT) {
+                pointers.removeRow(id);
+                slot = trucks.putRow(id, next, grant.getEpoch());
+                // An earlier truck with this id may have expired. A cut with the new truck must include that removal.
+                effects.addDependency(grant.getDirectory(), grant.getExpirySequence());
+            } else {
+                trucks.replaceRow(slot, next);
+            }
+            effects.addSlotChange(slot, row, next);
+            effects.updatedRows.add(next);
+            result.addOutcomes(Outcome.APPLIED);
+            row = next;
+        }
+    }
+
+    private void expireTombstones(ExpireTombstones expiry, Effects effects) {
+        for (Ownership truck : expiry.getTrucksList()) {
+            int slot = trucks.findSlotAtEpoch(truck);
+            if (slot != RowTable.NO_SLOT && !handoffs.isLocked(slot)) {
+                directory.expireTombstone(slot, effects);
+            }
+        }
+    }
+
+    private static void addRedirect(BatchResult.Builder result, @Nullable Redirect redirect, Outcome fallback) {
+        if (redirect == null) {
+            result.addOutcomes(fallback);
+        } else {
+            result.addOutcomes(Outcome.REDIRECTED).addRedirects(redirect);
+        }
+    }
+}

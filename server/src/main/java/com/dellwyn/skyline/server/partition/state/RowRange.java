@@ -1,0 +1,43 @@
+package com.dellwyn.skyline.server.partition.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.dellwyn.skyline.server.proto.partition.Ownership;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable copy of consecutive slots of a {@link RowTable}. */
+public final class RowRange {
+    private final byte[] @Nullable [] rows;
+    private final int[] epochs;
+
+    RowRange(byte[] @Nullable [] rows, int[] epochs) {
+        this.rows = rows;
+        this.epochs = epochs;
+    }
+
+    public int getSlotCount() {
+        return rows.length;
+    }
+
+    /** Returns the row at {@code index}, or null for a free slot. */
+    public byte @Nullable [] getRow(int index) {
+        return rows[index];
+    }
+
+    /** Returns the row at {@code index} if it is a truck, or else null. */
+    public byte @Nullable [] getTruck(int index) {
+        byte[] row = rows[index];
+        return row != null && Rows.isTruck(row) ? row : null;
+    }
+
+    public int getEpoch(int index) {
+        return epochs[index];
+    }
+
+    public Ownership toOwnership(int index) {
+        return Ownership.newBuilder()
+                .setTruckId(Rows.getId(requireNonNull(rows[index])))
+                .setEpoch(epochs[index])
+                .build();
+    }
+}

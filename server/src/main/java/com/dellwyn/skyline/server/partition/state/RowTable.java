@@ -1,0 +1,167 @@
+package com.dellwyn.skyline.server.partition.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.dellwyn.skyline.server.proto.partition.Ownership;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows and their ownership epochs by truck id. A row keeps its slot until it is removed. Slots differ between replicas,
+ * so no replicated decision may depend on them.
+ */
+public final class RowTable {
+    public static final int NO_SLOT = -1;
+
+    private static final int INITIAL_CAPACITY = 64;
+
+    private final IntArrayList freeSlots = new IntArrayList();
+    private byte[] @Nullable [] rows = new byte[INITIAL_CAPACITY][];
+    private int[] epochs = new int[INITIAL_CAPACITY];
+    private int slotCount;
+    private int truckCount;
+
+    /** Linear probing. A bucket is 0, or the id's hash above slot + 1, so a probe reads no row but the matching one. */
+    private long[] buckets = new long[INITIAL_CAPACITY];
+
+    /** Returns the slot of {@code id}, or {@link #NO_SLOT}. */
+    public int findSlot(ByteString id) {
+        return (int) buckets[findBucket(id, (int) TruckIds.computeHash(id))] - 1;
+    }
+
+    public byte[] getRow(int slot) {
+        return requireNonNull(rows[slot]);
+    }
+
+    public int getEpoch(int slot) {
+        return epochs[slot];
+    }
+
+    /** Returns an upper bound on the slots in use. */
+    public int getSlotCount() {
+        return slotCount;
+    }
+
+    /** Returns the number of rows that are neither tombstones nor pointers. */
+    public int getTruckCount() {
+        return truckCount;
+    }
+
+    int getRowCount() {
+        return slotCount - freeSlots.size();
+    }
+
+    /** Returns the slot of {@code truck} if its row has the same epoch, or else {@link #NO_SLOT}. */
+    int findSlotAtEpoch(Ownership truck) {
+        int slot = findSlot(truck.getTruckId());
+        return slot != NO_SLOT && epochs[slot] == truck.getEpoch() ? slot : NO_SLOT;
+    }
+
+    /** Copies up to {@code maxCount} slots from {@code firstSlot}, for use on another thread. */
+    public RowRange copyRange(int firstSlot, int maxCount) {
+        int start = Math.min(firstSlot, slotCount);
+        int end = start + Math.min(maxCount, slotCount - start);
+        return new RowRange(Arrays.copyOfRange(rows, start, end), Arrays.copyOfRange(epochs, start, end));
+    }
+
+    public RowRange copyAll() {
+        return copyRange(0, slotCount);
+    }
+
+    /** Returns a systematic sample of about {@code sampleCount} trucks, in which every truck is equally likely. */
+    public List<byte[]> sampleTrucks(int sampleCount, Random random) {
+        double stride = Math.max(1, (double) truckCount / sampleCount);
+        List<byte[]> sample = new ArrayList<>();
+        for (double position = random.nextDouble(stride); position < slotCount; position += stride) {
+            byte[] row = rows[(int) position];
+            if (row != null && Rows.isTruck(row)) {
+                sample.add(row);
+            }
+        }
+        return sample;
+    }
+
+    void replaceRow(int slot, byte @Nullable [] row) {
+        byte[] previous = rows[slot];
+        truckCount += (row != null && Rows.isTruck(row) ? 1 : 0) - (previous != null && Rows.isTruck(previous) ? 1 : 0);
+        rows[slot] = row;
+    }
+
+    /** Inserts or replaces the row of {@code id}, and returns its slot. */
+    int putRow(ByteString id, byte[] row, int epoch) {
+        if (getRowCount() >= buckets.length / 4 * 3) {
+            growBuckets();
+        }
+        int hash = (int) TruckIds.computeHash(id);
+        int bucket = findBucket(id, hash);
+        if (buckets[bucket] == 0) {
+            buckets[bucket] = (long) hash << 32 | (allocateSlot() + 1);
+        }
+        int slot = (int) buckets[bucket] - 1;
+        replaceRow(slot, row);
+        epochs[slot] = epoch;
+        return slot;
+    }
+
+    void removeRow(ByteString id) {
+        int vacant = findBucket(id, (int) TruckIds.computeHash(id));
+        if (buckets[vacant] == 0) {
+            return;
+        }
+        int slot = (int) buckets[vacant] - 1;
+        replaceRow(slot, null);
+        freeSlots.add(slot);
+        // Backward-shift deletion keeps every probe sequence free of empty buckets.
+        int mask = buckets.length - 1;
+        for (int next = (vacant + 1) & mask; buckets[next] != 0; next = (next + 1) & mask) {
+            int probeLength = (next - (int) (buckets[next] >>> 32)) & mask;
+            if (probeLength >= ((next - vacant) & mask)) {
+                buckets[vacant] = buckets[next];
+                vacant = next;
+            }
+        }
+        buckets[vacant] = 0;
+    }
+
+    /** Returns the bucket of {@code id}, or the empty bucket that ends its probe sequence. */
+    private int findBucket(ByteString id, int hash) {
+        int mask = buckets.length - 1;
+        for (int bucket = hash & mask; ; bucket = (bucket + 1) & mask) {
+            long entry = buckets[bucket];
+            if (entry == 0 || ((int) (entry >>> 32) == hash && Rows.hasId(getRow((int) entry - 1), id))) {
+                return bucket;
+            }
+        }
+    }
+
+    private int allocateSlot() {
+        if (!freeSlots.isEmpty()) {
+            return freeSlots.popInt();
+        }
+        if (slotCount == rows.length) {
+            rows = Arrays.copyOf(rows, slotCount + slotCount / 2);
+            epochs = Arrays.copyOf(epochs, rows.length);
+        }
+        return slotCount++;
+    }
+
+    private void growBuckets() {
+        long[] previous = buckets;
+        buckets = new long[previous.length * 2];
+        int mask = buckets.length - 1;
+        for (long entry : previous) {
+            if (entry != 0) {
+                int bucket = (int) (entry >>> 32) & mask;
+                while (buckets[bucket] != 0) {
+                    bucket = (bucket + 1) & mask;
+                }
+                buckets[bucket] = entry;
+            }
+        }
+    }
+}

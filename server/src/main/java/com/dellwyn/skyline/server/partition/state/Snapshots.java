@@ -1,0 +1,81 @@
+package com.dellwyn.skyline.server.partition.state;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.dellwyn.skyline.server.proto.partition.RowList;
+import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Converts between a {@link PartitionState} and snapshot chunks. */
+public final class Snapshots {
+    private static final int CHUNK_BYTES = 480 << 10;
+
+    private Snapshots() {}
+
+    /** Copies the references to the immutable rows. The supplier encodes them later, on any thread. */
+    public static Supplier<List<byte[]>> captureState(PartitionState state) {
+        SnapshotHeader header = state.createHeader();
+        RowRange trucks = state.getTrucks().copyAll();
+        RowRange pointers = state.getPointers().copyAll();
+        return () -> {
+            List<byte[]> chunks = new ArrayList<>();
+            chunks.add(header.toByteArray());
+            encodeRows(trucks, chunks);
+            encodeRows(pointers, chunks);
+            return chunks;
+        };
+    }
+
+    /** Returns the state that {@code chunks} hold, or throws IllegalArgumentException if they are malformed. */
+    public static PartitionState restoreState(int partition, List<byte[]> chunks) {
+        checkArgument(!chunks.isEmpty(), "snapshot of partition %s has no header", partition);
+        try {
+            SnapshotHeader header = SnapshotHeader.parseFrom(chunks.getFirst());
+            Formats.checkVersion("snapshot", header.getFormatVersion());
+            PartitionState state = new PartitionState(partition);
+            Iterator<byte[]> rowChunks = chunks.listIterator(1);
+            decodeRows(rowChunks, header.getTruckRowCount(), Rows.TRAILER_BYTES, state.getTrucks());
+            decodeRows(rowChunks, header.getPointerRowCount(), 0, state.getPointers());
+            checkArgument(!rowChunks.hasNext(), "snapshot of partition %s has chunks after its last row", partition);
+            state.restoreFrom(header);
+            return state;
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalArgumentException("snapshot of partition " + partition + " is malformed", exception);
+        }
+    }
+
+    private static void encodeRows(RowRange range, List<byte[]> chunks) {
+        RowList.Builder chunk = RowList.newBuilder();
+        int byteCount = 0;
+        for (int index = 0; index < range.getSlotCount(); index++) {
+            byte[] row = range.getRow(index);
+            if (row != null) {
+                chunk.addRows(UnsafeByteOperations.unsafeWrap(row)).addEpochs(range.getEpoch(index));
+                byteCount += row.length;
+            }
+            if (byteCount >= CHUNK_BYTES || (byteCount > 0 && index == range.getSlotCount() - 1)) {
+                chunks.add(chunk.build().toByteArray());
+                chunk.clear();
+                byteCount = 0;
+            }
+        }
+    }
+
+    private static void decodeRows(Iterator<byte[]> chunks, int rowCount, int trailerBytes, RowTable table)
+            throws InvalidProtocolBufferException {
+        while (table.getRowCount() < rowCount && chunks.hasNext()) {
+            RowList rows = RowList.parseFrom(chunks.next());
+            Formats.checkRows(rows, trailerBytes);
+            for (int index = 0; index < rows.getRowsCount(); index++) {
+                byte[] row = rows.getRows(index).toByteArray();
+                table.putRow(Rows.getId(row), row, rows.getEpochs(index));
+            }
+        }
+        Formats.checkRange("snapshot row count", table.getRowCount(), rowCount, rowCount);
+    }
+}
