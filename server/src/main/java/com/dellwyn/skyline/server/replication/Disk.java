@@ -1,0 +1,72 @@
+package com.dellwyn.skyline.server.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/** The two file operations that fail on a full or broken disk. Tests replace them. */
+interface Disk {
+    Disk SYSTEM = new Disk() {};
+
+    /** Writes all remaining bytes of {@code source} at {@code offset}. */
+    default void write(FileChannel file, ByteBuffer source, long offset) throws IOException {
+        long nextOffset = offset;
+        while (source.hasRemaining()) {
+            nextOffset += file.write(source, nextOffset);
+        }
+    }
+
+    default void sync(FileChannel file) throws IOException {
+        file.force(false);
+    }
+
+    static byte[] readBytes(FileChannel file, long offset, int length) throws IOException {
+        ByteBuffer target = ByteBuffer.allocate(length);
+        while (target.hasRemaining()) {
+            if (file.read(target, offset + target.position()) < 0) {
+                throw new EOFException("file ends before offset " + (offset + length));
+            }
+        }
+        return target.array();
+    }
+
+    static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    /** Creates {@code directory} and its missing ancestors so that they survive a power loss. */
+    static void createDirectories(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            Path parent = requireNonNull(directory.toAbsolutePath().getParent());
+            createDirectories(parent);
+            Files.createDirectories(directory);
+            syncDirectory(parent);
+        }
+    }
+
+    static List<Path> listFiles(Path directory, String suffix) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.toString().endsWith(suffix))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Returns the CRC32C of the remaining bytes, which it consumes. */
+    static int computeChecksum(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,141 @@
+package com.dellwyn.skyline.server.replication;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that runs all groups of a node. A cycle runs the queued tasks and the due timers, then the end-of-cycle
+ * action, which hands one batch to the disk and one to each peer.
+ *
+ * <p>Its clock is monotonic and skips most of a stall of this thread or process. Otherwise a replica would wake up and
+ * time out its peers, whose messages are waiting in the queue. Safety never depends on this clock.
+ */
+final class EventLoop implements Executor {
+    private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
+    /** Batches grow for this long after a busy cycle. See journal/replication-library.md. */
+    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long MAX_TASK_PHASE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long MAX_CLOCK_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** Deadlines are rounded up to this, so that the heartbeats of many groups share a batch. */
+    private static final long TIMER_RESOLUTION_MS = 10;
+
+    private record ScheduledTask(long deadlineMs, Runnable task) {}
+
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Queue<ScheduledTask> timers =
+            new PriorityQueue<>(Comparator.comparingLong(ScheduledTask::deadlineMs));
+    private final Thread thread;
+    private Runnable endOfCycleAction = () -> {};
+    private volatile boolean idle;
+    private volatile boolean stopped;
+    private long clockNanos;
+
+    EventLoop(String threadName) {
+        thread = Thread.ofPlatform().name(threadName).daemon().unstarted(this::runCycles);
+    }
+
+    void start(Runnable endOfCycleAction) {
+        this.endOfCycleAction = endOfCycleAction;
+        thread.start();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (!tryExecute(task)) {
+            throw new RejectedExecutionException("the replica host is closed");
+        }
+    }
+
+    /** Queues {@code task} from any thread. Returns false if the loop has stopped, and the task never runs. */
+    boolean tryExecute(Runnable task) {
+        tasks.add(task);
+        if (stopped && tasks.remove(task)) {
+            return false;
+        }
+        if (idle) {
+            LockSupport.unpark(thread);
+        }
+        return true;
+    }
+
+    /** Runs {@code task} after {@code delayMs}. For the loop's own thread only. */
+    void schedule(long delayMs, Runnable task) {
+        long deadlineMs = Math.ceilDiv(getTimeMs() + delayMs, TIMER_RESOLUTION_MS) * TIMER_RESOLUTION_MS;
+        timers.add(new ScheduledTask(deadlineMs, task));
+    }
+
+    long getTimeMs() {
+        return TimeUnit.NANOSECONDS.toMillis(clockNanos);
+    }
+
+    /** Runs the tasks that are already queued, and waits for the thread to end. */
+    void stop() {
+        stopped = true;
+        LockSupport.unpark(thread);
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    private void runCycles() {
+        long previousStartNanos = System.nanoTime();
+        while (!stopped) {
+            long startNanos = System.nanoTime();
+            clockNanos += Math.min(startNanos - previousStartNanos, MAX_CLOCK_STEP_NANOS);
+            previousStartNanos = startNanos;
+            boolean ranTask = runTasks(startNanos + MAX_TASK_PHASE_NANOS);
+            while (!timers.isEmpty() && timers.element().deadlineMs() <= getTimeMs()) {
+                runLogged(timers.remove().task());
+            }
+            runLogged(endOfCycleAction);
+            if (ranTask) {
+                LockSupport.parkNanos(startNanos + BATCH_INTERVAL_NANOS - System.nanoTime());
+            } else {
+                parkUntilWork();
+            }
+        }
+        while (!tasks.isEmpty()) {
+            runTasks(System.nanoTime() + MAX_TASK_PHASE_NANOS);
+        }
+    }
+
+    private boolean runTasks(long deadlineNanos) {
+        boolean ranTask = false;
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            runLogged(task);
+            ranTask = true;
+            if (System.nanoTime() - deadlineNanos > 0) {
+                break;
+            }
+        }
+        return ranTask;
+    }
+
+    private void parkUntilWork() {
+        idle = true;
+        if (tasks.isEmpty()) {
+            ScheduledTask next = timers.peek();
+            LockSupport.parkNanos(
+                    next == null
+                            ? MAX_CLOCK_STEP_NANOS
+                            : TimeUnit.MILLISECONDS.toNanos(next.deadlineMs()) - clockNanos);
+        }
+        idle = false;
+    }
+
+    private static void runLogged(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            LOG.error("A task failed on the replication thread", e);
+        }
+    }
+}

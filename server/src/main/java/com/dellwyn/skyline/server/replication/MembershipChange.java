@@ -1,0 +1,145 @@
+package com.dellwyn.skyline.server.replication;
+
+import com.dellwyn.skyline.server.proto.RaftMembers;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.RaftState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a group to a new set of voters, one log entry at a time: a new node joins as a learner, catches up, is
+ * promoted, and only then an old one is removed. Each step follows from the current membership, so a change that was
+ * interrupted continues when it is requested again.
+ *
+ * <p>A leader that must go first transfers its leadership, and asks its successor to make the change.
+ */
+final class MembershipChange {
+    private static final int MAX_PROMOTION_LAG_ENTRIES = 64;
+    private static final long FORWARD_TIMEOUT_MS = 5_000;
+    private static final long FORWARD_RETRY_DELAY_MS = 50;
+
+    private final RaftGroup group;
+    private final HostContext host;
+    private final List<Integer> targetNodeIds;
+    private final CompletableFuture<Void> result;
+    /** The node to which the leadership is going, or null. */
+    private @Nullable Integer successorNodeId;
+
+    private boolean waiting;
+    private long retryTimeMs;
+
+    MembershipChange(RaftGroup group, HostContext host, List<Integer> targetNodeIds, CompletableFuture<Void> result) {
+        this.group = group;
+        this.host = host;
+        this.targetNodeIds = targetNodeIds;
+        this.result = result;
+    }
+
+    /** MicroRaft commits with only half of 4, 6 or more voters, which is no majority. */
+    static boolean isValidTarget(List<Integer> nodeIds) {
+        int count = nodeIds.size();
+        return (count == 2 || count % 2 == 1) && Set.copyOf(nodeIds).size() == count;
+    }
+
+    /** Ends this change in favor of a newer request. One for the same voters shares its outcome. */
+    void yieldTo(MembershipChange newer) {
+        if (Set.copyOf(targetNodeIds).equals(Set.copyOf(newer.targetNodeIds))) {
+            var unused = newer.result.thenRun(() -> result.complete(null));
+        } else {
+            result.completeExceptionally(
+                    Failures.createUnknownOutcome("replaced by a change to nodes " + newer.targetNodeIds));
+        }
+    }
+
+    /** Takes the next step, if the previous one has finished. */
+    void advance() {
+        if (waiting || result.isDone() || host.loop().getTimeMs() < retryTimeMs) {
+            return;
+        }
+        RaftState state = group.getState();
+        if (!group.isLeading()) {
+            forwardToSuccessor();
+        } else if (state.committedGroupMembers().getLogIndex()
+                == state.effectiveGroupMembers().getLogIndex()) {
+            takeStep(RaftModels.toMembers(state.members(), state.votingMembers()));
+        }
+    }
+
+    private void takeStep(RaftMembers members) {
+        List<Integer> voters = new ArrayList<>(members.getVoterNodeIdsList());
+        List<Integer> learners = new ArrayList<>(members.getLearnerNodeIdsList());
+        Optional<Integer> successor = targetNodeIds.stream()
+                .filter(nodeId -> voters.contains(nodeId) && isCaughtUp(nodeId))
+                .findFirst();
+        Optional<Integer> joining = targetNodeIds.stream()
+                .filter(nodeId -> !voters.contains(nodeId))
+                .findFirst();
+        Optional<Integer> leaving = voters.stream()
+                .filter(nodeId -> !targetNodeIds.contains(nodeId) && nodeId != host.nodeId())
+                .min(Comparator.comparing(group::isResponsive));
+        boolean leaderStays = targetNodeIds.contains(host.nodeId());
+        if (!leaderStays && successor.isPresent()) {
+            successorNodeId = successor.get();
+            awaitStep(group.getNode().transferLeadership(new NodeEndpoint(successor.get())));
+        } else if (learners.retainAll(targetNodeIds)) {
+            proposeMembers(voters, learners);
+        } else if (leaving.isPresent() && voters.size() > targetNodeIds.size()) {
+            voters.remove(leaving.get());
+            proposeMembers(voters, learners);
+        } else if (joining.isEmpty()) {
+            if (leaderStays) {
+                result.complete(null);
+            }
+        } else if (!learners.contains(joining.get())) {
+            learners.add(joining.get());
+            proposeMembers(voters, learners);
+        } else if (isCaughtUp(joining.get())) {
+            learners.remove(joining.get());
+            voters.add(joining.get());
+            proposeMembers(voters, learners);
+        }
+    }
+
+    private boolean isCaughtUp(int nodeId) {
+        FollowerState follower = group.findFollower(nodeId);
+        RaftState state = group.getState();
+        long requiredIndex =
+                Math.max(state.committedGroupMembers().getLogIndex(), state.commitIndex() - MAX_PROMOTION_LAG_ENTRIES);
+        return follower != null && follower.matchIndex() >= Math.max(1, requiredIndex) && group.isResponsive(nodeId);
+    }
+
+    private void proposeMembers(List<Integer> voters, List<Integer> learners) {
+        RaftMembers members = RaftMembers.newBuilder()
+                .addAllVoterNodeIds(voters)
+                .addAllLearnerNodeIds(learners)
+                .build();
+        awaitStep(group.getNode().replicate(RaftModels.toOperation(members)));
+    }
+
+    private void forwardToSuccessor() {
+        if (successorNodeId == null) {
+            result.completeExceptionally(
+                    Failures.createUnknownOutcome("leadership ended during the membership change"));
+        } else if (new NodeEndpoint(successorNodeId).equals(group.getState().leader())) {
+            awaitStep(host.peers()
+                    .changeMembers(successorNodeId, group.getId(), targetNodeIds, FORWARD_TIMEOUT_MS)
+                    .thenRun(() -> result.complete(null)));
+        }
+    }
+
+    /** A failed step is repeated until the request times out. */
+    private void awaitStep(CompletableFuture<?> step) {
+        waiting = true;
+        var unused = step.whenComplete((value, error) -> {
+            waiting = false;
+            if (error != null) {
+                retryTimeMs = host.loop().getTimeMs() + FORWARD_RETRY_DELAY_MS;
+            }
+        });
+    }
+}

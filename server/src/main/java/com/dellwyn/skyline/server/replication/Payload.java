@@ -1,0 +1,51 @@
+package com.dellwyn.skyline.server.replication;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The content of one log entry. Once a command is on disk, the write-ahead log may drop its bytes from the heap. */
+final class Payload {
+    enum Kind {
+        COMMAND(0),
+        /** The empty entry with which a leader begins its term. */
+        NEW_TERM(1),
+        /** A serialized RaftMembers. */
+        MEMBERS(2);
+
+        /** The value on disk and on the wire. */
+        final byte code;
+
+        Kind(int code) {
+            this.code = (byte) code;
+        }
+
+        static Kind fromCode(int code) {
+            for (Kind kind : values()) {
+                if (kind.code == code) {
+                    return kind;
+                }
+            }
+            throw new IllegalArgumentException("unknown log entry kind " + code);
+        }
+    }
+
+    final Kind kind;
+    final int length;
+    final int checksum;
+    byte @Nullable [] cachedBytes;
+    /** The log address of the first byte. See {@link SegmentFormat#toAddress}. */
+    long address;
+
+    Payload(Kind kind, byte[] bytes) {
+        this.kind = kind;
+        length = bytes.length;
+        checksum = Disk.computeChecksum(ByteBuffer.wrap(bytes));
+        cachedBytes = bytes;
+    }
+
+    void evictBytes() {
+        if (kind == Kind.COMMAND) {
+            cachedBytes = null;
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package com.dellwyn.skyline.server.replication;
+
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.proto.RaftEmpty;
+import com.dellwyn.skyline.server.proto.RaftMembersRequest;
+import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
+import com.dellwyn.skyline.server.proto.RaftSnapshotPart;
+import com.dellwyn.skyline.server.proto.RaftSnapshotRequest;
+import com.dellwyn.skyline.server.proto.ReplicationGrpc;
+import io.grpc.Context;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The calls that a host makes to the hosts of other nodes. For the event loop only, where its futures complete. */
+final class PeerClient {
+    private static final int MAX_CONCURRENT_DOWNLOADS = 3;
+    private static final long DOWNLOAD_TIMEOUT_SECONDS = 300;
+
+    private final int localNodeId;
+    private final PeerChannels channels;
+    private final EventLoop loop;
+    private final Map<Integer, PeerStream> streams = new HashMap<>();
+    private int downloadCount;
+
+    PeerClient(int localNodeId, PeerChannels channels, EventLoop loop) {
+        this.localNodeId = localNodeId;
+        this.channels = channels;
+        this.loop = loop;
+    }
+
+    PeerStream getStream(int nodeId) {
+        return streams.computeIfAbsent(
+                nodeId,
+                unused -> new PeerStream(
+                        localNodeId, () -> channels.getChannel(nodeId, PeerChannels.Lane.CONSENSUS), loop));
+    }
+
+    void flushStreams() {
+        streams.values().forEach(PeerStream::flush);
+    }
+
+    /** Snapshots pass through the heap, so only a few are downloaded at once. */
+    boolean canDownloadSnapshot() {
+        return downloadCount < MAX_CONCURRENT_DOWNLOADS;
+    }
+
+    /** Fetches the latest snapshot of a group from a node. Cancelling the future cancels the call. */
+    CompletableFuture<Snapshot> downloadSnapshot(int nodeId, int groupId) {
+        CompletableFuture<List<RaftSnapshotPart>> parts = new CompletableFuture<>();
+        Context.CancellableContext context = Context.ROOT.withCancellation();
+        context.run(() -> ReplicationGrpc.newStub(channels.getChannel(nodeId, PeerChannels.Lane.BULK))
+                .withDeadlineAfter(DOWNLOAD_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .fetchSnapshot(
+                        RaftSnapshotRequest.newBuilder().setGroupId(groupId).build(), collectResponses(parts)));
+        downloadCount++;
+        CompletableFuture<Snapshot> snapshot = parts.thenApply(PeerClient::assembleSnapshot);
+        var unused = snapshot.whenComplete((result, error) -> {
+            downloadCount--;
+            context.close();
+        });
+        return snapshot;
+    }
+
+    CompletableFuture<?> changeMembers(int nodeId, int groupId, List<Integer> nodeIds, long timeoutMs) {
+        CompletableFuture<List<RaftEmpty>> result = new CompletableFuture<>();
+        ReplicationGrpc.newStub(channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS))
+                .withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS)
+                .changeMembers(
+                        RaftMembersRequest.newBuilder()
+                                .setGroupId(groupId)
+                                .addAllNodeIds(nodeIds)
+                                .build(),
+                        collectResponses(result));
+        return result;
+    }
+
+    void close() {
+        streams.values().forEach(PeerStream::close);
+    }
+
+    private static Snapshot assembleSnapshot(List<RaftSnapshotPart> parts) {
+        RaftSnapshotHeader header = parts.getFirst().getHeader();
+        List<byte[]> chunks = parts.stream()
+                .skip(1)
+                .map(part -> part.getChunk().toByteArray())
+                .toList();
+        if (chunks.size() != header.getChunkCount()) {
+            throw new IllegalStateException(
+                    "received " + chunks.size() + " chunks, expected " + header.getChunkCount());
+        }
+        return new Snapshot(header, chunks);
+    }
+
+    private <T> StreamObserver<T> collectResponses(CompletableFuture<List<T>> future) {
+        List<T> responses = new ArrayList<>();
+        return new StreamObserver<>() {
+            @Override
+            public void onNext(T response) {
+                responses.add(response);
+            }
+
+            @Override
+            public void onError(Throwable error) {
+                loop.tryExecute(() -> future.completeExceptionally(error));
+            }
+
+            @Override
+            public void onCompleted() {
+                loop.tryExecute(() -> future.complete(responses));
+            }
+        };
+    }
+}

@@ -1,0 +1,102 @@
+package com.dellwyn.skyline.server.replication;
+
+import com.dellwyn.skyline.server.proto.RaftBatch;
+import com.dellwyn.skyline.server.proto.RaftEmpty;
+import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import com.dellwyn.skyline.server.proto.ReplicationGrpc;
+import io.grpc.Channel;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientResponseObserver;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stream on which all groups send to one peer. Messages arrive in order or are dropped, and Raft repeats what
+ * matters. For the event loop only.
+ */
+final class PeerStream {
+    private static final int MAX_QUEUED_BYTES = 32 << 20;
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+    private static final long RECONNECT_DELAY_MS = 50;
+
+    private final int localNodeId;
+    private final Supplier<Channel> channel;
+    private final EventLoop loop;
+    private final Queue<RaftEnvelope> queue = new ArrayDeque<>();
+    private long queuedBytes;
+    private @Nullable ClientCallStreamObserver<RaftBatch> call;
+    private long reconnectTimeMs;
+
+    PeerStream(int localNodeId, Supplier<Channel> channel, EventLoop loop) {
+        this.localNodeId = localNodeId;
+        this.channel = channel;
+        this.loop = loop;
+    }
+
+    /** Returns whether {@link #enqueue} would drop a message now. */
+    boolean isDropping() {
+        return queuedBytes >= MAX_QUEUED_BYTES || loop.getTimeMs() < reconnectTimeMs;
+    }
+
+    void enqueue(RaftEnvelope envelope) {
+        if (!isDropping()) {
+            queue.add(envelope);
+            queuedBytes += envelope.getSerializedSize();
+        }
+    }
+
+    void flush() {
+        if (queue.isEmpty()) {
+            return;
+        }
+        if (call == null) {
+            var unused = ReplicationGrpc.newStub(channel.get()).deliver(new CallObserver());
+        }
+        while (call != null && call.isReady() && !queue.isEmpty()) {
+            RaftBatch.Builder batch = RaftBatch.newBuilder().setSenderNodeId(localNodeId);
+            long minQueuedBytes = queuedBytes - MAX_BATCH_BYTES;
+            while (!queue.isEmpty() && queuedBytes > minQueuedBytes) {
+                RaftEnvelope envelope = queue.remove();
+                queuedBytes -= envelope.getSerializedSize();
+                batch.addEnvelopes(envelope);
+            }
+            call.onNext(batch.build());
+        }
+    }
+
+    void close() {
+        if (call != null) {
+            call.cancel("the replica host is closed", null);
+        }
+    }
+
+    private void onCallEnded() {
+        call = null;
+        queue.clear();
+        queuedBytes = 0;
+        reconnectTimeMs = loop.getTimeMs() + RECONNECT_DELAY_MS;
+    }
+
+    private final class CallObserver implements ClientResponseObserver<RaftBatch, RaftEmpty> {
+        @Override
+        public void beforeStart(ClientCallStreamObserver<RaftBatch> requests) {
+            call = requests;
+            requests.setOnReadyHandler(() -> loop.tryExecute(PeerStream.this::flush));
+        }
+
+        @Override
+        public void onNext(RaftEmpty response) {}
+
+        @Override
+        public void onError(Throwable error) {
+            onCompleted();
+        }
+
+        @Override
+        public void onCompleted() {
+            loop.tryExecute(PeerStream.this::onCallEnded);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package com.dellwyn.skyline.server.replication;
+
+import io.microraft.RaftConfig;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.FlushTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.PreVoteTimeoutTask;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * MicroRaft's executor and clock for one group. Its timeouts are whole seconds, so both run {@link #TIME_SCALE} times
+ * faster than the event loop's clock. Tasks run inline, so MicroRaft must never be called from one of its callbacks.
+ */
+final class RaftTiming extends Clock implements RaftNodeExecutor {
+    private static final int TIME_SCALE = 10;
+    private static final long HEARTBEAT_INTERVAL_MS = 100;
+    private static final long LEADER_TIMEOUT_MS = 600;
+    private static final long ELECTION_TIMEOUT_MS = 150;
+    private static final int MAX_ENTRIES_PER_APPEND = 256;
+
+    private final EventLoop loop;
+    private final WriteAheadLog log;
+    private final Consumer<Runnable> timerRunner;
+
+    /** {@code timerRunner} runs each expired timer. */
+    RaftTiming(EventLoop loop, WriteAheadLog log, Consumer<Runnable> timerRunner) {
+        this.loop = loop;
+        this.log = log;
+        this.timerRunner = timerRunner;
+    }
+
+    static RaftConfig createConfig(int snapshotIntervalEntries, int maxPendingEntries) {
+        return RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(HEARTBEAT_INTERVAL_MS * TIME_SCALE / 1000)
+                .setLeaderHeartbeatTimeoutSecs(LEADER_TIMEOUT_MS * TIME_SCALE / 1000)
+                .setLeaderElectionTimeoutMillis(ELECTION_TIMEOUT_MS * TIME_SCALE)
+                .setAppendEntriesRequestBatchSize(MAX_ENTRIES_PER_APPEND)
+                .setCommitCountToTakeSnapshot(snapshotIntervalEntries)
+                .setMaxPendingLogEntryCount(maxPendingEntries)
+                .setTransferSnapshotsFromFollowersEnabled(false)
+                .setRaftNodeReportPublishPeriodSecs(60 * TIME_SCALE)
+                .build();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        task.run();
+    }
+
+    /** A flush task would count the leader's whole log as durable. {@link RaftGroup#onSynced} replaces it. */
+    @Override
+    public void submit(Runnable task) {
+        if (!(task instanceof FlushTask)) {
+            loop.execute(() -> timerRunner.accept(task));
+        }
+    }
+
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+        long delayMs = unit.toMillis(delay) / TIME_SCALE;
+        // MicroRaft's own jitter shrinks with the scale, and would be too small to prevent split votes.
+        double jitter = ThreadLocalRandom.current().nextDouble();
+        if (task instanceof LeaderElectionTimeoutTask) {
+            // A vote takes a round trip, and a sync at each end that may wait for another.
+            delayMs = (long) ((delayMs + 4 * log.getRecentSyncMs()) * (1 + jitter));
+        } else {
+            delayMs = (long) (delayMs * (task instanceof PreVoteTimeoutTask ? 1 + jitter : 1 - jitter / 4));
+        }
+        loop.schedule(delayMs, () -> timerRunner.accept(task));
+    }
+
+    /** Starts above the leader timeout, because MicroRaft records "no heartbeat yet" as time 0. */
+    @Override
+    public long millis() {
+        return (loop.getTimeMs() + LEADER_TIMEOUT_MS) * TIME_SCALE;
+    }
+
+    @Override
+    public Instant instant() {
+        return Instant.ofEpochMilli(millis());
+    }
+
+    @Override
+    public ZoneId getZone() {
+        return ZoneOffset.UTC;
+    }
+
+    @Override
+    public Clock withZone(ZoneId zone) {
+        throw new UnsupportedOperationException("the Raft clock has no time zone");
+    }
+}

@@ -1,0 +1,138 @@
+package com.dellwyn.skyline.server.replication;
+
+import com.dellwyn.skyline.server.proto.RaftBatch;
+import com.dellwyn.skyline.server.proto.RaftEmpty;
+import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import com.dellwyn.skyline.server.proto.RaftMembersRequest;
+import com.dellwyn.skyline.server.proto.RaftSnapshotPart;
+import com.dellwyn.skyline.server.proto.RaftSnapshotRequest;
+import com.dellwyn.skyline.server.proto.ReplicationGrpc;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Passes the calls of other nodes to the local replicas, on the event loop. */
+final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
+    /** Bounds the batches of one peer that wait for the event loop. */
+    private static final int BATCH_WINDOW = 32;
+
+    private final EventLoop loop;
+    private final Map<Integer, RaftReplica<?>> replicas;
+    private final Map<Integer, InboundStream> currentStreams = new HashMap<>();
+
+    ReplicationService(EventLoop loop, Map<Integer, RaftReplica<?>> replicas) {
+        this.loop = loop;
+        this.replicas = replicas;
+    }
+
+    @Override
+    public StreamObserver<RaftBatch> deliver(StreamObserver<RaftEmpty> responses) {
+        ServerCallStreamObserver<RaftEmpty> call = (ServerCallStreamObserver<RaftEmpty>) responses;
+        call.setOnCancelHandler(() -> {});
+        call.disableAutoRequest();
+        call.request(BATCH_WINDOW);
+        return new InboundStream(call);
+    }
+
+    @Override
+    public void fetchSnapshot(RaftSnapshotRequest request, StreamObserver<RaftSnapshotPart> responses) {
+        respond(
+                request.getGroupId(),
+                responses,
+                replica -> replica.readSnapshot().thenAccept(snapshot -> {
+                    responses.onNext(RaftSnapshotPart.newBuilder()
+                            .setHeader(snapshot.header())
+                            .build());
+                    for (byte[] chunk : snapshot.chunks()) {
+                        responses.onNext(RaftSnapshotPart.newBuilder()
+                                .setChunk(UnsafeByteOperations.unsafeWrap(chunk))
+                                .build());
+                    }
+                }));
+    }
+
+    @Override
+    public void changeMembers(RaftMembersRequest request, StreamObserver<RaftEmpty> responses) {
+        respond(
+                request.getGroupId(),
+                responses,
+                replica -> replica.changeMembers(request.getNodeIdsList())
+                        .thenRun(() -> responses.onNext(RaftEmpty.getDefaultInstance())));
+    }
+
+    private void respond(
+            int groupId, StreamObserver<?> responses, Function<RaftReplica<?>, CompletableFuture<Void>> handler) {
+        RaftReplica<?> replica = replicas.get(groupId);
+        if (replica == null) {
+            responses.onError(Failures.createNotLeader("group " + groupId + " is not open on this node"));
+            return;
+        }
+        var unused = handler.apply(replica).whenComplete((result, error) -> {
+            if (error == null) {
+                responses.onCompleted();
+            } else {
+                responses.onError(Failures.translate(error));
+            }
+        });
+    }
+
+    private final class InboundStream implements StreamObserver<RaftBatch> {
+        private final ServerCallStreamObserver<RaftEmpty> call;
+        private int batchesSinceRequest;
+        private boolean ended;
+
+        InboundStream(ServerCallStreamObserver<RaftEmpty> call) {
+            this.call = call;
+        }
+
+        @Override
+        public void onNext(RaftBatch batch) {
+            if (!loop.tryExecute(() -> deliverBatch(batch))) {
+                throw Failures.createUnknownOutcome("the replica host is closed");
+            }
+        }
+
+        @Override
+        public void onError(Throwable error) {}
+
+        @Override
+        public void onCompleted() {
+            loop.tryExecute(this::endCall);
+        }
+
+        /** Rejoin relies on order: nothing that a node sent before a restart may follow what it sends after. */
+        private void deliverBatch(RaftBatch batch) {
+            if (ended) {
+                return;
+            }
+            InboundStream previous = currentStreams.put(batch.getSenderNodeId(), this);
+            if (previous != null && previous != this) {
+                previous.endCall();
+            }
+            if (++batchesSinceRequest == BATCH_WINDOW / 2) {
+                call.request(batchesSinceRequest);
+                batchesSinceRequest = 0;
+            }
+            for (RaftEnvelope envelope : batch.getEnvelopesList()) {
+                RaftReplica<?> replica = replicas.get(envelope.getGroupId());
+                if (replica != null) {
+                    replica.onMessage(batch.getSenderNodeId(), envelope);
+                }
+            }
+        }
+
+        private void endCall() {
+            if (!ended) {
+                ended = true;
+                call.onError(Status.ABORTED
+                        .withDescription("the stream is replaced or complete")
+                        .asRuntimeException());
+            }
+        }
+    }
+}

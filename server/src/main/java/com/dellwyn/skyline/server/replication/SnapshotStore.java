@@ -1,0 +1,96 @@
+package com.dellwyn.skyline.server.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs all work on snapshot files in order on one background thread. Futures complete on the event loop. */
+final class SnapshotStore {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
+
+    private interface FileTask<T> {
+        T run() throws IOException;
+    }
+
+    private final SnapshotFiles files;
+    private final EventLoop loop;
+    private final ReplicationMetrics metrics;
+    private final ExecutorService thread;
+    private final AtomicInteger pendingTaskCount = new AtomicInteger();
+
+    SnapshotStore(int nodeId, SnapshotFiles files, EventLoop loop, ReplicationMetrics metrics) {
+        this.files = files;
+        this.loop = loop;
+        this.metrics = metrics;
+        thread = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("raft-snapshot-" + nodeId).daemon().factory());
+    }
+
+    boolean isIdle() {
+        return pendingTaskCount.get() == 0;
+    }
+
+    CompletableFuture<Optional<Snapshot>> readSnapshot(int groupId) {
+        return submitTask(() -> files.readSnapshot(groupId));
+    }
+
+    /** Calls {@code encoder} on the background thread, and stores its result. */
+    CompletableFuture<Snapshot> writeSnapshot(Supplier<Snapshot> encoder) {
+        return submitTask(() -> {
+            long startNanos = System.nanoTime();
+            Snapshot snapshot = encoder.get();
+            files.writeSnapshot(snapshot);
+            metrics.snapshotTime().record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            return snapshot;
+        });
+    }
+
+    void deleteSnapshot(int groupId) {
+        var unused = submitTask(() -> {
+            files.deleteSnapshot(groupId);
+            return true;
+        });
+    }
+
+    /** Syncs the directory too: after a power loss, a gap in the segment numbers would count as corruption. */
+    void deleteSegment(Path file) {
+        var unused = submitTask(() -> {
+            Files.deleteIfExists(file);
+            Disk.syncDirectory(requireNonNull(file.getParent()));
+            return true;
+        });
+    }
+
+    void close() {
+        thread.close();
+    }
+
+    private <T> CompletableFuture<T> submitTask(FileTask<T> task) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        pendingTaskCount.incrementAndGet();
+        thread.execute(() -> {
+            try {
+                T result = task.run();
+                loop.tryExecute(() -> future.complete(result));
+            } catch (IOException | RuntimeException | Error e) {
+                LOG.error("A snapshot or compaction task failed", e);
+                metrics.diskErrors().increment();
+                loop.tryExecute(() -> future.completeExceptionally(e));
+            } finally {
+                loop.tryExecute(pendingTaskCount::decrementAndGet);
+            }
+        });
+        return future;
+    }
+}
