@@ -1,0 +1,87 @@
+package com.dellwyn.skyline.cli;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Timer;
+import org.junit.jupiter.api.Test;
+
+final class ArchitectureTest {
+    private static final String ROOT = "com.dellwyn.skyline.";
+    private static final String ENGINE = ROOT + "engine..";
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("com.dellwyn.skyline");
+
+    @Test
+    void moduleDependenciesPointOneWay() {
+        var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
+        for (String module : new String[] {"api", "engine", "client", "server", "bench", "cli"}) {
+            architecture = architecture.layer(module).definedBy(ROOT + module + "..");
+        }
+        architecture
+                .whereLayer("api")
+                .mayNotAccessAnyLayer()
+                .whereLayer("engine")
+                .mayNotAccessAnyLayer()
+                .whereLayer("client")
+                .mayOnlyAccessLayers("api")
+                .whereLayer("server")
+                .mayOnlyAccessLayers("api", "engine")
+                .whereLayer("bench")
+                .mayOnlyAccessLayers("api", "engine", "client", "server")
+                .whereLayer("cli")
+                .mayOnlyAccessLayers("api", "client", "server", "bench")
+                .check(CLASSES);
+    }
+
+    @Test
+    void packagesHaveNoCycles() {
+        slices().matching(ROOT + "(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void engineUsesNoInputOutputThreadsOrClocks() {
+        noClasses()
+                .that()
+                .resideInAPackage(ENGINE)
+                .should()
+                .dependOnClassesThat(resideInAnyPackage(
+                        "java.io..",
+                        "java.nio.file..",
+                        "java.nio.channels..",
+                        "java.net..",
+                        "java.time..",
+                        "java.util.concurrent..",
+                        "java.util.logging..",
+                        "org.slf4j.."))
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class, ThreadLocal.class, Timer.class)
+                .orShould()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Math.class, "random")
+                .check(CLASSES);
+    }
+
+    @Test
+    void oracleSharesOnlyTheApiWithTheProduct() {
+        classes()
+                .that()
+                .resideInAPackage(ROOT + "bench.oracle..")
+                .should()
+                .onlyDependOnClassesThat(resideInAnyPackage(ROOT + "bench.oracle..", ROOT + "api..")
+                        .or(resideOutsideOfPackage(ROOT + ".")))
+                .check(CLASSES);
+    }
+}

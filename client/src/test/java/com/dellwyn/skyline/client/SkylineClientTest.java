@@ -1,0 +1,64 @@
+package com.dellwyn.skyline.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.SkylineResponse;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+final class SkylineClientTest {
+    private static final SkylineRequest QUERY = SkylineRequest.getDefaultInstance();
+    private static final SkylineResponse ANSWER =
+            SkylineResponse.newBuilder().addCut(7).build();
+
+    @Test
+    void failsOverFromOverloadedAndUnresponsiveGateways() {
+        try (var overloaded = new FakeGateway();
+                var unresponsive = new FakeGateway();
+                var healthy = new FakeGateway();
+                var client = new SkylineClient(
+                        new ClientOptions(List.of(overloaded.getUrl(), unresponsive.getUrl(), healthy.getUrl()))
+                                .setAttemptTimeout(Duration.ofMillis(500)))) {
+            overloaded.queryHandler = _ -> {
+                throw Status.RESOURCE_EXHAUSTED.asRuntimeException();
+            };
+            healthy.queryHandler = _ -> ANSWER;
+            for (int index = 0; index < 3; index++) {
+                assertThat(client.querySkyline(QUERY)).isEqualTo(ANSWER);
+            }
+        }
+    }
+
+    @Test
+    void doesNotRetryARefusal() {
+        var callCount = new AtomicInteger();
+        try (var gateway = new FakeGateway();
+                var client = new SkylineClient(gateway.getUrl())) {
+            gateway.queryHandler = _ -> {
+                callCount.incrementAndGet();
+                throw Status.INVALID_ARGUMENT
+                        .withDescription("pickup is missing")
+                        .asRuntimeException();
+            };
+            assertThatThrownBy(() -> client.querySkyline(QUERY)).hasMessage("INVALID_ARGUMENT: pickup is missing");
+            assertThat(callCount).hasValue(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", "gateway:7400", "ftp://gateway", "http://", "http://gateway:99999", "http://gateway/v1"})
+    void refusesAMalformedUrl(String url) {
+        assertThatThrownBy(() -> new ClientOptions(List.of(url)))
+                .hasMessageContaining("url is \"" + url + "\"; expected http://HOST:PORT");
+    }
+}

@@ -1,0 +1,202 @@
+package com.dellwyn.skyline.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.api.UpdateResult;
+import io.grpc.Status;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+final class UpdateWriterTest {
+    private final FakeGateway gateway = new FakeGateway();
+    private final ClientOptions options =
+            new ClientOptions(List.of(gateway.getUrl())).setTimeout(Duration.ofMinutes(2));
+
+    @AfterEach
+    void closeGateway() {
+        gateway.close();
+    }
+
+    /** The model refuses an update whose predecessor is missing, as a partition refuses a partial update. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void keepsOrderAndTimesPerTruckThroughRandomFailures(long seed) {
+        var random = new Random(seed);
+        Map<String, List<Update>> appliedUpdates = new HashMap<>();
+        Function<Update, String> model = update -> {
+            List<Update> applied = appliedUpdates.computeIfAbsent(update.getTruckId(), _ -> new ArrayList<>());
+            int index = (int) update.getHoursLeft();
+            if (random.nextInt(20) == 0) {
+                return random.nextBoolean() ? "UNAVAILABLE" : "RESOURCE_EXHAUSTED";
+            }
+            if (index > applied.size()) {
+                return "NOT_FOUND";
+            }
+            if (index == applied.size()) {
+                applied.add(update);
+            }
+            return !applied.get(index).equals(update) ? "DATA_LOSS" : random.nextInt(20) == 0 ? "UNAVAILABLE" : "";
+        };
+        gateway.updateHandler = request -> {
+            synchronized (appliedUpdates) {
+                UpdateResponse response = createResponse(request, model);
+                if (random.nextInt(10) == 0) {
+                    throw Status.UNAVAILABLE.asRuntimeException();
+                }
+                return response;
+            }
+        };
+        List<Update> updates = new ArrayList<>();
+        for (int index = 0; index < 12; index++) {
+            for (int truck = 0; truck < 500; truck++) {
+                updates.add(createUpdate("T" + truck).toBuilder()
+                        .setHoursLeft(index)
+                        .build());
+            }
+        }
+
+        try (var client = new SkylineClient(options)) {
+            List<UpdateResult> results = client.applyUpdates(updates);
+            assertThat(results).noneMatch(UpdateResult::hasError);
+            assertThat(results.stream().map(UpdateResult::getTruckId))
+                    .isEqualTo(updates.stream().map(Update::getTruckId).toList());
+        }
+        assertThat(appliedUpdates).hasSize(500);
+        appliedUpdates
+                .values()
+                .forEach(applied -> assertThat(applied.stream().map(Update::getObservedAtMs))
+                        .hasSize(12)
+                        .isSorted()
+                        .doesNotHaveDuplicates());
+    }
+
+    @Test
+    void retriedTruckDoesNotBlockOthers() {
+        var isAvailable = new AtomicBoolean();
+        gateway.updateHandler = request -> createResponse(
+                request, update -> update.getTruckId().equals("blocked") && !isAvailable.get() ? "UNAVAILABLE" : "");
+        try (var client = new SkylineClient(options);
+                UpdateWriter writer = client.openWriter()) {
+            CompletableFuture<UpdateResult> blocked = writer.submit(createUpdate("blocked"));
+            assertThat(writer.submit(createUpdate("other")).join().getApplied()).isTrue();
+            assertThat(blocked).isNotDone();
+            isAvailable.set(true);
+            assertThat(blocked.join().getApplied()).isTrue();
+        }
+    }
+
+    @Test
+    void submitBlocksAtThePendingLimit() throws InterruptedException {
+        var isAvailable = new AtomicBoolean();
+        gateway.updateHandler = request -> createResponse(request, _ -> isAvailable.get() ? "" : "UNAVAILABLE");
+        try (var client = new SkylineClient(options.setMaxPendingUpdates(3));
+                UpdateWriter writer = client.openWriter()) {
+            var submittedCount = new AtomicInteger();
+            Thread producer = Thread.ofPlatform().start(() -> {
+                for (; submittedCount.get() < 5; submittedCount.incrementAndGet()) {
+                    var _ = writer.submit(createUpdate("T" + submittedCount));
+                }
+            });
+            await().during(Duration.ofMillis(200)).until(() -> submittedCount.get() == 3);
+            isAvailable.set(true);
+            producer.join();
+            assertThat(submittedCount).hasValue(5);
+        }
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeIfAnyAttemptMayHaveApplied() {
+        var attemptCount = new AtomicInteger();
+        gateway.updateHandler = request ->
+                createResponse(request, _ -> attemptCount.getAndIncrement() == 0 ? "UNAVAILABLE" : "PERMISSION_DENIED");
+        try (var client = new SkylineClient(options)) {
+            assertThat(applyOne(client).getCode()).isEqualTo("UNAVAILABLE");
+            assertThat(applyOne(client).getCode()).isEqualTo("PERMISSION_DENIED");
+        }
+    }
+
+    @Test
+    void stopsRetryingAtTheTimeout() {
+        try (var client = new SkylineClient(options.setTimeout(Duration.ofMillis(300)))) {
+            assertThat(applyOne(client).getCode()).isEqualTo("DEADLINE_EXCEEDED");
+        }
+    }
+
+    @Test
+    void failsOverFromAnUnresponsiveGateway() {
+        try (var healthy = new FakeGateway();
+                var client = new SkylineClient(new ClientOptions(List.of(gateway.getUrl(), healthy.getUrl()))
+                        .setAttemptTimeout(Duration.ofMillis(500)))) {
+            healthy.updateHandler = request -> createResponse(request, _ -> "");
+            for (int index = 0; index < 4; index++) {
+                assertThat(applyOne(client).getCode()).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void oversizedUpdateFailsNoOther() {
+        gateway.updateHandler = request ->
+                createResponse(request, _ -> request.getSerializedSize() > 1 << 20 ? "INVALID_ARGUMENT" : "");
+        try (var client = new SkylineClient(options)) {
+            List<UpdateResult> results = client.applyUpdates(
+                    List.of(createUpdate("A"), createUpdate("x".repeat(2 << 20)), createUpdate("B")));
+            assertThat(results).extracting(UpdateResult::hasError).containsExactly(false, true, false);
+        }
+    }
+
+    @Test
+    void stampsRiseWhenTheClockStepsBackAndGivenTimesStay() {
+        var nowMs = new AtomicLong(5_000);
+        var stamper = new UpdateStamper(() -> Instant.ofEpochMilli(nowMs.getAndAdd(-1_000)));
+        Update stamped = createUpdate("A").toBuilder().setObservedAtMs(7).build();
+
+        assertThat(stamper.stampUpdate(createUpdate("A")).getObservedAtMs()).isEqualTo(5_000);
+        assertThat(stamper.stampUpdate(createUpdate("A")).getObservedAtMs()).isEqualTo(5_001);
+        assertThat(stamper.stampUpdate(stamped)).isEqualTo(stamped);
+    }
+
+    private static Error applyOne(SkylineClient client) {
+        return client.applyUpdates(List.of(createUpdate("A"))).getFirst().getError();
+    }
+
+    private static Update createUpdate(String truckId) {
+        return Update.newBuilder().setTruckId(truckId).build();
+    }
+
+    /** {@code errorCodes} returns the empty string for an update that succeeds. */
+    private static UpdateResponse createResponse(UpdateRequest request, Function<Update, String> errorCodes) {
+        UpdateResponse.Builder response = UpdateResponse.newBuilder();
+        for (Update update : request.getUpdatesList()) {
+            UpdateResult.Builder result = response.addResultsBuilder().setTruckId(update.getTruckId());
+            String code = errorCodes.apply(update);
+            if (code.isEmpty()) {
+                result.setApplied(true);
+            } else {
+                result.setError(Error.newBuilder().setCode(code));
+            }
+        }
+        return response.build();
+    }
+}

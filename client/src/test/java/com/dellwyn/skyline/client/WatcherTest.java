@@ -1,0 +1,176 @@
+package com.dellwyn.skyline.client;
+
+import static com.dellwyn.skyline.client.SkylineClient.createPickup;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.PackedAnswer;
+import com.dellwyn.skyline.api.PackedChanges;
+import com.dellwyn.skyline.api.PackedFrame;
+import com.dellwyn.skyline.api.PackedFrames;
+import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.client.FakeGateway.WatchCall;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+final class WatcherTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final SkylineRequest QUERY = SkylineRequest.newBuilder()
+            .setPickup(createPickup(41, -88))
+            .setThreshold(0.3)
+            .setMinRating(4)
+            .setEquipment("reefer")
+            .setIncludeDetails(true)
+            .addAllMinCut(List.of(1L, 2L))
+            .build();
+
+    private final BlockingQueue<WatchCall> calls = new LinkedBlockingQueue<>();
+    private final FakeGateway firstGateway = new FakeGateway(calls);
+    private final FakeGateway secondGateway = new FakeGateway(calls);
+    private final BlockingQueue<AnswerChange> changes = new LinkedBlockingQueue<>();
+    private SkylineClient client = createClient(TIMEOUT);
+
+    @AfterEach
+    void closeAll() {
+        client.close();
+        firstGateway.close();
+        secondGateway.close();
+    }
+
+    @Test
+    void resumesWithTheLastCutAndTheLatestPickup() throws Exception {
+        StandingQuery query = client.openWatcher().subscribe(QUERY, (_, change) -> changes.add(change));
+        WatchCall call = firstGateway.takeWatchCall();
+        Subscribe subscribe = call.takeCommand().getSubscribe();
+        assertThat(subscribe.getMinCutList()).containsExactly(1L, 2L);
+        sendAnswer(call, subscribe, 1, true, List.of(5L, 9L), "+A", "+B");
+        assertThat(query.move(createPickup(42, -88))).isEqualTo(2);
+        assertThat(query.move(createPickup(43, -88), 0.5)).isEqualTo(3);
+        sendAnswer(call, subscribe, 2, false, List.of(1L, 0L), "+C", "-A", "-unknown");
+        assertThat(query.awaitAnswer(answer -> answer.revision() == 2, TIMEOUT).members())
+                .containsOnlyKeys("B", "C");
+
+        call.gateway().close();
+        WatchCall nextCall = firstGateway.takeWatchCall();
+        Subscribe resumed = nextCall.takeCommand().getSubscribe();
+        assertThat(query.getAnswer().orElseThrow().stale()).isTrue();
+        assertThat(resumed)
+                .isEqualTo(Subscribe.newBuilder()
+                        .setQueryId(resumed.getQueryId())
+                        .setPickup(createPickup(43, -88))
+                        .setThreshold(0.5)
+                        .setMinRating(4)
+                        .setEquipment("reefer")
+                        .setIncludeDetails(true)
+                        .addAllMinCut(List.of(6L, 9L))
+                        .build());
+        sendAnswer(nextCall, resumed, 1, true, List.of(8L, 9L), "+C", "+D");
+
+        assertThat(changes.take().upserts()).hasSize(2);
+        assertThat(changes.take().removals()).containsExactly("A");
+        Member added = Member.newBuilder().setTruckId("D").setProbability(1).build();
+        assertThat(changes.take()).isEqualTo(new AnswerChange(3, List.of(8L, 9L), false, List.of(added), List.of("B")));
+        assertThat(query.move(createPickup(44, -88))).isEqualTo(4);
+        assertThat(nextCall.takeCommand().getMove().getThreshold()).isEqualTo(0.5);
+    }
+
+    @Test
+    void eachQueryResumesFromItsOwnCut() throws Exception {
+        Watcher watcher = client.openWatcher();
+        watcher.subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        Subscribe first = call.takeCommand().getSubscribe();
+        StandingQuery second = watcher.subscribe(QUERY);
+        sendAnswer(call, first, 1, true, List.of(10L, 20L));
+        sendAnswer(call, call.takeCommand().getSubscribe(), 1, true, List.of(-3L, 1L));
+        second.awaitAnswer(_ -> true, TIMEOUT);
+
+        call.frames().onCompleted();
+        WatchCall nextCall = firstGateway.takeWatchCall();
+        assertThat(List.of(nextCall.takeCommand(), nextCall.takeCommand()))
+                .extracting(command -> command.getSubscribe().getMinCutList())
+                .containsExactlyInAnyOrder(List.of(10L, 20L), List.of(7L, 21L));
+    }
+
+    @Test
+    void reconnectsWhenTheStreamIsSilent() throws Exception {
+        client.close();
+        client = createClient(Duration.ofMillis(500));
+        client.openWatcher().subscribe(QUERY);
+        firstGateway.takeWatchCall();
+        assertThat(firstGateway.takeWatchCall().takeCommand().getSubscribe().getPickup())
+                .isEqualTo(QUERY.getPickup());
+    }
+
+    @Test
+    void refusalEndsOnlyItsQuery() throws Exception {
+        Watcher watcher = client.openWatcher();
+        StandingQuery refused = watcher.subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        String refusedId = call.takeCommand().getSubscribe().getQueryId();
+        StandingQuery accepted = watcher.subscribe(QUERY);
+        Subscribe subscribe = call.takeCommand().getSubscribe();
+        Error.Builder error =
+                Error.newBuilder().setQueryId(refusedId).setCode("OUT_OF_RANGE").setMessage("min_cut");
+        call.frames().onNext(PackedFrames.newBuilder().addErrors(error).build());
+        sendAnswer(call, subscribe, 1, true, List.of(1L, 2L), "+A");
+
+        assertThat(accepted.awaitAnswer(_ -> true, TIMEOUT).members()).containsOnlyKeys("A");
+        assertThatThrownBy(refused::getAnswer).hasMessage("OUT_OF_RANGE: min_cut");
+    }
+
+    @Test
+    void refusalOfTheStreamEndsItsQueries() throws Exception {
+        StandingQuery query = client.openWatcher().subscribe(QUERY);
+        firstGateway.takeWatchCall().frames().onError(Status.UNAUTHENTICATED.asException());
+        assertThatThrownBy(() -> query.awaitAnswer(_ -> true, TIMEOUT)).hasMessageStartingWith("UNAUTHENTICATED");
+    }
+
+    @Test
+    void invalidMoveIsNotSentAndUnsubscribeIs() throws Exception {
+        StandingQuery query = client.openWatcher().subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        String queryId = call.takeCommand().getSubscribe().getQueryId();
+
+        assertThatThrownBy(() -> query.move(createPickup(91, 0))).hasMessageContaining("pickup.lat is 91.0");
+        query.unsubscribe();
+        assertThat(call.takeCommand().getUnsubscribe().getQueryId()).isEqualTo(queryId);
+    }
+
+    private SkylineClient createClient(Duration silenceTimeout) {
+        return new SkylineClient(new ClientOptions(List.of(firstGateway.getUrl(), secondGateway.getUrl()))
+                .setSilenceTimeout(silenceTimeout));
+    }
+
+    /** Each change is a truck id after + for an upsert or - for a removal. */
+    private static void sendAnswer(
+            WatchCall call, Subscribe query, int revision, boolean reset, List<Long> cutDelta, String... changes) {
+        var packed = new PackedChanges();
+        for (String change : changes) {
+            if (change.startsWith("+")) {
+                packed.addUpsert(change.getBytes(UTF_8), 1, change.length() - 1, 1);
+            } else {
+                packed.addRemoval(change.getBytes(UTF_8), 1, change.length() - 1);
+            }
+        }
+        PackedAnswer.Builder answer = PackedAnswer.newBuilder()
+                .setQueryId(query.getQueryId())
+                .setRevision(revision)
+                .setReset(reset)
+                .setChanges(packed.drain());
+        PackedFrame.Builder frame =
+                PackedFrame.newBuilder().addAllCutDelta(cutDelta).addAnswers(answer);
+        call.frames().onNext(PackedFrames.newBuilder().addFrames(frame).build());
+    }
+}
