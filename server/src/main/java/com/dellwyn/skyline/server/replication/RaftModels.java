@@ -25,9 +25,9 @@ final class RaftModels {
 
     /**
      * MicroRaft terminates a replica that applies its own removal, even one in the past of a node that has joined
-     * again. Membership entries therefore carry only the new members, and name this endpoint as their subject.
+     * again. Membership entries therefore carry only the new members, and name this node as their subject.
      */
-    private static final RaftEndpoint NO_ENDPOINT = new NodeEndpoint(Integer.MIN_VALUE);
+    private static final int NO_NODE_ID = Integer.MIN_VALUE;
 
     private RaftModels() {}
 
@@ -54,7 +54,7 @@ final class RaftModels {
         return FACTORY.createUpdateRaftGroupMembersOpBuilder()
                 .setMembers(view.getMembers())
                 .setVotingMembers(view.getVotingMembers())
-                .setEndpoint(NO_ENDPOINT)
+                .setEndpoint(new NodeEndpoint(NO_NODE_ID))
                 .setMode(MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER)
                 .build();
     }
@@ -79,11 +79,12 @@ final class RaftModels {
                 .build();
     }
 
-    /** Returns an initial membership that contains no real node. */
+    /** Returns an initial membership of two voters that do not exist. */
     static RaftGroupMembersView createForeignView() {
         return toView(
                 RaftMembers.newBuilder()
-                        .addVoterNodeIds(NodeEndpoint.getNodeId(NO_ENDPOINT))
+                        .addVoterNodeIds(NO_NODE_ID)
+                        .addVoterNodeIds(NO_NODE_ID + 1)
                         .build(),
                 0);
     }
@@ -100,7 +101,7 @@ final class RaftModels {
 
     /**
      * MicroRaft fails to restore a snapshot in which the local member's right to vote differs from the initial one. So
-     * the snapshot's members stand in as initial members, and {@link ReplicaLink} keeps non-voters from campaigning.
+     * the snapshot's members stand in as initial members, and {@link RaftGroup#mayCampaign} keeps non-voters from campaigning.
      */
     static RestoredRaftState toRestoredState(
             int nodeId, List<Integer> initialNodeIds, GroupState state, Optional<RaftSnapshotHeader> snapshot) {

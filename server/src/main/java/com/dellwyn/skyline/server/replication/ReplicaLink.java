@@ -15,6 +15,7 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.io.IOException;
@@ -41,6 +42,7 @@ final class ReplicaLink implements Transport {
 
     private final RaftGroup group;
     private final HostContext host;
+    private final PreVoteArbiter arbiter;
     private final Map<Integer, Long> lastAppendTimesMs = new HashMap<>();
     /** The request that MicroRaft is handling. */
     private RaftEnvelope.Append currentAppend = RaftEnvelope.Append.getDefaultInstance();
@@ -48,10 +50,16 @@ final class ReplicaLink implements Transport {
     ReplicaLink(RaftGroup group, HostContext host) {
         this.group = group;
         this.host = host;
+        arbiter = new PreVoteArbiter(group.getId(), host.nodeId());
     }
 
     void onMessage(int senderNodeId, RaftEnvelope envelope) {
-        if (!isAdmitted(envelope)) {
+        if (!isAdmitted(envelope)
+                || arbiter.shouldDrop(
+                        senderNodeId,
+                        envelope,
+                        group.getLog().getState(),
+                        host.loop().getTimeMs())) {
             return;
         }
         switch (envelope.getBodyCase()) {
@@ -78,11 +86,7 @@ final class ReplicaLink implements Transport {
                                 .setQuerySequence(response.getQuerySequenceNumber())
                                 .setFlowSequence(response.getFlowControlSequenceNumber()));
             case AppendEntriesFailureResponse response -> rejectAppend(nodeId, response);
-            default -> {
-                if (!(message instanceof PreVoteRequest) || group.mayCampaign()) {
-                    group.sendWhenSynced(nodeId, MessageCodec.encodeElectionMessage(message));
-                }
-            }
+            default -> sendElectionMessage(nodeId, message);
         }
     }
 
@@ -100,6 +104,18 @@ final class ReplicaLink implements Transport {
             case VOTE_RESULT, ELECTION_TRIGGER -> group.mayCampaign();
             case REJOIN_NONCE, REJOIN_STATUS, BODY_NOT_SET -> false;
         };
+    }
+
+    private void sendElectionMessage(int nodeId, RaftMessage message) {
+        if (message instanceof PreVoteRequest
+                && !(group.mayCampaign()
+                        && arbiter.tryRequestPreVote(host.loop().getTimeMs()))) {
+            return;
+        }
+        if (message instanceof PreVoteResponse response && response.isGranted()) {
+            arbiter.onPreVoteGranted(host.loop().getTimeMs());
+        }
+        group.sendWhenSynced(nodeId, MessageCodec.encodeElectionMessage(message));
     }
 
     private void onAppend(int leaderNodeId, RaftEnvelope envelope) {

@@ -92,9 +92,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
         @Override
         public void onNext(RaftBatch batch) {
-            if (!loop.tryExecute(() -> deliverBatch(batch))) {
-                throw Failures.createUnknownOutcome("the replica host is closed");
-            }
+            loop.tryExecute(() -> deliverBatch(batch));
         }
 
         @Override

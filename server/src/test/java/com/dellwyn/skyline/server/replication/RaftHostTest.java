@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,6 +28,63 @@ class RaftHostTest {
                             .readLinearizable(group.getStateMachine(leader)::getValues)
                             .join())
                     .containsAll(group.acknowledgedValues);
+        }
+    }
+
+    @Test
+    void isolatedLeaderServesNoReadAndLosesItsUncommittedEntries() {
+        try (TestGroup group = new TestGroup(directory, 1, 2, 3)) {
+            group.write(5);
+            group.awaitConvergence();
+            int leader = group.awaitLeader();
+            group.cluster.isolateNode(leader);
+            List<CompletableFuture<Long>> writes =
+                    Stream.generate(() -> group.propose(leader)).limit(200).toList();
+            CompletableFuture<Integer> read = group.getReplica(leader).readLinearizable(() -> 1);
+
+            assertThat(TestGroup.getFailureCode(read)).isEqualTo(Status.Code.FAILED_PRECONDITION);
+            assertThat(writes.stream().map(TestGroup::getFailureCode)).doesNotContain(Status.Code.OK);
+            group.write(250);
+            group.cluster.healLinks();
+            group.awaitConvergence();
+            assertThat(group.getStateMachine(leader).getValues()).doesNotContain(100L);
+        }
+    }
+
+    @Test
+    void laggingFollowerCatchesUpFromLogOnDisk() {
+        try (TestGroup group = new TestGroup(directory, 1, 2, 3)) {
+            group.write(5);
+            group.awaitConvergence();
+            int follower = group.getOtherNodes(group.awaitLeader()).getFirst();
+            group.stopNode(follower);
+            group.write(200);
+            group.startNode(follower);
+            group.awaitConvergence();
+
+            assertThat(group.getCount(follower, "skyline.raft.snapshots.installed"))
+                    .isZero();
+        }
+    }
+
+    @Test
+    void refusesOverloadAndGoesOnAfterCommandThatThrows() {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.write(1);
+            assertThat(TestGroup.getFailureCode(
+                            group.getReplica(1).propose(new byte[RaftReplica.MAX_COMMAND_BYTES + 1])))
+                    .isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+            assertThat(TestGroup.getFailureCode(group.getReplica(1).propose(new byte[1])))
+                    .isEqualTo(Status.Code.UNAVAILABLE);
+
+            group.getDisk(1).stalled = true;
+            for (int i = 0; i < RaftGroup.MAX_UNCOMMITTED_ENTRIES; i++) {
+                var unused = group.propose(1);
+            }
+            assertThat(TestGroup.getFailureCode(group.propose(1))).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+            group.getDisk(1).stalled = false;
+            group.write(1);
+            assertThat(group.getStateMachine(1).getValues()).hasSize(RaftGroup.MAX_UNCOMMITTED_ENTRIES + 2);
         }
     }
 

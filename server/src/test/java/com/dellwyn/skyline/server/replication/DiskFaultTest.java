@@ -1,0 +1,158 @@
+package com.dellwyn.skyline.server.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.grpc.Status;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskFaultTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void soleMemberAppliesNothingBeforeSync() {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.write(1);
+            group.getDisk(1).stalled = true;
+            CompletableFuture<Long> result = group.propose(1);
+            await().during(Duration.ofMillis(300))
+                    .until(() -> group.getStateMachine(1).getValues().size() == 1);
+            assertThat(result).isNotDone();
+
+            group.getDisk(1).stalled = false;
+            assertThat(TestGroup.getFailureCode(result)).isEqualTo(Status.Code.OK);
+        }
+    }
+
+    @Test
+    void oneSyncedCopyOfThreeCommitsNothing() {
+        try (TestGroup group = new TestGroup(directory, 1, 2, 3)) {
+            for (int syncingNodeId = 1; syncingNodeId <= 3; syncingNodeId++) {
+                group.write(1);
+                group.awaitConvergence();
+                int leader = group.awaitLeader();
+                List<Long> expected = group.getStateMachine(leader).getValues();
+                List<Integer> stalledNodeIds = group.getOtherNodes(syncingNodeId);
+                stalledNodeIds.forEach(nodeId -> group.getDisk(nodeId).stalled = true);
+                var unused = group.propose(leader);
+
+                await().during(Duration.ofMillis(400))
+                        .until(() -> Stream.of(1, 2, 3)
+                                .allMatch(nodeId -> group.getStateMachine(nodeId)
+                                        .getValues()
+                                        .equals(expected)));
+                stalledNodeIds.forEach(nodeId -> group.getDisk(nodeId).stalled = false);
+            }
+        }
+    }
+
+    @Test
+    void fullDiskRefusesWritesAndRecovers() {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.write(10);
+            group.getDisk(1).full = true;
+            CompletableFuture<Long> pending = group.propose(1);
+            TestGroup.createWait().until(() -> group.getCount(1, "skyline.raft.disk.errors") > 0);
+            assertThat(TestGroup.getFailureCode(group.propose(1))).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+            assertThat(pending).isNotCompleted();
+
+            group.getDisk(1).full = false;
+            group.write(10);
+            assertThat(group.getStateMachine(1).getValues()).hasSize(21);
+
+            group.getDisk(1).full = true;
+            pending = group.propose(1);
+            group.stopNode(1);
+            assertThat(TestGroup.getFailureCode(pending)).isEqualTo(Status.Code.UNAVAILABLE);
+            group.getDisk(1).full = false;
+            group.startNode(1);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void leaderWithFullDiskIsReplaced() {
+        try (TestGroup group = new TestGroup(directory, 1, 2, 3)) {
+            group.write(10);
+            group.awaitConvergence();
+            int leader = group.awaitLeader();
+            group.getDisk(leader).full = true;
+            group.write(600);
+            TestGroup.createWait().until(() -> !group.getStateMachine(leader).isLeading());
+
+            group.getDisk(leader).full = false;
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void commitsOnDisksSlowerThanLeaderTimeout() {
+        try (TestGroup group = new TestGroup(directory, 1, 2, 3)) {
+            group.write(1);
+            group.awaitConvergence();
+            List.of(1, 2, 3).forEach(nodeId -> group.getDisk(nodeId).syncDelayMs = 900);
+            group.write(5);
+            List.of(1, 2, 3).forEach(nodeId -> group.getDisk(nodeId).syncDelayMs = 0);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void corruptSoleMemberWaitsForOperatorOnce() throws IOException {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.write(20);
+            group.stopNode(1);
+            TestFiles.corruptFirstSegment(group.cluster.getDataDirectory(1));
+            group.startNode(1);
+            group.assertNoLeader();
+
+            group.cluster.getHost(1).forceRecovery(Set.of());
+            group.acknowledgedValues.clear();
+            group.write(5);
+            group.stopNode(1);
+            group.startNode(1);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void idleAndUnopenedGroupsDoNotKeepSegments() throws IOException {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            List<Integer> quietGroupIds = List.of(ReplicaHost.CONTROL_GROUP_ID, 3);
+            for (int groupId : quietGroupIds) {
+                Replica<Long> replica =
+                        group.cluster.getHost(1).openReplica(groupId, List.of(1), new ListStateMachine());
+                TestGroup.createWait()
+                        .until(() ->
+                                TestGroup.getFailureCode(replica.propose(ListStateMachine.encodeCommand(groupId, 8)))
+                                        == Status.Code.OK);
+            }
+            for (int round = 0; round < 2; round++) {
+                Path firstSegment = TestFiles.listSegments(group.cluster.getDataDirectory(1))
+                        .getLast();
+                group.write(2_500);
+                TestGroup.createWait().until(() -> !Files.exists(firstSegment));
+                group.stopNode(1);
+                group.startNode(1);
+            }
+
+            group.awaitConvergence();
+            for (int groupId : quietGroupIds) {
+                ListStateMachine stateMachine = new ListStateMachine();
+                group.cluster.getHost(1).openReplica(groupId, List.of(1), stateMachine);
+                TestGroup.createWait().until(stateMachine::isLeading);
+                assertThat(stateMachine.getValues()).containsExactly((long) groupId);
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package com.dellwyn.skyline.server.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.server.proto.RaftPosition;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RejoinGateTest {
+    private static final List<Integer> VOTERS = List.of(1, 2, 3);
+
+    private final RejoinGate gate = new RejoinGate(1);
+
+    @Test
+    void votesOnlyAboveReportedTermsAndLogs() {
+        addReport(1, 2, Positions.of(2, 10), VOTERS);
+        addReport(2, 4, Positions.of(4, 30), VOTERS);
+        assertThat(gate.tryUnfence()).isFalse();
+        assertThat(gate.mayVoteFor(9, Positions.of(8, 99))).isFalse();
+
+        addReport(3, 5, Positions.of(3, 50), VOTERS);
+        assertThat(gate.tryUnfence()).isTrue();
+        assertThat(gate.getTermFloor()).isEqualTo(5);
+        assertThat(gate.mayVoteFor(5, Positions.of(4, 30)))
+                .as("it may have voted in term 5")
+                .isFalse();
+        assertThat(gate.mayVoteFor(6, Positions.of(3, 50))).isFalse();
+        assertThat(gate.mayVoteFor(6, Positions.of(4, 29))).isFalse();
+        assertThat(gate.mayVoteFor(6, Positions.of(4, 30))).isTrue();
+        assertThat(gate.tryFinishCatchUp(Positions.of(4, 29))).isFalse();
+        assertThat(gate.tryFinishCatchUp(Positions.of(4, 30))).isTrue();
+    }
+
+    @Test
+    void waitsForVotersOfMostUpToDateLog() {
+        addReport(1, 1, Positions.of(1, 10), VOTERS);
+        addReport(2, 2, Positions.of(2, 30), List.of(1, 2, 4));
+        assertThat(gate.findObstacle()).contains("[4]");
+
+        addReport(4, 2, Positions.of(2, 30), List.of(1, 2, 4));
+        assertThat(gate.tryUnfence()).isTrue();
+    }
+
+    @Test
+    void lostNodeNoLongerRaisesLogFloor() {
+        addReport(1, 1, Positions.of(1, 10), VOTERS);
+        addReport(2, 1, Positions.of(1, 20), VOTERS);
+        addReport(3, 1, Positions.of(1, 30), VOTERS);
+        assertThat(gate.tryUnfence()).isTrue();
+        assertThat(gate.mayVoteFor(2, Positions.of(1, 20))).isFalse();
+
+        gate.acceptLoss(Set.of(3));
+        assertThat(gate.tryUnfence()).isTrue();
+        assertThat(gate.mayVoteFor(2, Positions.of(1, 20))).isTrue();
+        assertThat(gate.mayVoteFor(2, Positions.of(1, 19))).isFalse();
+    }
+
+    private void addReport(int nodeId, int term, RaftPosition last, List<Integer> voters) {
+        gate.addReport(nodeId, new RejoinGate.Report(term, last, 0, voters, false));
+    }
+}
