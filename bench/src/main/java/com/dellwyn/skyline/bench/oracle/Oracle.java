@@ -9,13 +9,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A fleet, and the answer to a query computed from scratch by the definition. It shares no code with the engine or the
- * server. Concurrent calls of {@link #computeAnswer} are safe while the fleet does not change.
+ * server. Different trucks may change concurrently, and answers may be computed concurrently while none changes.
  */
 public final class Oracle {
-    private final Map<String, OracleTruck> trucks = new HashMap<>();
+    private final Map<String, OracleTruck> trucks = new ConcurrentHashMap<>();
 
     /** Adds or replaces a truck. */
     public void putTruck(Truck truck) {

@@ -79,7 +79,7 @@ public record Workload(
     }
 
     /** Returns a generator that is independent for each seed, shard and {@code streamIndex}. */
-    SplittableRandom createRandom(int streamIndex) {
+    public SplittableRandom createRandom(int streamIndex) {
         return new SplittableRandom(new SplittableRandom(seed).nextLong() + 1_000L * shardIndex + streamIndex).split();
     }
 }

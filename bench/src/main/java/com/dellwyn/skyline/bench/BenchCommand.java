@@ -1,0 +1,90 @@
+package com.dellwyn.skyline.bench;
+
+import com.dellwyn.skyline.bench.driver.BenchRun;
+import com.dellwyn.skyline.bench.driver.RunSettings;
+import com.dellwyn.skyline.bench.measure.Report;
+import com.dellwyn.skyline.bench.measure.RunResult;
+import com.dellwyn.skyline.bench.transport.Endpoints;
+import com.dellwyn.skyline.bench.transport.Transport;
+import com.dellwyn.skyline.bench.workload.Workload;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code bench} command. */
+@Command(
+        name = "bench",
+        description = "Run an open-loop load, and verify sampled answers against an oracle.",
+        subcommands = MergeCommand.class)
+public final class BenchCommand implements Callable<Integer> {
+    private final UnaryOperator<Transport> transportDecorator;
+
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
+    @Mixin
+    LoadOptions load = new LoadOptions();
+
+    @Mixin
+    TargetOptions target = new TargetOptions();
+
+    @Option(names = "--output", paramLabel = "FILE", description = "Write the histograms and counts for 'bench merge'.")
+    @Nullable
+    Path outputFile;
+
+    @Option(names = "--json", description = "Print the result as one JSON object on the last line.")
+    boolean printsJson;
+
+    public BenchCommand() {
+        this(UnaryOperator.identity());
+    }
+
+    BenchCommand(UnaryOperator<Transport> transportDecorator) {
+        this.transportDecorator = transportDecorator;
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        RunSettings settings = load.createSettings();
+        Workload workload = settings.workload();
+        if (workload.shardCount() > 1 && target.urls.isEmpty()) {
+            throw new IllegalArgumentException("--shard %s needs --url".formatted(load.shard));
+        }
+        logMessage("workload %s, scale %s, seed %d".formatted(workload.kind(), workload.scale(), workload.seed()));
+        RunResult result;
+        try (OwnedCluster cluster = target.createCluster()) {
+            result = runLoad(settings, target.createEndpoints(cluster == null ? target.urls : cluster.startNodes()));
+        }
+        int exitCode = new Report(result)
+                .printFields(
+                        printsJson,
+                        spec.commandLine().getOut(),
+                        spec.commandLine().getErr());
+        if (outputFile != null) {
+            result.writeFile(outputFile);
+        }
+        return exitCode;
+    }
+
+    private RunResult runLoad(RunSettings settings, Endpoints endpoints) throws InterruptedException {
+        try (Transport transport = transportDecorator.apply(settings.protocol().openTransport(endpoints));
+                BenchRun run = new BenchRun(settings, endpoints, transport, this::logMessage)) {
+            run.prepareLoad();
+            return run.measureLoad(() -> {});
+        }
+    }
+
+    private void logMessage(String message) {
+        PrintWriter err = spec.commandLine().getErr();
+        err.println(message);
+        err.flush();
+    }
+}

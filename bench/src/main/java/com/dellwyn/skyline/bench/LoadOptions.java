@@ -1,0 +1,136 @@
+package com.dellwyn.skyline.bench;
+
+import com.dellwyn.skyline.bench.driver.RunSettings;
+import com.dellwyn.skyline.bench.transport.Protocol;
+import com.dellwyn.skyline.bench.workload.Variant;
+import com.dellwyn.skyline.bench.workload.Workload;
+import com.dellwyn.skyline.bench.workload.WorkloadKind;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that describe the load of a run. */
+final class LoadOptions {
+    private static final Pattern SHARD_PATTERN = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
+    private static final double MAX_SECONDS = 86_400;
+
+    @Option(
+            names = "--workload",
+            paramLabel = "NAME",
+            description = "Required: independent, anticorrelated, resurface or hotspot.")
+    @Nullable
+    String workloadName;
+
+    @Option(names = "--scale", description = "1.0 is 2,000,000 trucks and 60,000 updates/s. Default: 1.0.")
+    double scale = 1;
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "The measured time. Default: 30.")
+    double durationSeconds = 30;
+
+    @Option(names = "--warmup", paramLabel = "SECONDS", description = "Load before the measured time. Default: 15.")
+    double warmupSeconds = 15;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: a random one, which is printed.")
+    @Nullable
+    Long seed;
+
+    @Option(
+            names = "--variant",
+            paramLabel = "NAME",
+            split = ",",
+            description = "Stress modifiers: coarse, yard, wide-clouds, dock, threshold-min, threshold-max,"
+                    + " repricing, burst, limits.")
+    List<String> variantNames = List.of();
+
+    @Option(
+            names = "--hotspot-size",
+            paramLabel = "N",
+            description = "Trucks at the port of the hotspot workload, at scale 1.0. Default: 50000.")
+    int hotspotSize = Workload.DEFAULT_HOTSPOT_SIZE;
+
+    @Option(names = "--protocol", paramLabel = "NAME", description = "grpc, http or websocket. Default: grpc.")
+    String protocolName = Protocol.GRPC.toString();
+
+    @Option(names = "--one-shot-rate", paramLabel = "N", description = "One-shot queries per second. Default: 2.")
+    double oneShotsPerSecond = 2;
+
+    @Option(
+            names = "--verify-from-feed",
+            description = "Rebuild the fleet for verification from the change feed, not from acknowledgements.")
+    boolean verifiesFromFeed;
+
+    @Option(
+            names = "--shard",
+            paramLabel = "I/N",
+            description = "Run slice I (from 0) of N drivers. Needs --url, --seed and --start-at.")
+    String shard = "0/1";
+
+    @Option(names = "--start-at", paramLabel = "UNIX_SECONDS", description = "The time at which the warm-up starts.")
+    @Nullable
+    Long startEpochSeconds;
+
+    RunSettings createSettings() {
+        if (workloadName == null) {
+            throw new IllegalArgumentException(
+                    "--workload is missing; expected one of " + Arrays.toString(WorkloadKind.values()));
+        }
+        Matcher shardMatcher = SHARD_PATTERN.matcher(shard);
+        if (!shardMatcher.matches()) {
+            throw new IllegalArgumentException("--shard is '%s', but must be I/N, such as 0/4".formatted(shard));
+        }
+        var workload = new Workload(
+                parseName("--workload", workloadName, WorkloadKind.values()),
+                scale,
+                seed == null ? ThreadLocalRandom.current().nextInt(1_000_000) : seed,
+                variantNames.stream()
+                        .map(name -> parseName("--variant", name, Variant.values()))
+                        .collect(Collectors.toSet()),
+                hotspotSize,
+                Integer.parseInt(shardMatcher.group(1)),
+                Integer.parseInt(shardMatcher.group(2)));
+        if (workload.shardCount() > 1 && (seed == null || startEpochSeconds == null)) {
+            throw new IllegalArgumentException("--shard %s needs --seed and --start-at".formatted(shard));
+        }
+        return new RunSettings(
+                workload,
+                parseName("--protocol", protocolName, Protocol.values()),
+                toDuration(requireInRange("--warmup", warmupSeconds, 0, MAX_SECONDS)),
+                toDuration(requireInRange("--duration", durationSeconds, 1, MAX_SECONDS)),
+                startEpochSeconds == null ? null : toStartTime(startEpochSeconds),
+                verifiesFromFeed,
+                requireInRange("--one-shot-rate", oneShotsPerSecond, 0, 10_000));
+    }
+
+    private static Instant toStartTime(long epochSeconds) {
+        long nowSeconds = Instant.now().getEpochSecond();
+        requireInRange("--start-at", (double) epochSeconds, nowSeconds - MAX_SECONDS, nowSeconds + MAX_SECONDS);
+        return Instant.ofEpochSecond(epochSeconds);
+    }
+
+    private static <T> T parseName(String option, String name, T[] values) {
+        return Arrays.stream(values)
+                .filter(value -> value.toString().equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "%s is '%s', but must be one of %s".formatted(option, name, Arrays.toString(values))));
+    }
+
+    private static double requireInRange(String option, double value, double min, double max) {
+        if (!(value >= min && value <= max)) {
+            throw new IllegalArgumentException(
+                    "%s is %s, but must be in [%.0f, %.0f]".formatted(option, value, min, max));
+        }
+        return value;
+    }
+
+    private static Duration toDuration(double seconds) {
+        return Duration.ofMillis(Math.round(1_000 * seconds));
+    }
+}

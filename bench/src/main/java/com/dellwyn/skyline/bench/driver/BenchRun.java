@@ -1,0 +1,209 @@
+package com.dellwyn.skyline.bench.driver;
+
+import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.bench.measure.Figure;
+import com.dellwyn.skyline.bench.measure.FreshnessTracker;
+import com.dellwyn.skyline.bench.measure.Latency;
+import com.dellwyn.skyline.bench.measure.Measurement;
+import com.dellwyn.skyline.bench.measure.RunResult;
+import com.dellwyn.skyline.bench.measure.Timeline;
+import com.dellwyn.skyline.bench.transport.Endpoints;
+import com.dellwyn.skyline.bench.transport.Transport;
+import com.dellwyn.skyline.bench.verify.AcknowledgedHistory;
+import com.dellwyn.skyline.bench.verify.FeedHistory;
+import com.dellwyn.skyline.bench.verify.FleetHistory;
+import com.dellwyn.skyline.bench.verify.Verifier;
+import com.dellwyn.skyline.bench.workload.FleetGenerator;
+import com.dellwyn.skyline.bench.workload.Variant;
+import com.dellwyn.skyline.bench.workload.Workload;
+import com.dellwyn.skyline.client.SkylineClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One driver's run against a cluster: {@link #prepareLoad}, then {@link #measureLoad}. Shard 0 also verifies answers and
+ * reads the servers' metrics.
+ */
+public final class BenchRun implements AutoCloseable {
+    private static final double SAMPLED_UPDATES_PER_SECOND = 200;
+    private static final Duration START_MARGIN = Duration.ofMillis(200);
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final RunSettings settings;
+    private final Workload workload;
+    private final Transport transport;
+    private final Consumer<String> log;
+    private final SkylineClient client;
+    private final ClusterMonitor monitor;
+    private final EventLog events;
+    private final int partitionCount;
+    private final @Nullable FleetHistory history;
+    private final UpdateLoad updates;
+    private final QueryLoad queries;
+    private final Map<Figure, Double> figures = new EnumMap<>(Figure.class);
+
+    /** The caller closes {@code transport} after this run. */
+    public BenchRun(RunSettings settings, Endpoints endpoints, Transport transport, Consumer<String> log) {
+        this.settings = settings;
+        this.workload = settings.workload();
+        this.transport = transport;
+        this.log = log;
+        client = new SkylineClient(endpoints.createClientOptions());
+        StatusResponse status = client.getStatus();
+        partitionCount = status.getPartitionsCount();
+        if (workload.shardIndex() != 0) {
+            history = null;
+        } else if (settings.verifiesFromFeed() || workload.shardCount() > 1 || ClusterMonitor.countTrucks(status) > 0) {
+            history = new FeedHistory(client);
+        } else {
+            history = new AcknowledgedHistory(partitionCount);
+        }
+        monitor = new ClusterMonitor(endpoints);
+        events = new EventLog(log);
+        updates = new UpdateLoad(new FleetGenerator(workload), transport, history, events);
+        queries = new QueryLoad(workload, history != null, events);
+    }
+
+    /** Loads the fleet and subscribes the queries, and after each waits until the zone map is stable. */
+    public void prepareLoad() throws InterruptedException {
+        log.accept("loading %d trucks".formatted(updates.getTruckCount()));
+        long startNanos = System.nanoTime();
+        updates.loadFleet();
+        endPhase("loaded the fleet", Figure.FLEET_LOAD_SECONDS, startNanos);
+
+        log.accept("subscribing %d queries on %d connections"
+                .formatted(workload.getQueryCount(), workload.getConnectionCount()));
+        startNanos = System.nanoTime();
+        queries.subscribeQueries(transport);
+        endPhase("subscribed", Figure.INITIAL_SUBSCRIBE_SECONDS, startNanos);
+        if (history != null) {
+            history.initializeFleet();
+        }
+    }
+
+    /**
+     * Runs the warm-up and the measured window.
+     *
+     * @param onWindowStart runs on the calling thread when the measured window starts, and must not block
+     */
+    public RunResult measureLoad(Runnable onWindowStart) throws InterruptedException {
+        Verifier verifier = history == null ? null : new Verifier(history, queries.getHeldAnswers(), log);
+        Timeline timeline = createTimeline();
+        var newQueries = new NewQueryLoad(workload, timeline, events);
+        var sampler = new ProgressSampler(verifier == null ? null : monitor, queries::getReceivedByteCount, log);
+        try (Scheduler scheduler = new Scheduler(timeline)) {
+            queries.startMoves(scheduler, timeline);
+            updates.startStream(scheduler, timeline);
+            newQueries.startSubscriptions(scheduler, queries.getConnections());
+            newQueries.startOneShots(
+                    scheduler,
+                    transport,
+                    settings.oneShotsPerSecond(),
+                    verifier == null ? _ -> {} : verifier::offerOneShot);
+            if (verifier != null) {
+                scheduler.startLoop("verifier", () -> {
+                    verifier.verifyNextAnswer();
+                    LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+                });
+            }
+            sampler.sampleWindow("warm-up", timeline.warmup());
+            onWindowStart.run();
+            figures.putAll(sampler.sampleWindow("measure", timeline.measured()));
+            waitUntilDrained(
+                    () -> updates.hasSentUpdatesBefore(timeline.measured().getEndNanos())
+                            && queries.hasCaughtUp(timeline)
+                            && newQueries.hasCaughtUp());
+            queries.stopMeasuring();
+            newQueries.stopMeasuring();
+        }
+        newQueries.stopMeasuring();
+        updates.recordUnsentUpdates(timeline);
+        updates.awaitResults();
+        if (verifier != null) {
+            verifier.getCounts().forEach((figure, count) -> figures.put(figure, count.doubleValue()));
+        }
+        return createResult(timeline.measured());
+    }
+
+    @Override
+    public void close() {
+        monitor.close();
+        client.close();
+    }
+
+    private void endPhase(String description, Figure figure, long startNanos) throws InterruptedException {
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        figures.put(figure, seconds);
+        log.accept("%s in %.1f s; waiting for a stable zone map".formatted(description, seconds));
+        if (!monitor.awaitStableZones()) {
+            log.accept("the zone map is still changing; continuing");
+        }
+    }
+
+    private Timeline createTimeline() {
+        Instant now = Instant.now();
+        Instant earliestStart = now.plus(START_MARGIN);
+        Instant requestedStart = settings.startTime() == null ? earliestStart : settings.startTime();
+        Instant start = requestedStart.isBefore(earliestStart) ? earliestStart : requestedStart;
+        figures.put(
+                Figure.START_DELAY_SECONDS,
+                Duration.between(requestedStart, start).toMillis() / 1e3);
+        long startNanos = System.nanoTime() + Duration.between(now, start).toNanos();
+        Measurement warmup = createWindow(startNanos, settings.warmup());
+        return new Timeline(warmup, createWindow(warmup.getEndNanos(), settings.duration()));
+    }
+
+    private Measurement createWindow(long startNanos, Duration duration) {
+        double sampleProbability = SAMPLED_UPDATES_PER_SECOND / workload.getUpdatesPerSecond();
+        return new Measurement(
+                startNanos,
+                startNanos + duration.toNanos(),
+                new FreshnessTracker(partitionCount, workload.getQueryCount(), sampleProbability, System::nanoTime));
+    }
+
+    private void waitUntilDrained(BooleanSupplier isDrained) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+        while (!isDrained.getAsBoolean()) {
+            if (System.nanoTime() > deadlineNanos) {
+                log.accept("operations are outstanding %d s after the window; their latencies are lower bounds"
+                        .formatted(DRAIN_TIMEOUT.toSeconds()));
+                return;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private RunResult createResult(Measurement window) {
+        events.addCountsTo(figures);
+        figures.put(Figure.TRUCK_COUNT, (double) updates.getTruckCount());
+        figures.put(Figure.QUERY_COUNT, (double) workload.getQueryCount());
+        figures.put(Figure.CONNECTION_COUNT, (double) queries.getConnections().size());
+        figures.put(Figure.UPDATES_SCHEDULED, (double) window.getScheduledCount());
+        figures.put(Figure.UPDATES_ACKNOWLEDGED, (double) window.getAcknowledgedCount());
+        figures.put(Figure.FRESHNESS_MAX_MS, window.getFreshness().getMaxNanos() / 1e6);
+        Map<Latency, byte[]> histograms = new EnumMap<>(Latency.class);
+        for (Latency latency : Latency.values()) {
+            histograms.put(
+                    latency,
+                    RunResult.encodeHistogram(window.getRecorder(latency).getTotal()));
+        }
+        var parameters = new RunResult.Parameters(
+                workload.kind().toString(),
+                workload.variants().stream().map(Variant::toString).collect(Collectors.toSet()),
+                workload.scale(),
+                workload.seed(),
+                settings.protocol().toString(),
+                settings.duration().toMillis() / 1e3,
+                workload.shardCount());
+        return new RunResult(RunResult.FORMAT_VERSION, parameters, Set.of(workload.shardIndex()), figures, histograms);
+    }
+}

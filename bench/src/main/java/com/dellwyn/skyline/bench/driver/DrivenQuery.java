@@ -1,0 +1,116 @@
+package com.dellwyn.skyline.bench.driver;
+
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.PackedAnswer;
+import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.bench.measure.Cuts;
+import com.dellwyn.skyline.bench.measure.Figure;
+import com.dellwyn.skyline.bench.measure.Latency;
+import com.dellwyn.skyline.bench.measure.Timeline;
+import com.dellwyn.skyline.bench.verify.HeldAnswer;
+import com.dellwyn.skyline.client.PackedListener;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The driver's state of one standing query: its cut, its pending moves and, if it is sampled, its answer. */
+final class DrivenQuery implements PackedListener {
+    private final int index;
+    private final @Nullable HeldAnswer heldAnswer;
+    private final EventLog events;
+    private final CompletableFuture<Boolean> firstAnswer = new CompletableFuture<>();
+    /** The scheduled times of the moves to the revisions after {@link #revision}. */
+    private final Queue<Long> pendingMoveNanos = new ArrayDeque<>(1);
+
+    private @Nullable Timeline timeline;
+    private long[] cut = {};
+    private int revision = 1;
+
+    DrivenQuery(int index, @Nullable HeldAnswer heldAnswer, EventLog events) {
+        this.index = index;
+        this.heldAnswer = heldAnswer;
+        this.events = events;
+    }
+
+    /** Returns a future that completes with true at the first answer, or with false if the query fails before it. */
+    CompletableFuture<Boolean> getFirstAnswer() {
+        return firstAnswer;
+    }
+
+    synchronized void startMeasuring(Timeline newTimeline) {
+        timeline = newTimeline;
+    }
+
+    /** Registers a move before it is sent. */
+    synchronized void onMove(Pickup pickup, long scheduledNanos) {
+        pendingMoveNanos.add(scheduledNanos);
+        if (heldAnswer != null) {
+            heldAnswer.onMove(pickup);
+        }
+    }
+
+    /** Returns whether the query includes {@code minCut}, and has no pending move from before {@code endNanos}. */
+    synchronized boolean hasCaughtUp(long[] minCut, long endNanos) {
+        return Cuts.includesCut(cut, minCut) && (pendingMoveNanos.isEmpty() || pendingMoveNanos.element() >= endNanos);
+    }
+
+    /** Records the outstanding pairs and moves with their current age. */
+    synchronized void stopMeasuring() {
+        if (timeline != null) {
+            timeline.measured().getFreshness().closeQuery(index, cut);
+            for (long scheduledNanos : pendingMoveNanos) {
+                timeline.recordLatency(Latency.MOVE, scheduledNanos);
+            }
+            timeline = null;
+        }
+    }
+
+    @Override
+    public void onAnswer(PackedAnswer answer, int newRevision, long[] newCut, boolean stale) {
+        applyAnswer(answer, newRevision, newCut, stale);
+        firstAnswer.complete(true);
+    }
+
+    @Override
+    public void onError(Error error) {
+        events.recordEvent(
+                Figure.QUERIES_FAILED, () -> "query failed with %s: %s".formatted(error.getCode(), error.getMessage()));
+        firstAnswer.complete(false);
+    }
+
+    @Override
+    public void onDisconnect(Error cause) {
+        events.recordEvent(Figure.DISCONNECTS, () -> "query lost its connection: " + cause.getMessage());
+    }
+
+    private synchronized void applyAnswer(PackedAnswer answer, int newRevision, long[] newCut, boolean stale) {
+        if (!Cuts.includesCut(newCut, cut)
+                || newRevision < revision
+                || newRevision > revision + pendingMoveNanos.size()) {
+            events.recordEvent(
+                    Figure.CUT_REGRESSIONS,
+                    () -> "REGRESSION: query %d went from revision %d at cut %s to revision %d at cut %s"
+                            .formatted(index, revision, Arrays.toString(cut), newRevision, Arrays.toString(newCut)));
+        }
+        if (heldAnswer != null) {
+            heldAnswer.onAnswer(answer, newRevision, newCut);
+        }
+        // A skipped revision's move ends with the first later revision.
+        for (; revision < newRevision && !pendingMoveNanos.isEmpty(); revision++) {
+            long scheduledNanos = pendingMoveNanos.remove();
+            if (timeline != null) {
+                timeline.recordLatency(Latency.MOVE, scheduledNanos);
+            }
+        }
+        if (timeline != null) {
+            long nowNanos = System.nanoTime();
+            timeline.selectWindow(nowNanos).getFreshness().onCut(index, cut, newCut);
+            if (stale && timeline.measured().containsTime(nowNanos)) {
+                events.recordEvent(Figure.STALE_ANSWERS, () -> "query %d received a stale answer".formatted(index));
+            }
+        }
+        cut = newCut;
+    }
+}

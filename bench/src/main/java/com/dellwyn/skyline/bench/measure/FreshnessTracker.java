@@ -1,0 +1,109 @@
+package com.dellwyn.skyline.bench.measure;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.LongSupplier;
+
+/**
+ * Measures freshness over (update, query) pairs: the time from the update's acknowledgement until the query holds a cut
+ * that includes it, or 0 if it held one before.
+ *
+ * <p>The histogram has every pair of a uniform random sample of the updates with every query. The maximum is exact over
+ * all pairs: when a query's cut is replaced, its oldest pair is the earliest acknowledgement that the replaced cut
+ * excludes, and only an acknowledgement that raises its partition's highest sequence can be that one.
+ *
+ * <p>Thread-safe, except that the calls for one query must not overlap.
+ */
+public final class FreshnessTracker {
+    private final LongSupplier clock;
+    private final double sampleProbability;
+    private final SplittableRandom random = new SplittableRandom(0);
+    private final AckLog samples = new AckLog();
+    /** Per partition, the acknowledgements that raised its highest sequence. */
+    private final AckLog[] advances;
+
+    private final long[] highestSequences;
+    /** Per query, the index of the first sample whose pair is outstanding. */
+    private final int[] firstOutstandingIndexes;
+    /** Per query, the number of samples at its previous cut. */
+    private final int[] seenCounts;
+
+    private final LatencyRecorder recorder = new LatencyRecorder();
+    private final LongAccumulator intervalMaxNanos = new LongAccumulator(Math::max, 0);
+    private long maxNanos;
+
+    public FreshnessTracker(int partitionCount, int queryCount, double sampleProbability, LongSupplier clock) {
+        this.clock = clock;
+        this.sampleProbability = sampleProbability;
+        advances = new AckLog[partitionCount];
+        Arrays.setAll(advances, _ -> new AckLog());
+        highestSequences = new long[partitionCount];
+        firstOutstandingIndexes = new int[queryCount];
+        seenCounts = new int[queryCount];
+    }
+
+    public synchronized void onAcknowledgement(int partition, long sequence) {
+        long nowNanos = clock.getAsLong();
+        if (sequence > highestSequences[partition]) {
+            highestSequences[partition] = sequence;
+            advances[partition].append(partition, sequence, nowNanos);
+        }
+        if (random.nextDouble() < sampleProbability) {
+            samples.append(partition, sequence, nowNanos);
+        }
+    }
+
+    /** Records the pairs that end because a query's cut changes from {@code previousCut} to {@code cut} now. */
+    public void onCut(int queryIndex, long[] previousCut, long[] cut) {
+        long nowNanos = clock.getAsLong();
+        long firstExcludedNanos = nowNanos;
+        for (AckLog log : advances) {
+            firstExcludedNanos = Math.min(firstExcludedNanos, log.findFirstExcludedNanos(previousCut));
+        }
+        intervalMaxNanos.accumulate(nowNanos - firstExcludedNanos);
+
+        int sampleCount = samples.getSize();
+        int firstOutstandingIndex = sampleCount;
+        for (int index = firstOutstandingIndexes[queryIndex]; index < sampleCount; index++) {
+            if (samples.isIncluded(index, previousCut)) {
+                if (index >= seenCounts[queryIndex]) {
+                    recorder.recordNanos(0);
+                }
+            } else if (samples.isIncluded(index, cut)) {
+                recorder.recordNanos(nowNanos - samples.getAckNanos(index));
+            } else {
+                firstOutstandingIndex = Math.min(firstOutstandingIndex, index);
+            }
+        }
+        firstOutstandingIndexes[queryIndex] = firstOutstandingIndex;
+        seenCounts[queryIndex] = sampleCount;
+    }
+
+    /** Records the outstanding pairs of a query that holds {@code cut} with their current age, a lower bound. */
+    public void closeQuery(int queryIndex, long[] cut) {
+        long[] unboundedCut = new long[advances.length];
+        Arrays.fill(unboundedCut, Long.MAX_VALUE);
+        onCut(queryIndex, cut, unboundedCut);
+    }
+
+    /** Returns the lowest cut that includes every acknowledgement so far. */
+    public synchronized long[] getAcknowledgedCut() {
+        return highestSequences.clone();
+    }
+
+    public LatencyRecorder getRecorder() {
+        return recorder;
+    }
+
+    /** Returns the maximum since the previous call. */
+    public synchronized long takeIntervalMaxNanos() {
+        long nanos = intervalMaxNanos.getThenReset();
+        maxNanos = Math.max(maxNanos, nanos);
+        return nanos;
+    }
+
+    public synchronized long getMaxNanos() {
+        return Math.max(maxNanos, intervalMaxNanos.get());
+    }
+}

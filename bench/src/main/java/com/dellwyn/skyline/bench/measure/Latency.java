@@ -1,0 +1,12 @@
+package com.dellwyn.skyline.bench.measure;
+
+/** The histograms of a run. A name in lower case is the prefix of its fields in the report. */
+public enum Latency {
+    ACK,
+    FRESHNESS,
+    MOVE,
+    SUBSCRIBE,
+    ONE_SHOT,
+    /** From the scheduled time of an operation until the driver passes it to the transport. */
+    DRIVER_LAG
+}

@@ -1,0 +1,8 @@
+package com.dellwyn.skyline.bench.verify;
+
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.Subscribe;
+import java.util.List;
+
+/** An answer that a client held, with the query at the answer's revision. */
+public record AnswerSample(Subscribe query, int revision, List<Long> cut, List<Member> members) {}

@@ -1,0 +1,85 @@
+package com.dellwyn.skyline.bench.verify;
+
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.PackedAnswer;
+import com.dellwyn.skyline.api.PackedChanges;
+import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.bench.measure.Cuts;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The answer of one standing query, maintained through its deltas and moves. Thread-safe. */
+public final class HeldAnswer {
+    private final Subscribe query;
+    /** The pickup of revision r is at index r - 1. */
+    private final List<Pickup> pickups = new ArrayList<>();
+
+    private final Map<String, Member> members = new HashMap<>();
+    private long[] cut = {};
+    private int revision;
+    private int sampledRevision = 1;
+
+    private final PackedChanges.Visitor changeApplier = new PackedChanges.Visitor() {
+        @Override
+        public void onRemoval(byte[] bytes, int idOffset, int idLength) {
+            members.remove(new String(bytes, idOffset, idLength, StandardCharsets.UTF_8));
+        }
+
+        @Override
+        public void onUpsert(byte[] bytes, int idOffset, int idLength, double probability) {
+            onDetailedUpsert(Member.newBuilder()
+                    .setTruckId(new String(bytes, idOffset, idLength, StandardCharsets.UTF_8))
+                    .setProbability(probability)
+                    .build());
+        }
+
+        @Override
+        public void onDetailedUpsert(Member member) {
+            members.put(member.getTruckId(), member);
+        }
+    };
+
+    public HeldAnswer(Subscribe query) {
+        this.query = query;
+        pickups.add(query.getPickup());
+    }
+
+    /** Registers the pickup of the next revision, before the move is sent. */
+    public synchronized void onMove(Pickup pickup) {
+        pickups.add(pickup);
+    }
+
+    public synchronized void onAnswer(PackedAnswer answer, int newRevision, long[] newCut) {
+        if (answer.getReset()) {
+            members.clear();
+        }
+        if (!answer.getChanges().isEmpty()) {
+            PackedChanges.decode(answer.getChanges(), changeApplier);
+        }
+        revision = newRevision;
+        cut = newCut;
+    }
+
+    synchronized boolean hasMovedSinceSample() {
+        return revision > sampledRevision;
+    }
+
+    /** Returns a copy of the answer, unless its cut does not yet include {@code minCut}. */
+    synchronized Optional<AnswerSample> takeSample(long[] minCut) {
+        if (revision == 0 || !Cuts.includesCut(cut, minCut)) {
+            return Optional.empty();
+        }
+        sampledRevision = revision;
+        return Optional.of(new AnswerSample(
+                query.toBuilder().setPickup(pickups.get(revision - 1)).build(),
+                revision,
+                Arrays.stream(cut).boxed().toList(),
+                List.copyOf(members.values())));
+    }
+}
