@@ -10,4 +10,7 @@ public interface ClusterAdmin {
 
     /** Completes once the request is committed. The node then loses its replicas and zones in the background. */
     CompletableFuture<Void> drainNode(int nodeId);
+
+    /** Returns whether this node's replicas have rejoined their groups since its start, so another node may stop. */
+    boolean hasRejoined();
 }

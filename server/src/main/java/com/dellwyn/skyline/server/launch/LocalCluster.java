@@ -100,7 +100,10 @@ public final class LocalCluster {
         spawnStoppedNodes(node -> node.id() == nodeId, new ArrayList<>());
     }
 
-    /** Configures one more node like the first, on free ports, and returns its id. Does not start it. */
+    /**
+     * Configures one more node like the first, on free ports, and returns its id. Does not start it. A cluster of one
+     * node admits it only after a restart of that node, which loads the longer seed list.
+     */
     public int addNode() {
         int nodeId = getNodes().getLast().id() + 1;
         int publicPort = LoopbackPorts.findFreeRange(2);
@@ -109,6 +112,10 @@ public final class LocalCluster {
                     NodeConfig.readSettings(getNodes().getFirst().configFile());
             directory.writeSettings(List.of(assignIdentity(template, nodeId, publicPort, publicPort + 1)));
         });
+        if (nodeId <= MAX_SEED_COUNT) {
+            String peerAddress = LoopbackPorts.formatAddress(publicPort + 1);
+            getNodes().forEach(node -> updateSettings(node.id(), settings -> settings.putSeeds(nodeId, peerAddress)));
+        }
         return nodeId;
     }
 

@@ -1,13 +1,76 @@
 package com.dellwyn.skyline.server.node;
 
+import com.dellwyn.skyline.server.control.ClusterMismatchException;
+import com.dellwyn.skyline.server.proto.NodeSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
 
-/** The entry point of a node process: {@code NodeMain CONFIG_FILE [--insecure]}. */
+/** The entry point of a node process. SIGTERM shuts the node down cleanly. */
 public final class NodeMain {
+    private static final String INSECURE_FLAG = "--insecure";
+    private static final String RECOVERY_FLAG = "--force-recovery-without=";
+    private static final String USAGE =
+            "The arguments are: CONFIG_FILE [%s] [%sID,...]".formatted(INSECURE_FLAG, RECOVERY_FLAG);
+    private static final String LOG_CONFIG_PROPERTY = "logback.configurationFile";
+
     private NodeMain() {}
 
+    /** Does not return. */
     public static void main(String[] arguments) {
-        NodeConfig.load(Path.of(arguments[0])).checkExposure();
-        throw new ConfigException("This build has no roles to run yet");
+        System.setProperty(LOG_CONFIG_PROPERTY, System.getProperty(LOG_CONFIG_PROPERTY, "skyline-node-logback.xml"));
+        try {
+            runNode(List.of(arguments));
+        } catch (IOException | RuntimeException e) {
+            exitWithError(e instanceof CompletionException && e.getCause() != null ? e.getCause() : e);
+        }
+    }
+
+    private static void runNode(List<String> arguments) throws IOException {
+        if (arguments.isEmpty()) {
+            throw new ConfigException(USAGE);
+        }
+        Path configFile = Path.of(arguments.getFirst()).toAbsolutePath();
+        NodeSettings.Builder settings = NodeConfig.readSettings(configFile).toBuilder();
+        Optional<Set<Integer>> lostNodeIds = Optional.empty();
+        for (String flag : arguments.subList(1, arguments.size())) {
+            if (flag.equals(INSECURE_FLAG)) {
+                settings.setInsecure(true);
+            } else if (flag.matches(RECOVERY_FLAG + "(\\d{1,6}(,\\d{1,6})*)?")) {
+                lostNodeIds = Optional.of(Pattern.compile("\\d+")
+                        .matcher(flag)
+                        .results()
+                        .map(match -> Integer.valueOf(match.group()))
+                        .collect(Collectors.toSet()));
+            } else {
+                throw new ConfigException("'%s' is not a valid argument. %s".formatted(flag, USAGE));
+            }
+        }
+        Node node = new Node(new NodeConfig(settings.build(), configFile.resolveSibling(".")));
+        Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+        node.run(lostNodeIds);
+    }
+
+    private static void exitWithError(Throwable error) {
+        switch (error) {
+            case ConfigException _, ClusterMismatchException _ -> {
+                System.err.println(error.getMessage());
+                System.exit(ConfigException.EXIT_CODE);
+            }
+            case IOException _, UncheckedIOException _ ->
+                System.err.println("The node cannot run: " + error
+                        + (error.getCause() == null
+                                ? ""
+                                : ": " + error.getCause().getMessage()));
+            default -> LoggerFactory.getLogger(NodeMain.class).error("The node cannot go on", error);
+        }
+        System.exit(1);
     }
 }

@@ -99,12 +99,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
     /** The returned channel may be kept: each call goes to the node's address at that time. */
     @Override
     public Channel getChannel(int nodeId, Lane lane) {
-        return new ResolvingChannel(nodeId, lane, addressResolver);
-    }
-
-    /** Returns a channel to whichever node of this cluster listens at {@code address}. */
-    public Channel getSeedChannel(String address) {
-        return new ResolvingChannel(PeerVerifier.ANY_NODE_ID, Lane.REQUESTS, _ -> address);
+        return new ResolvingChannel(nodeId, lane);
     }
 
     @Override
@@ -167,17 +162,15 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
     private final class ResolvingChannel extends Channel {
         private final int nodeId;
         private final Lane lane;
-        private final IntFunction<@Nullable String> resolver;
 
-        ResolvingChannel(int nodeId, Lane lane, IntFunction<@Nullable String> resolver) {
+        ResolvingChannel(int nodeId, Lane lane) {
             this.nodeId = nodeId;
             this.lane = lane;
-            this.resolver = resolver;
         }
 
         @Override
         public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
-            String address = resolver.apply(nodeId);
+            String address = addressResolver.apply(nodeId);
             if (closed || address == null) {
                 String cause = closed ? "The peer network is closed" : "Node " + nodeId + " has no known address";
                 return new FailedCall<>(Status.UNAVAILABLE.withDescription(cause), options);

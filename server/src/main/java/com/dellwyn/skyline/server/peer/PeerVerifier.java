@@ -16,18 +16,14 @@ import org.jspecify.annotations.Nullable;
  * call from a certificate that is not a node's.
  */
 final class PeerVerifier implements ServerInterceptor {
-    static final int ANY_NODE_ID = -1;
-
     private static final Metadata.Key<String> TARGET_KEY =
             Metadata.Key.of("skyline-target", Metadata.ASCII_STRING_MARSHALLER);
 
     private final String localTarget;
-    private final String seedTarget;
     private final boolean requiresCertificate;
 
     PeerVerifier(String clusterName, int nodeId, boolean requiresCertificate) {
         this.localTarget = formatTarget(clusterName, nodeId);
-        this.seedTarget = formatTarget(clusterName, ANY_NODE_ID);
         this.requiresCertificate = requiresCertificate;
     }
 
@@ -45,7 +41,7 @@ final class PeerVerifier implements ServerInterceptor {
                     call, Status.PERMISSION_DENIED.withDescription("The peer port requires a node certificate"));
         }
         String target = headers.get(TARGET_KEY);
-        if (!localTarget.equals(target) && !seedTarget.equals(target)) {
+        if (!localTarget.equals(target)) {
             return refuseCall(
                     call,
                     Status.UNAVAILABLE.withDescription(
@@ -55,7 +51,7 @@ final class PeerVerifier implements ServerInterceptor {
     }
 
     private static String formatTarget(String clusterName, int nodeId) {
-        return (nodeId == ANY_NODE_ID ? "any node" : "node " + nodeId) + " of cluster " + clusterName;
+        return "node " + nodeId + " of cluster " + clusterName;
     }
 
     private static boolean isNodeSession(@Nullable SSLSession session) {

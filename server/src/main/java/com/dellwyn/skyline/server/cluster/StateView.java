@@ -1,0 +1,169 @@
+package com.dellwyn.skyline.server.cluster;
+
+import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.ZoneAssignment;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The {@link ClusterView} of one {@link ClusterState}, indexed for lookups. Thread-safe. */
+public final class StateView implements ClusterView {
+    private static final int MAX_ROUTE_LENGTH = 8;
+
+    private final ClusterState state;
+    private final KdTree regions;
+    private final KdTree zones;
+    private final Map<Integer, Member> members;
+    private final List<List<Integer>> replicaNodeIds;
+    private final Set<ZoneAssignment> assignments;
+
+    /** By shard. Computed on first use, because ranking every coordinator for every zone grows quadratically. */
+    private final Map<Tile, List<ZoneRoute>> routes = new ConcurrentHashMap<>();
+
+    public StateView(ClusterState state) {
+        this.state = state;
+        this.regions = KdTree.decode(state.getRegionsList());
+        this.zones = KdTree.decode(state.getZonesList());
+        this.members =
+                state.getMembersList().stream().collect(Collectors.toMap(Member::getNodeId, Function.identity()));
+        this.replicaNodeIds = state.getPartitionsList().stream()
+                .map(StateView::getHostNodeIds)
+                .toList();
+        this.assignments = Set.copyOf(listAssignments(zones));
+    }
+
+    /** Returns the view of a node that has no state yet: version 0, and no node for any partition or zone. */
+    public static StateView createEmpty(int partitionCount) {
+        KdTree tree = KdTree.create(tile -> new Leaf(tile, List.of(0)));
+        return new StateView(ClusterState.newBuilder()
+                .addAllPartitions(Collections.nCopies(partitionCount, GroupPlacement.getDefaultInstance()))
+                .addAllRegions(tree.encode())
+                .addAllZones(tree.encode())
+                .build());
+    }
+
+    /** Returns the nodes that must run a replica of {@code group}. */
+    public static List<Integer> getHostNodeIds(GroupPlacement group) {
+        return Stream.concat(group.getTargetNodeIdsList().stream(), group.getLeavingNodeIdsList().stream())
+                .toList();
+    }
+
+    /** Returns the coordinator of each shard of each zone, for the empty equipment. */
+    public static List<ZoneAssignment> listAssignments(KdTree zoneMap) {
+        return zoneMap.getLeaves().stream()
+                .flatMap(leaf -> IntStream.range(0, leaf.values().size())
+                        .mapToObj(shard -> createAssignment(
+                                ZoneKeys.create(leaf.tile(), "", shard),
+                                leaf.values().get(shard))))
+                .toList();
+    }
+
+    public static ZoneAssignment createAssignment(ZoneKey zone, int nodeId) {
+        return ZoneAssignment.newBuilder().setZone(zone).setNodeId(nodeId).build();
+    }
+
+    public ClusterState getState() {
+        return state;
+    }
+
+    public KdTree getZoneMap() {
+        return zones;
+    }
+
+    /** Returns the placement of a partition, or of the control group for a negative {@code groupId}. */
+    public GroupPlacement getPlacement(int groupId) {
+        return groupId < 0 ? state.getControlGroup() : state.getPartitions(groupId);
+    }
+
+    public Optional<Member> findMember(int nodeId) {
+        return Optional.ofNullable(members.get(nodeId));
+    }
+
+    @Override
+    public long getVersion() {
+        return state.getVersion();
+    }
+
+    @Override
+    public int getPartitionCount() {
+        return replicaNodeIds.size();
+    }
+
+    @Override
+    public List<Integer> getReplicaNodeIds(int partition) {
+        return replicaNodeIds.get(partition);
+    }
+
+    @Override
+    public int findRegion(FacePoint position) {
+        return regions.findLeaf(position).values().getFirst();
+    }
+
+    @Override
+    public ZoneRoute findZone(FacePoint pickup, String equipment, int queryHash) {
+        List<ZoneRoute> shardRoutes = getRoutes(zones.findLeaf(pickup));
+        ZoneRoute route = shardRoutes.get(Math.floorMod(queryHash, shardRoutes.size()));
+        return equipment.isEmpty()
+                ? route
+                : new ZoneRoute(route.zone().toBuilder().setEquipment(equipment).build(), route.nodeIds());
+    }
+
+    /** Returns the route of each shard of {@code zone}, for the empty equipment. */
+    public List<ZoneRoute> getRoutes(Leaf zone) {
+        return routes.computeIfAbsent(
+                zone.tile(),
+                tile -> IntStream.range(0, zone.values().size())
+                        .mapToObj(shard -> createRoute(
+                                ZoneKeys.create(tile, "", shard), zone.values().get(shard)))
+                        .toList());
+    }
+
+    @Override
+    public boolean isZoneAssigned(ZoneKey zone, int nodeId) {
+        return assignments.contains(
+                        createAssignment(zone.toBuilder().clearEquipment().build(), nodeId))
+                || state.getWarmingZonesList().contains(createAssignment(zone, nodeId));
+    }
+
+    @Override
+    public List<ZoneKey> getWarmingZones(int nodeId) {
+        return state.getWarmingZonesList().stream()
+                .filter(assignment -> assignment.getNodeId() == nodeId)
+                .map(ZoneAssignment::getZone)
+                .toList();
+    }
+
+    /** Orders the fallbacks by rendezvous hashing, which spreads a failed node's zones and survives other changes. */
+    private ZoneRoute createRoute(ZoneKey zone, int coordinatorId) {
+        // Not hashCode(), which differs between processes for protobuf messages.
+        long zoneSeed = ZoneKeys.formatName(zone).hashCode();
+        Stream<Integer> fallbackIds = state.getMembersList().stream()
+                .filter(member -> member.getRolesList().contains(Roles.COORDINATOR))
+                .sorted(Comparator.comparing(Member::getDown)
+                        .thenComparing(member -> member.getDraining() || member.getStopping())
+                        .thenComparingLong(
+                                member -> new SplittableRandom((zoneSeed << 32) + member.getNodeId()).nextLong()))
+                .map(Member::getNodeId);
+        return new ZoneRoute(
+                zone,
+                Stream.concat(Stream.of(coordinatorId).filter(members::containsKey), fallbackIds)
+                        .distinct()
+                        .limit(MAX_ROUTE_LENGTH)
+                        .toList());
+    }
+}

@@ -1,0 +1,258 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.server.cluster.ClusterAdmin;
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.plan.Observation;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.LocalStateResponse;
+import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.ReplicaReport;
+import com.dellwyn.skyline.server.proto.ReportResponse;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
+import io.grpc.BindableService;
+import io.grpc.StatusRuntimeException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs on every node: reports to the control leader, applies the states that come back, and hands the node's work over
+ * at a shutdown. All of that runs on one thread.
+ */
+public final class ControlAgent implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ControlAgent.class);
+    private static final int POLLS_PER_REPORT = 5;
+    private static final long ZONE_HANDOVER_TIMEOUT_MS = 8000;
+    private static final long LEADERSHIP_HANDOVER_TIMEOUT_MS = 2000;
+    private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final ControlOptions options;
+    private final ViewStore views;
+    private final LocalRoles roles;
+    private final ControlService service;
+    private final ControlClient client;
+    private final LocalReplicas replicas;
+    private final ThrottledLog failureLog = new ThrottledLog(LOG);
+    private final long processId = ThreadLocalRandom.current().nextLong();
+    private final CompletableFuture<Void> joined = new CompletableFuture<>();
+    private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private final Thread thread =
+            Thread.ofPlatform().name("control-agent").daemon().unstarted(this::runLoop);
+    private volatile boolean stopping;
+    private NodeReport acceptedReport = NodeReport.getDefaultInstance();
+    private long acceptedAtMs = ControlLeader.getMonotonicMs();
+
+    public ControlAgent(ControlOptions options, ViewStore views, PeerChannels channels, LocalRoles roles) {
+        this.options = options;
+        this.views = views;
+        this.roles = roles;
+        this.service = new ControlService(options, views);
+        this.client = new ControlClient(options.seedIds(), channels, views);
+        this.replicas = new LocalReplicas(options.getNodeId(), roles, service);
+    }
+
+    public List<BindableService> getServices() {
+        return List.of(service);
+    }
+
+    public ClusterAdmin getAdmin() {
+        return client;
+    }
+
+    public void start() {
+        service.start();
+        thread.start();
+    }
+
+    /** Completes once the node has a view and has opened its replicas. */
+    public CompletableFuture<Void> getJoined() {
+        return joined;
+    }
+
+    /** Completes exceptionally if the node cannot go on, and never normally. */
+    public CompletableFuture<Void> getFailure() {
+        return failure;
+    }
+
+    /** Hands over the node's warm zones and then its leaderships, which takes about 10 s at most. */
+    @Override
+    public void close() {
+        stopping = true;
+        try {
+            thread.join(ZONE_HANDOVER_TIMEOUT_MS + 2 * LEADERSHIP_HANDOVER_TIMEOUT_MS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        service.close();
+    }
+
+    private void runLoop() {
+        try {
+            while (!stopping) {
+                pollLeader();
+                Thread.sleep(getReportIntervalMs() / POLLS_PER_REPORT);
+            }
+            if (joined.isDone()) {
+                handOverZones();
+                handOverLeaderships();
+            }
+        } catch (InterruptedException | RuntimeException e) {
+            failure.completeExceptionally(e);
+        }
+    }
+
+    private void pollLeader() {
+        try {
+            if (views.get().getVersion() > 0) {
+                replicas.openAssignedReplicas(views.get());
+                joined.complete(null);
+                if (replicas.areCaughtUp()) {
+                    client.markRejoined();
+                }
+            } else if (options.getFounderIds().contains(options.getNodeId()) && !replicas.hasControlReplica()) {
+                foundControlGroup();
+                return;
+            }
+            reportIfDue();
+        } catch (StatusRuntimeException e) {
+            failureLog.warn("This node cannot report to the control group: " + e.getMessage());
+        } catch (UncheckedIOException e) {
+            failureLog.warn("This node cannot open or delete a replica, and keeps trying: " + e.getMessage());
+        }
+    }
+
+    /** An empty disk does not prove that the cluster is new: every founder must confirm that it has no state. */
+    private void foundControlGroup() {
+        if (!options.member().getRolesList().contains(Roles.CONTROL)) {
+            throw new ClusterMismatchException(
+                    "roles must include control, because seeds makes this node a founder of the control group");
+        }
+        List<Integer> founderIds = options.getFounderIds();
+        int agreeingCount = 0;
+        for (int founderId : founderIds) {
+            try {
+                LocalStateResponse response = client.fetchLocalState(founderId);
+                if (response.getState().getVersion() > 0) {
+                    applyState(response.getState());
+                    reportIfDue();
+                    return;
+                }
+                if (!response.getFounderNodeIdsList().equals(founderIds)) {
+                    throw new ClusterMismatchException("seeds begins with nodes %s here, but with nodes %s on node %d"
+                            .formatted(founderIds, response.getFounderNodeIdsList(), founderId));
+                }
+                agreeingCount++;
+            } catch (StatusRuntimeException e) {
+                failureLog.warn("Waiting for seed node %d: %s".formatted(founderId, e.getMessage()));
+            }
+        }
+        if (agreeingCount == founderIds.size()) {
+            replicas.openReplica(ReplicaHost.CONTROL_GROUP_ID, founderIds);
+        }
+    }
+
+    /** Reports early when something changed, so that the leader's status and plans follow quickly. */
+    private void reportIfDue() {
+        ClusterState state = views.get().getState();
+        Member member = options.member().toBuilder().setStopping(stopping).build();
+        List<ReplicaReport> replicaReports = replicas.createReports();
+        boolean hasNews = stopping
+                || state.getVersion() == 0
+                || state.getVersion() != acceptedReport.getStateVersion()
+                || !replicaReports.equals(acceptedReport.getReplicasList());
+        if (!hasNews && ControlLeader.getMonotonicMs() - acceptedAtMs < getReportIntervalMs()) {
+            return;
+        }
+        NodeReport report = NodeReport.newBuilder()
+                .setMember(member)
+                .setClusterId(state.getClusterId())
+                .setStateVersion(state.getVersion())
+                .setProcessId(processId)
+                .addAllReplicas(replicaReports)
+                .addAllPartitionLoads(roles.getPartitionLoads())
+                .addAllZoneLoads(roles.getZoneLoads())
+                .putAllMetrics(roles.getMetrics())
+                .build();
+        onResponse(report, client.sendReport(report));
+    }
+
+    private void onResponse(NodeReport report, ReportResponse response) {
+        if (response.hasState()) {
+            applyState(response.getState());
+        } else if (response.hasStateSourceNodeId()) {
+            applyState(client.fetchLocalState(response.getStateSourceNodeId()).getState());
+        }
+        if (!response.getAccepted()) {
+            failureLog.warn("The control group has no leader. This node goes on with state version "
+                    + report.getStateVersion());
+            return;
+        }
+        failureLog.clearProblem();
+        acceptedReport = report;
+        acceptedAtMs = ControlLeader.getMonotonicMs();
+        response.getTransfersList()
+                .forEach(transfer -> replicas.transferLeadership(transfer.getGroupId(), transfer.getTargetNodeId()));
+        if (report.getStateVersion() > 0 && report.getStateVersion() == response.getStateVersion() && !stopping) {
+            replicas.changeMemberships(views.get());
+        }
+    }
+
+    private void applyState(ClusterState state) {
+        ClusterState current = views.get().getState();
+        // A second process with this node's id must not open the first one's replicas.
+        boolean belongsHere = current.getVersion() == 0
+                ? state.getMembersList().stream()
+                        .anyMatch(member -> member.getNodeId() == options.getNodeId()
+                                && member.getPeerAddress()
+                                        .equals(options.member().getPeerAddress()))
+                : state.getClusterId().equals(current.getClusterId());
+        if (state.getVersion() > current.getVersion() && belongsHere) {
+            views.publishState(state);
+            // Deleted before the save, because a restart opens, and so can delete, only what the saved view assigns.
+            replicas.deleteUnassignedReplicas(views.get());
+            views.saveState();
+        }
+    }
+
+    private void handOverZones() throws InterruptedException {
+        long startMs = ControlLeader.getMonotonicMs();
+        do {
+            pollLeader();
+            Thread.sleep(HANDOVER_POLL_INTERVAL);
+        } while (isZoneHandoverPending()
+                && ControlLeader.getMonotonicMs() - acceptedAtMs < 2 * getReportIntervalMs()
+                && ControlLeader.getMonotonicMs() - startMs < ZONE_HANDOVER_TIMEOUT_MS);
+    }
+
+    /** Waits for a view that shows this node as stopping, since that view also shows which others are. */
+    private boolean isZoneHandoverPending() {
+        StateView view = views.get();
+        boolean hasSuccessor = view.getState().getMembersList().stream()
+                .anyMatch(member -> Observation.isAssignable(member, Roles.COORDINATOR));
+        return view.findMember(options.getNodeId()).filter(Member::getStopping).isEmpty()
+                || (hasSuccessor && roles.getZoneLoads().stream().anyMatch(load -> load.getQueryCount() > 0));
+    }
+
+    private void handOverLeaderships() throws InterruptedException {
+        long startMs = ControlLeader.getMonotonicMs();
+        for (int attempt = 0;
+                ControlLeader.getMonotonicMs() - startMs < LEADERSHIP_HANDOVER_TIMEOUT_MS
+                        && replicas.transferAllLeaderships(views.get(), attempt);
+                attempt++) {
+            Thread.sleep(HANDOVER_POLL_INTERVAL);
+        }
+    }
+
+    private long getReportIntervalMs() {
+        ClusterState state = views.get().getState();
+        return Observation.computeReportIntervalMs(
+                state.getVersion() == 0 ? options.initialNodeCount() : state.getMembersCount());
+    }
+}

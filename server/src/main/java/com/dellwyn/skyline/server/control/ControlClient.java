@@ -1,0 +1,113 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.api.DrainNodeRequest;
+import com.dellwyn.skyline.api.StatusRequest;
+import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.server.cluster.ClusterAdmin;
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.plan.Observation;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.proto.ControlGrpc;
+import com.dellwyn.skyline.server.proto.LocalStateRequest;
+import com.dellwyn.skyline.server.proto.LocalStateResponse;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.ReportResponse;
+import io.grpc.StatusRuntimeException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** The client side of control. Reports find the leader, and the operator's calls follow them. */
+final class ControlClient implements ClusterAdmin {
+    private static final long CALL_TIMEOUT_MS = 1500;
+    private static final long DRAIN_TIMEOUT_MS = 10_000;
+    private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
+
+    private final List<Integer> seedIds;
+    private final PeerChannels channels;
+    private final ViewStore views;
+    private volatile int leaderId;
+    private volatile boolean rejoined;
+    private int nextCandidateIndex;
+
+    ControlClient(List<Integer> seedIds, PeerChannels channels, ViewStore views) {
+        this.seedIds = seedIds;
+        this.channels = channels;
+        this.views = views;
+        this.leaderId = seedIds.getFirst();
+    }
+
+    /** Makes one attempt, and selects another node for the next unless it was accepted. One thread only. */
+    ReportResponse sendReport(NodeReport report) {
+        ReportResponse response;
+        try {
+            response = createStub(leaderId, CALL_TIMEOUT_MS).sendReport(report);
+        } catch (StatusRuntimeException e) {
+            selectNextCandidate();
+            throw e;
+        }
+        if (response.hasLeaderNodeId()) {
+            leaderId = response.getLeaderNodeId();
+        } else if (!response.getAccepted()) {
+            selectNextCandidate();
+        }
+        return response;
+    }
+
+    LocalStateResponse fetchLocalState(int nodeId) {
+        return createStub(nodeId, CALL_TIMEOUT_MS).getLocalState(LocalStateRequest.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<StatusResponse> getStatus() {
+        return CompletableFuture.supplyAsync(
+                        () -> createStub(leaderId, CALL_TIMEOUT_MS)
+                                .getClusterStatus(StatusRequest.getDefaultInstance()),
+                        VIRTUAL_THREADS)
+                .exceptionally(
+                        _ -> StatusBuilder.buildStatus(views.get().getState(), new Observation(0, 0, 0, List.of()))
+                                .build());
+    }
+
+    @Override
+    public CompletableFuture<Void> drainNode(int nodeId) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        VIRTUAL_THREADS.execute(() -> {
+            try {
+                var unused = createStub(leaderId, DRAIN_TIMEOUT_MS)
+                        .startDrain(
+                                DrainNodeRequest.newBuilder().setNodeId(nodeId).build());
+                result.complete(null);
+            } catch (StatusRuntimeException e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public boolean hasRejoined() {
+        return rejoined;
+    }
+
+    void markRejoined() {
+        rejoined = true;
+    }
+
+    private void selectNextCandidate() {
+        List<Integer> candidateIds = Stream.concat(
+                        StateView.getHostNodeIds(views.get().getState().getControlGroup()).stream(), seedIds.stream())
+                .distinct()
+                .sorted()
+                .toList();
+        nextCandidateIndex = (nextCandidateIndex + 1) % candidateIds.size();
+        leaderId = candidateIds.get(nextCandidateIndex);
+    }
+
+    private ControlGrpc.ControlBlockingStub createStub(int nodeId, long timeoutMs) {
+        return ControlGrpc.newBlockingStub(channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS))
+                .withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,155 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.server.control.plan.Observation;
+import com.dellwyn.skyline.server.control.plan.Planner;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.ReportResponse;
+import com.dellwyn.skyline.server.replication.Replica;
+import io.grpc.Status;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One leadership of the control group. {@link #acceptReport} is thread-safe, and the rest runs on one thread. */
+final class ControlLeader {
+    private static final Logger LOG = LoggerFactory.getLogger(ControlLeader.class);
+
+    private final ControlOptions options;
+    private final int partitionCount;
+    private final ControlStateMachine stateMachine;
+    private final Replica<Boolean> replica;
+    private final long term;
+    private final Planner planner;
+    private final ThrottledLog waitingLog = new ThrottledLog(LOG);
+    private volatile ReportTable reports = new ReportTable(getMonotonicMs());
+    private long lastRoundMs = getMonotonicMs();
+
+    ControlLeader(
+            ControlOptions options,
+            int partitionCount,
+            ControlStateMachine stateMachine,
+            Replica<Boolean> replica,
+            long term) {
+        this.options = options;
+        this.partitionCount = partitionCount;
+        this.stateMachine = stateMachine;
+        this.replica = replica;
+        this.term = term;
+        this.planner = new Planner(options.policy());
+    }
+
+    static long getMonotonicMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    boolean isCurrent() {
+        return stateMachine.getLeaderTerm() == term;
+    }
+
+    ReportResponse acceptReport(NodeReport report) {
+        ClusterState state = stateMachine.getState();
+        if (report.getStateVersion() > 0
+                && state.getVersion() > 0
+                && !report.getClusterId().equals(state.getClusterId())) {
+            throw Status.ALREADY_EXISTS
+                    .withDescription("data_dir belongs to cluster %s, but the control group leads cluster %s"
+                            .formatted(report.getClusterId(), state.getClusterId()))
+                    .asRuntimeException();
+        }
+        int senderId = report.getMember().getNodeId();
+        if (options.seedIds().size() == 1 && options.initialNodeCount() == 1 && senderId != options.getNodeId()) {
+            // With such settings, this node would found a second cluster after the loss of its disk.
+            throw Status.FAILED_PRECONDITION
+                    .withDescription(
+                            "Node %d is configured as a cluster of one. Add node %d to its seeds and restart it"
+                                    .formatted(options.getNodeId(), senderId))
+                    .asRuntimeException();
+        }
+        return reports.acceptReport(report, state, getMonotonicMs());
+    }
+
+    /** Plans and commits the next state, at most once per report interval. */
+    void runRoundIfDue() {
+        ClusterState state = stateMachine.getState();
+        long nowMs = getMonotonicMs();
+        long elapsedMs = nowMs - lastRoundMs;
+        if (state.getVersion() > 0 && elapsedMs < Observation.computeReportIntervalMs(state.getMembersCount())) {
+            return;
+        }
+        lastRoundMs = nowMs;
+        if (elapsedMs > Observation.computeFailureTimeoutMs(state.getMembersCount()) / 2) {
+            // This process was paused, so the other nodes' silence proves nothing.
+            reports = new ReportTable(nowMs);
+        }
+        Observation observation = reports.createObservation(nowMs, state.getMembersCount());
+        if (state.getVersion() == 0) {
+            createCluster(observation.getLiveReports());
+            return;
+        }
+        Planner.Decision decision = planner.planNextState(state, observation);
+        reports.queueTransfers(decision.transfers());
+        if (decision.state().getVersion() != state.getVersion()) {
+            commitChange(state, decision.state());
+        }
+    }
+
+    StatusResponse getStatus() {
+        ClusterState state = stateMachine.getState();
+        return StatusBuilder.buildStatus(state, reports.createObservation(getMonotonicMs(), state.getMembersCount()))
+                .setControlLeader(options.getNodeId())
+                .build();
+    }
+
+    void drainNode(int nodeId) {
+        ClusterState state = stateMachine.getState();
+        commitChange(state, Planner.planDrain(state, nodeId));
+    }
+
+    private void createCluster(List<NodeReport> liveReports) {
+        if (liveReports.stream().anyMatch(report -> report.getStateVersion() > 0)) {
+            waitingLog.warn(
+                    "The control group has lost its state, but other nodes have not. No new cluster is created");
+            return;
+        }
+        Optional<ClusterState> initialState = liveReports.size() < options.initialNodeCount()
+                ? Optional.empty()
+                : Planner.createInitialState(
+                        UUID.randomUUID().toString(),
+                        liveReports.stream().map(NodeReport::getMember).toList(),
+                        options.getFounderIds(),
+                        partitionCount);
+        if (initialState.isEmpty()) {
+            waitingLog.warn(
+                    "%d of initial_node_count %d nodes have reported. They must include the partition and the coordinator role"
+                            .formatted(liveReports.size(), options.initialNodeCount()));
+            return;
+        }
+        commitState(initialState.get());
+        LOG.info(
+                "Created a cluster of {} nodes and {} partitions with {} replicas each",
+                liveReports.size(),
+                partitionCount,
+                initialState.get().getPartitions(0).getTargetNodeIdsCount());
+    }
+
+    private void commitChange(ClusterState before, ClusterState after) {
+        commitState(after);
+        List<String> changes = StateChanges.describeChanges(before, after);
+        if (!changes.isEmpty()) {
+            LOG.info("State version {}: {}", after.getVersion(), String.join("; ", changes));
+        }
+    }
+
+    private void commitState(ClusterState state) {
+        if (!replica.propose(state.toByteArray()).join()) {
+            throw Status.UNAVAILABLE
+                    .withDescription("State version %d was already taken".formatted(state.getVersion()))
+                    .asRuntimeException();
+        }
+    }
+}

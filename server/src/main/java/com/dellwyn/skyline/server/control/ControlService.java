@@ -1,0 +1,156 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.api.DrainNodeRequest;
+import com.dellwyn.skyline.api.DrainNodeResponse;
+import com.dellwyn.skyline.api.StatusRequest;
+import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.ControlGrpc;
+import com.dellwyn.skyline.server.proto.LocalStateRequest;
+import com.dellwyn.skyline.server.proto.LocalStateResponse;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.ReportResponse;
+import com.dellwyn.skyline.server.replication.Replica;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The server side of control: this node's replica of the control group, if it has one, and its leadership. */
+final class ControlService extends ControlGrpc.ControlImplBase implements AutoCloseable {
+    private record LocalReplica(ControlStateMachine stateMachine, Replica<Boolean> replica) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(ControlService.class);
+    private static final long TICK_INTERVAL_MS = 100;
+
+    private final ControlOptions options;
+    private final ViewStore views;
+    private final ScheduledExecutorService leaderThread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("control-leader").daemon().factory());
+    private volatile @Nullable LocalReplica localReplica;
+    private volatile @Nullable ControlLeader leader;
+
+    ControlService(ControlOptions options, ViewStore views) {
+        this.options = options;
+        this.views = views;
+    }
+
+    void start() {
+        var unused = leaderThread.scheduleWithFixedDelay(this::onTick, 0, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    Replica<?> openReplica(LocalRoles roles, List<Integer> initialNodeIds) {
+        ControlStateMachine stateMachine = new ControlStateMachine();
+        Replica<Boolean> replica = roles.openControlGroup(initialNodeIds, stateMachine);
+        localReplica = new LocalReplica(stateMachine, replica);
+        return replica;
+    }
+
+    void onReplicaDeleted() {
+        localReplica = null;
+    }
+
+    @Override
+    public void sendReport(NodeReport report, StreamObserver<ReportResponse> observer) {
+        respond(
+                observer,
+                () -> findLeader()
+                        .map(current -> current.acceptReport(report))
+                        .orElseGet(() -> redirectReport(report)));
+    }
+
+    @Override
+    public void getLocalState(LocalStateRequest request, StreamObserver<LocalStateResponse> observer) {
+        respond(
+                observer,
+                () -> LocalStateResponse.newBuilder()
+                        .setState(views.get().getState())
+                        .addAllFounderNodeIds(options.getFounderIds())
+                        .build());
+    }
+
+    @Override
+    public void getClusterStatus(StatusRequest request, StreamObserver<StatusResponse> observer) {
+        respondAsLeader(observer, ControlLeader::getStatus);
+    }
+
+    @Override
+    public void startDrain(DrainNodeRequest request, StreamObserver<DrainNodeResponse> observer) {
+        respondAsLeader(observer, current -> {
+            current.drainNode(request.getNodeId());
+            return DrainNodeResponse.getDefaultInstance();
+        });
+    }
+
+    @Override
+    public void close() {
+        leaderThread.shutdownNow();
+    }
+
+    /** Also passes on this node's view, so that a node can start while the control group has no leader. */
+    private ReportResponse redirectReport(NodeReport report) {
+        ReportResponse.Builder response = ReportResponse.newBuilder();
+        LocalReplica local = localReplica;
+        if (local != null) {
+            local.replica().getLeaderNodeId().ifPresent(response::setLeaderNodeId);
+        }
+        ClusterState state = views.get().getState();
+        if (state.getVersion() > report.getStateVersion()) {
+            response.setState(state);
+        }
+        return response.build();
+    }
+
+    private Optional<ControlLeader> findLeader() {
+        return Optional.ofNullable(leader).filter(ControlLeader::isCurrent);
+    }
+
+    private void onTick() {
+        LocalReplica local = localReplica;
+        if (findLeader().isEmpty() && local != null) {
+            long term = local.stateMachine().getLeaderTerm();
+            leader = null;
+            if (term != ControlStateMachine.NOT_LEADER) {
+                LOG.info("This node leads the control group in term {}", term);
+                leader = new ControlLeader(
+                        options, views.get().getPartitionCount(), local.stateMachine(), local.replica(), term);
+            }
+        }
+        try {
+            findLeader().ifPresent(ControlLeader::runRoundIfDue);
+        } catch (RuntimeException e) {
+            Status status = Status.fromThrowable(e);
+            if (status.getCode() == Status.Code.UNKNOWN) {
+                LOG.error("A planning round failed", e);
+            } else {
+                LOG.info("A change of the cluster state was not committed: {}", status.getDescription());
+            }
+        }
+    }
+
+    private <T> void respondAsLeader(StreamObserver<T> observer, Function<ControlLeader, T> handler) {
+        leaderThread.execute(() -> respond(
+                observer,
+                () -> handler.apply(findLeader()
+                        .orElseThrow(() -> Status.UNAVAILABLE
+                                .withDescription("The control group has no reachable leader")
+                                .asRuntimeException()))));
+    }
+
+    private static <T> void respond(StreamObserver<T> observer, Supplier<T> handler) {
+        try {
+            observer.onNext(handler.get());
+            observer.onCompleted();
+        } catch (RuntimeException e) {
+            observer.onError(Status.fromThrowable(e).asRuntimeException());
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.plan.Observation;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.ReplicaReport;
+import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes this node's Raft replicas, and the membership of the groups that it leads, follow a view. One thread only. */
+final class LocalReplicas {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
+
+    private final int nodeId;
+    private final LocalRoles roles;
+    private final ControlService controlService;
+    private final Map<Integer, Replica<?>> replicas = new TreeMap<>();
+
+    /** The membership change or leadership transfer in progress, by group. */
+    private final Map<Integer, CompletableFuture<?>> operations = new HashMap<>();
+
+    LocalReplicas(int nodeId, LocalRoles roles, ControlService controlService) {
+        this.nodeId = nodeId;
+        this.roles = roles;
+        this.controlService = controlService;
+    }
+
+    boolean hasControlReplica() {
+        return replicas.containsKey(ReplicaHost.CONTROL_GROUP_ID);
+    }
+
+    boolean areCaughtUp() {
+        return replicas.values().stream().allMatch(Replica::isCaughtUp);
+    }
+
+    void openReplica(int groupId, List<Integer> initialNodeIds) {
+        replicas.computeIfAbsent(
+                groupId,
+                _ -> groupId == ReplicaHost.CONTROL_GROUP_ID
+                        ? controlService.openReplica(roles, initialNodeIds)
+                        : roles.openPartition(groupId, initialNodeIds));
+    }
+
+    void openAssignedReplicas(StateView view) {
+        for (int groupId = ReplicaHost.CONTROL_GROUP_ID; groupId < view.getPartitionCount(); groupId++) {
+            if (isAssigned(view, groupId)) {
+                openReplica(groupId, view.getPlacement(groupId).getInitialNodeIdsList());
+            }
+        }
+    }
+
+    void deleteUnassignedReplicas(StateView view) {
+        for (int groupId : List.copyOf(replicas.keySet())) {
+            if (!isAssigned(view, groupId)) {
+                LOG.info("Deleting the replica of group {}, which has moved to other nodes", groupId);
+                if (groupId == ReplicaHost.CONTROL_GROUP_ID) {
+                    controlService.onReplicaDeleted();
+                }
+                roles.deleteReplica(groupId);
+                replicas.remove(groupId);
+                operations.remove(groupId);
+            }
+        }
+    }
+
+    /** The control leader must have just confirmed {@code view}: an older one could undo a completed move. */
+    void changeMemberships(StateView view) {
+        replicas.forEach((groupId, replica) -> {
+            List<Integer> targetIds = view.getPlacement(groupId).getTargetNodeIdsList();
+            if (isIdleLeader(groupId, replica)
+                    && !Set.copyOf(replica.getMemberNodeIds()).equals(Set.copyOf(targetIds))) {
+                trackOperation(groupId, "membership change to nodes " + targetIds, replica.changeMembers(targetIds));
+            }
+        });
+    }
+
+    void transferLeadership(int groupId, int targetId) {
+        Replica<?> replica = replicas.get(groupId);
+        if (replica != null && isIdleLeader(groupId, replica)) {
+            trackOperation(groupId, "leadership transfer to node " + targetId, replica.transferLeadership(targetId));
+        }
+    }
+
+    /** Starts a transfer of each leadership, and returns whether any leadership is left that another node could take. */
+    boolean transferAllLeaderships(StateView view, int attempt) {
+        List<Integer> ledGroupIds = new ArrayList<>();
+        replicas.forEach((groupId, replica) -> {
+            String role = groupId == ReplicaHost.CONTROL_GROUP_ID ? Roles.CONTROL : Roles.PARTITION;
+            GroupPlacement placement = view.getPlacement(groupId);
+            List<Integer> successorIds = placement.getTargetNodeIdsList().stream()
+                    .filter(id -> id != nodeId
+                            && view.findMember(id)
+                                    .filter(member -> Observation.isAssignable(member, role))
+                                    .isPresent())
+                    .sorted()
+                    .toList();
+            if (isLeader(replica) && !successorIds.isEmpty()) {
+                transferLeadership(groupId, successorIds.get((ledGroupIds.size() + attempt) % successorIds.size()));
+                ledGroupIds.add(groupId);
+            }
+        });
+        return !ledGroupIds.isEmpty();
+    }
+
+    List<ReplicaReport> createReports() {
+        List<ReplicaReport> reports = new ArrayList<>();
+        replicas.forEach((groupId, replica) -> reports.add(ReplicaReport.newBuilder()
+                .setGroupId(groupId)
+                .setLeader(isLeader(replica))
+                .setCaughtUp(replica.isCaughtUp())
+                .addAllMemberNodeIds(isIdleLeader(groupId, replica) ? replica.getMemberNodeIds() : List.of())
+                .build()));
+        return reports;
+    }
+
+    private boolean isAssigned(StateView view, int groupId) {
+        return StateView.getHostNodeIds(view.getPlacement(groupId)).contains(nodeId);
+    }
+
+    private boolean isLeader(Replica<?> replica) {
+        return replica.getLeaderNodeId().equals(OptionalInt.of(nodeId));
+    }
+
+    private boolean isIdleLeader(int groupId, Replica<?> replica) {
+        CompletableFuture<?> operation = operations.get(groupId);
+        return isLeader(replica) && (operation == null || operation.isDone());
+    }
+
+    private void trackOperation(int groupId, String description, CompletableFuture<Void> operation) {
+        operations.put(groupId, operation.whenComplete((_, error) -> {
+            if (error == null) {
+                LOG.info("Group {}: the {} is complete", groupId, description);
+            } else {
+                LOG.info(
+                        "Group {}: the {} is incomplete: {}",
+                        groupId,
+                        description,
+                        Status.fromThrowable(error).getDescription());
+            }
+        }));
+    }
+}

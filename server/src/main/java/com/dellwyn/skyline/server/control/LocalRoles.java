@@ -1,0 +1,23 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.server.proto.PartitionLoad;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.replication.StateMachine;
+import java.util.List;
+import java.util.Map;
+
+/** What the control agent needs from the rest of its node. Called from one thread, which may block briefly. */
+public interface LocalRoles {
+    Replica<?> openPartition(int partition, List<Integer> initialNodeIds);
+
+    <R> Replica<R> openControlGroup(List<Integer> initialNodeIds, StateMachine<R> stateMachine);
+
+    void deleteReplica(int groupId);
+
+    List<PartitionLoad> getPartitionLoads();
+
+    List<ZoneLoad> getZoneLoads();
+
+    Map<String, Double> getMetrics();
+}

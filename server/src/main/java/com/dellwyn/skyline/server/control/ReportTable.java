@@ -1,0 +1,112 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.server.control.plan.Observation;
+import com.dellwyn.skyline.server.control.plan.Observation.ReceivedReport;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.LeaderTransfer;
+import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.PartitionLoad;
+import com.dellwyn.skyline.server.proto.ReportResponse;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The latest report of each node, and what to answer, during one control leadership. Thread-safe. */
+final class ReportTable {
+    /** Later nodes fetch a version from a node that has it, which bounds the leader's traffic in a large cluster. */
+    static final int MAX_DIRECT_RECIPIENT_COUNT = 16;
+
+    /** Successive reports' samples are pooled up to this count per partition, which lowers the sampling noise. */
+    private static final int MAX_POOLED_SAMPLE_COUNT = 384;
+
+    private final Map<Integer, ReceivedReport> reports = new HashMap<>();
+    private final Map<Integer, List<LeaderTransfer>> pendingTransfers = new HashMap<>();
+    private final List<Integer> stateHolderIds = new ArrayList<>();
+    private final long startMs;
+    private long distributedVersion;
+
+    ReportTable(long startMs) {
+        this.startMs = startMs;
+    }
+
+    synchronized ReportResponse acceptReport(NodeReport report, ClusterState state, long nowMs) {
+        Member member = report.getMember();
+        ReceivedReport previous = reports.get(member.getNodeId());
+        boolean isLive = previous != null
+                && nowMs - previous.receivedAtMs() < Observation.computeFailureTimeoutMs(state.getMembersCount());
+        ReceivedReport received = new ReceivedReport(report, nowMs, nowMs);
+        if (previous != null && isLive) {
+            String knownAddress = previous.report().getMember().getPeerAddress();
+            if (!knownAddress.equals(member.getPeerAddress())) {
+                throw Status.ALREADY_EXISTS
+                        .withDescription("node_id %d is in use at %s".formatted(member.getNodeId(), knownAddress))
+                        .asRuntimeException();
+            }
+            if (previous.report().getProcessId() == report.getProcessId()) {
+                received = new ReceivedReport(poolSamples(report, previous.report()), nowMs, previous.liveSinceMs());
+            }
+        }
+        reports.put(member.getNodeId(), received);
+        ReportResponse.Builder response = ReportResponse.newBuilder()
+                .setAccepted(true)
+                .setStateVersion(state.getVersion())
+                .addAllTransfers(pendingTransfers.getOrDefault(member.getNodeId(), List.of()));
+        pendingTransfers.remove(member.getNodeId());
+        offerState(report, state, response);
+        return response.build();
+    }
+
+    synchronized void queueTransfers(List<LeaderTransfer> transfers) {
+        transfers.forEach(transfer -> pendingTransfers
+                .computeIfAbsent(transfer.getSourceNodeId(), _ -> new ArrayList<>())
+                .add(transfer));
+    }
+
+    synchronized Observation createObservation(long nowMs, int nodeCount) {
+        return new Observation(nowMs, startMs, nodeCount, reports.values());
+    }
+
+    private void offerState(NodeReport report, ClusterState state, ReportResponse.Builder response) {
+        if (distributedVersion != state.getVersion()) {
+            distributedVersion = state.getVersion();
+            stateHolderIds.clear();
+        }
+        if (report.getStateVersion() >= state.getVersion()) {
+            return;
+        }
+        int nodeId = report.getMember().getNodeId();
+        // A node that asks twice could not reach its source, and one without a state knows no source's address.
+        if (stateHolderIds.size() < MAX_DIRECT_RECIPIENT_COUNT
+                || report.getStateVersion() == 0
+                || stateHolderIds.contains(nodeId)) {
+            response.setState(state);
+        } else {
+            response.setStateSourceNodeId(
+                    stateHolderIds.get(ThreadLocalRandom.current().nextInt(stateHolderIds.size())));
+        }
+        if (!stateHolderIds.contains(nodeId)) {
+            stateHolderIds.add(nodeId);
+        }
+    }
+
+    private static NodeReport poolSamples(NodeReport report, NodeReport previous) {
+        NodeReport.Builder pooled = report.toBuilder();
+        for (PartitionLoad.Builder load : pooled.getPartitionLoadsBuilderList()) {
+            for (PartitionLoad older : previous.getPartitionLoadsList()) {
+                if (older.getPartition() == load.getPartition()) {
+                    int count = Math.clamp(
+                            MAX_POOLED_SAMPLE_COUNT - (long) load.getSampleLatE7Count(),
+                            0,
+                            older.getSampleLatE7Count());
+                    load.addAllSampleLatE7(older.getSampleLatE7List().subList(0, count))
+                            .addAllSampleLonE7(older.getSampleLonE7List().subList(0, count));
+                }
+            }
+        }
+        return pooled.build();
+    }
+}

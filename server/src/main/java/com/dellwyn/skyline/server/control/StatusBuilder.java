@@ -1,0 +1,77 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.api.NodeStatus;
+import com.dellwyn.skyline.api.PartitionStatus;
+import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.api.ZoneStatus;
+import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.control.plan.Observation;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.ZoneAssignment;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Combines a state and the nodes' reports into the API's status. */
+final class StatusBuilder {
+    private StatusBuilder() {}
+
+    static StatusResponse.Builder buildStatus(ClusterState state, Observation observation) {
+        StatusResponse.Builder status = StatusResponse.newBuilder();
+        if (state.getVersion() == 0) {
+            return status;
+        }
+        state.getMembersList().forEach(member -> status.addNodes(describeNode(member, observation)));
+        state.getPartitionsList().forEach(group -> status.addPartitions(describePartition(group, observation)));
+        Map<ZoneAssignment, ZoneLoad> zones = new LinkedHashMap<>();
+        StateView.listAssignments(KdTree.decode(state.getZonesList()))
+                .forEach(assignment -> zones.put(assignment, ZoneLoad.getDefaultInstance()));
+        for (NodeReport report : observation.getLiveReports()) {
+            for (ZoneLoad load : report.getZoneLoadsList()) {
+                zones.put(
+                        StateView.createAssignment(
+                                load.getZone(), report.getMember().getNodeId()),
+                        load);
+            }
+        }
+        zones.forEach((assignment, load) -> status.addZones(ZoneStatus.newBuilder()
+                .setZone(ZoneKeys.formatName(assignment.getZone()))
+                .setCoordinator(assignment.getNodeId())
+                .setQueryCount(load.getQueryCount())
+                .setCandidateCount(load.getCandidateCount())
+                .setFilterCount(load.getFilterCount())));
+        return status;
+    }
+
+    private static NodeStatus.Builder describeNode(Member member, Observation observation) {
+        NodeStatus.Builder node = NodeStatus.newBuilder()
+                .setId(member.getNodeId())
+                .setUrl(member.getUrl())
+                .addAllRoles(member.getRolesList())
+                .setSite(member.getSite())
+                .setAlive(!member.getDown())
+                .setDraining(member.getDraining());
+        observation
+                .findReport(member.getNodeId())
+                .ifPresent(report -> node.setAlive(true).putAllMetrics(new TreeMap<>(report.getMetricsMap())));
+        return node;
+    }
+
+    private static PartitionStatus.Builder describePartition(GroupPlacement group, Observation observation) {
+        PartitionStatus.Builder partition = PartitionStatus.newBuilder()
+                .setPartition(group.getGroupId())
+                .addAllReplicas(
+                        StateView.getHostNodeIds(group).stream().sorted().toList());
+        observation.findLeader(group.getGroupId()).ifPresent(leader -> partition.setLeader(leader.nodeId()));
+        observation
+                .findPartitionLoad(group.getGroupId())
+                .ifPresent(load -> partition.setSequence(load.getSequence()).setTruckCount(load.getTruckCount()));
+        return partition;
+    }
+}

@@ -1,0 +1,32 @@
+package com.dellwyn.skyline.server.control;
+
+import org.slf4j.Logger;
+
+/** Logs a recurring problem at intervals, and stays silent about one that ends within a few seconds. One thread only. */
+final class ThrottledLog {
+    private static final long FIRST_DELAY_MS = 8000;
+    private static final long REPEAT_INTERVAL_MS = 30_000;
+
+    private final Logger logger;
+    private boolean hasProblem;
+    private long nextLogMs;
+
+    ThrottledLog(Logger logger) {
+        this.logger = logger;
+    }
+
+    void warn(String message) {
+        long nowMs = ControlLeader.getMonotonicMs();
+        if (!hasProblem) {
+            hasProblem = true;
+            nextLogMs = nowMs + FIRST_DELAY_MS;
+        } else if (nowMs >= nextLogMs) {
+            nextLogMs = nowMs + REPEAT_INTERVAL_MS;
+            logger.warn("{}", message);
+        }
+    }
+
+    void clearProblem() {
+        hasProblem = false;
+    }
+}

@@ -1,0 +1,93 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.plan.Planner;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.StoredState;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's latest view, with a copy on disk from which the node restarts while the control group has no quorum. */
+public final class ViewStore implements Supplier<ClusterView> {
+    private static final Logger LOG = LoggerFactory.getLogger(ViewStore.class);
+
+    /** A {@link StoredState} in gzip, whose checksum detects corruption. */
+    private final Path file;
+
+    private final int nodeId;
+    private volatile StateView view;
+
+    /** Loads the stored view. Throws {@link ClusterMismatchException} if it does not fit the arguments. */
+    public ViewStore(Path dataDirectory, int nodeId, int partitionCount) {
+        this.file = dataDirectory.resolve("cluster-state.gz");
+        this.nodeId = nodeId;
+        this.view = StateView.createEmpty(partitionCount);
+        readFile().ifPresent(stored -> {
+            if (stored.getNodeId() != nodeId) {
+                throw new ClusterMismatchException("node_id is %d, but %s belongs to node %d"
+                        .formatted(nodeId, dataDirectory, stored.getNodeId()));
+            }
+            publishState(stored.getState());
+        });
+    }
+
+    @Override
+    public StateView get() {
+        return view;
+    }
+
+    void publishState(ClusterState state) {
+        if (state.getFormatVersion() != Planner.FORMAT_VERSION) {
+            throw new ClusterMismatchException(
+                    "The cluster state has format version %d, but this program reads version %d"
+                            .formatted(state.getFormatVersion(), Planner.FORMAT_VERSION));
+        }
+        if (state.getPartitionsCount() != view.getPartitionCount()) {
+            throw new ClusterMismatchException("partition_count is %d, but the cluster was created with %d"
+                    .formatted(view.getPartitionCount(), state.getPartitionsCount()));
+        }
+        view = new StateView(state);
+    }
+
+    /** A failure is only logged, because an old copy is as safe as an old view. */
+    void saveState() {
+        try {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            try (OutputStream output = new GZIPOutputStream(bytes)) {
+                StoredState.newBuilder()
+                        .setNodeId(nodeId)
+                        .setState(view.getState())
+                        .build()
+                        .writeTo(output);
+            }
+            AtomicFiles.replaceContent(file, bytes.toByteArray());
+        } catch (IOException e) {
+            LOG.warn("Cannot write {}: {}", file, e.toString());
+        }
+    }
+
+    private Optional<StoredState> readFile() {
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(Files.readAllBytes(file)))) {
+            return Optional.of(StoredState.parseFrom(input.readAllBytes()));
+        } catch (IOException e) {
+            LOG.warn("{} is unreadable, so the state is fetched from another node: {}", file, e.toString());
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.control.plan.Observation.GroupLeader;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.LeaderTransfer;
+import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.PartitionLoad;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Evens out the number of partitions that each node leads. A new leader rebuilds its candidate index, so a node takes
+ * part in one transfer at a time, except for nearly empty partitions.
+ */
+final class LeaderBalancer {
+    private record TransferKey(int nodeId) {}
+
+    private static final long MIN_COSTLY_TRUCK_COUNT = 1000;
+    private static final int COOLDOWN_REPORT_COUNT = 6;
+
+    private final Observation observation;
+    private final History history;
+    private final Map<Integer, Integer> leaderCounts = new HashMap<>();
+    private final Set<Integer> involvedNodeIds = new HashSet<>();
+
+    LeaderBalancer(Observation observation, History history) {
+        this.observation = observation;
+        this.history = history;
+    }
+
+    List<LeaderTransfer> planTransfers(ClusterState state) {
+        Set<Integer> assignableIds = state.getMembersList().stream()
+                .filter(member -> Observation.isAssignable(member, Roles.PARTITION))
+                .map(Member::getNodeId)
+                .collect(Collectors.toSet());
+        state.getPartitionsList().forEach(group -> findLeaderId(group).ifPresent(id -> adjustLeaderCount(id, 1)));
+        List<LeaderTransfer> transfers = new ArrayList<>();
+        for (GroupPlacement group : state.getPartitionsList()) {
+            if (!ReplicaPlanner.isMoving(group)) {
+                findLeaderId(group)
+                        .flatMap(leaderId -> planTransfer(group, leaderId, assignableIds))
+                        .ifPresent(transfers::add);
+            }
+        }
+        involvedNodeIds.forEach(nodeId -> history.recordAction(new TransferKey(nodeId)));
+        return transfers;
+    }
+
+    private Optional<LeaderTransfer> planTransfer(GroupPlacement group, int leaderId, Set<Integer> assignableIds) {
+        boolean isCostly = observation
+                        .findPartitionLoad(group.getGroupId())
+                        .map(PartitionLoad::getTruckCount)
+                        .orElse(Long.MAX_VALUE)
+                >= MIN_COSTLY_TRUCK_COUNT;
+        if (!isAvailable(leaderId, isCostly)) {
+            return Optional.empty();
+        }
+        Optional<Integer> targetId = group.getTargetNodeIdsList().stream()
+                .filter(id -> assignableIds.contains(id) && getLeaderCount(leaderId) - getLeaderCount(id) >= 2)
+                .min(Comparator.comparingInt(this::getLeaderCount))
+                .filter(id -> isAvailable(id, isCostly) && observation.isCaughtUp(id, group.getGroupId()));
+        targetId.ifPresent(id -> {
+            adjustLeaderCount(leaderId, -1);
+            adjustLeaderCount(id, 1);
+            involvedNodeIds.addAll(List.of(leaderId, id));
+        });
+        return targetId.map(id -> LeaderTransfer.newBuilder()
+                .setGroupId(group.getGroupId())
+                .setSourceNodeId(leaderId)
+                .setTargetNodeId(id)
+                .build());
+    }
+
+    /** The cooldown also lets reports reflect the previous transfers, which would otherwise be repeated. */
+    private boolean isAvailable(int nodeId, boolean isCostly) {
+        long cooldownMs = COOLDOWN_REPORT_COUNT * observation.getReportIntervalMs();
+        return !history.hasActedWithin(new TransferKey(nodeId), cooldownMs)
+                && (!isCostly || (observation.isSettled(nodeId) && !involvedNodeIds.contains(nodeId)));
+    }
+
+    private Optional<Integer> findLeaderId(GroupPlacement group) {
+        return observation.findLeader(group.getGroupId()).map(GroupLeader::nodeId);
+    }
+
+    private int getLeaderCount(int nodeId) {
+        return leaderCounts.getOrDefault(nodeId, 0);
+    }
+
+    private void adjustLeaderCount(int nodeId, int difference) {
+        leaderCounts.merge(nodeId, difference, Integer::sum);
+    }
+}

@@ -1,0 +1,152 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.PartitionLoad;
+import com.dellwyn.skyline.server.proto.ReplicaReport;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** What the control leader knows at one instant of its monotonic clock. Only live nodes' reports count. */
+public final class Observation {
+    /**
+     * A node's latest report.
+     *
+     * @param liveSinceMs since when this run of the node has reported without a gap
+     */
+    public record ReceivedReport(NodeReport report, long receivedAtMs, long liveSinceMs) {
+        public int getNodeId() {
+            return report.getMember().getNodeId();
+        }
+    }
+
+    /** A group's leader, and the state version that it had applied when it sent {@code replica}. */
+    public record GroupLeader(int nodeId, long stateVersion, ReplicaReport replica) {}
+
+    private static final long MIN_REPORT_INTERVAL_MS = 500;
+    private static final long REPORT_INTERVAL_MS_PER_NODE = 2;
+    private static final long MIN_FAILURE_TIMEOUT_MS = 5000;
+    private static final int MISSED_REPORT_LIMIT = 4;
+    private static final long SETTLING_TIME_MS = 10_000;
+
+    private final long nowMs;
+    private final long startMs;
+    private final int nodeCount;
+    private final Map<Integer, Long> receiveTimesMs = new HashMap<>();
+    private final Map<Integer, ReceivedReport> liveReports = new TreeMap<>();
+    private final Map<Integer, GroupLeader> leaders = new HashMap<>();
+    private final Map<Integer, PartitionLoad> partitionLoads = new TreeMap<>();
+
+    /** {@code startMs} is when this leader began to listen: a node's silence counts from then at the earliest. */
+    public Observation(long nowMs, long startMs, int nodeCount, Collection<ReceivedReport> reports) {
+        this.nowMs = nowMs;
+        this.startMs = startMs;
+        this.nodeCount = nodeCount;
+        // Oldest first, so that the later of two nodes that claim one group wins.
+        reports.stream()
+                .sorted(Comparator.comparingLong(ReceivedReport::receivedAtMs))
+                .forEach(this::addReport);
+    }
+
+    /** The interval grows with the cluster, which limits the leader to 500 reports per second. */
+    public static long computeReportIntervalMs(int nodeCount) {
+        return Math.max(MIN_REPORT_INTERVAL_MS, REPORT_INTERVAL_MS_PER_NODE * nodeCount);
+    }
+
+    public static long computeFailureTimeoutMs(int nodeCount) {
+        return Math.max(MIN_FAILURE_TIMEOUT_MS, MISSED_REPORT_LIMIT * computeReportIntervalMs(nodeCount));
+    }
+
+    /** Returns the reports in the order of their node ids. */
+    public List<NodeReport> getLiveReports() {
+        return liveReports.values().stream().map(ReceivedReport::report).toList();
+    }
+
+    public Optional<NodeReport> findReport(int nodeId) {
+        return Optional.ofNullable(liveReports.get(nodeId)).map(ReceivedReport::report);
+    }
+
+    public Optional<GroupLeader> findLeader(int groupId) {
+        return Optional.ofNullable(leaders.get(groupId));
+    }
+
+    public Optional<PartitionLoad> findPartitionLoad(int partition) {
+        return Optional.ofNullable(partitionLoads.get(partition));
+    }
+
+    public List<ZoneLoad> getZoneLoads(int nodeId) {
+        return findReport(nodeId).map(NodeReport::getZoneLoadsList).orElse(List.of());
+    }
+
+    long getNowMs() {
+        return nowMs;
+    }
+
+    long getReportIntervalMs() {
+        return computeReportIntervalMs(nodeCount);
+    }
+
+    long getSilenceMs(int nodeId) {
+        return nowMs - Math.max(startMs, receiveTimesMs.getOrDefault(nodeId, startMs));
+    }
+
+    boolean hasTimedOut(int nodeId) {
+        return getSilenceMs(nodeId) >= computeFailureTimeoutMs(nodeCount);
+    }
+
+    /** Returns whether a node has been live for long enough to take work from a healthy node. */
+    boolean isSettled(int nodeId) {
+        ReceivedReport report = liveReports.get(nodeId);
+        return report != null && nowMs - report.liveSinceMs() >= SETTLING_TIME_MS;
+    }
+
+    boolean isCaughtUp(int nodeId, int groupId) {
+        return findReport(nodeId).stream()
+                .flatMap(report -> report.getReplicasList().stream())
+                .anyMatch(replica -> replica.getGroupId() == groupId && replica.getCaughtUp());
+    }
+
+    /** Returns where the fleet is, or empty unless every partition has reported. */
+    Optional<Samples> sampleTrucks(int partitionCount) {
+        if (partitionLoads.size() < partitionCount) {
+            return Optional.empty();
+        }
+        List<Samples.Sample> samples = new ArrayList<>();
+        for (PartitionLoad load : partitionLoads.values()) {
+            samples.addAll(Samples.project(
+                    load.getSampleLatE7List(), load.getSampleLonE7List(), (double) load.getTruckCount()));
+        }
+        return Optional.of(new Samples(samples));
+    }
+
+    /** Returns whether {@code member} may be given new work of {@code role}. */
+    public static boolean isAssignable(Member member, String role) {
+        return member.getRolesList().contains(role)
+                && !member.getDown()
+                && !member.getDraining()
+                && !member.getStopping();
+    }
+
+    private void addReport(ReceivedReport received) {
+        int nodeId = received.getNodeId();
+        receiveTimesMs.put(nodeId, received.receivedAtMs());
+        if (nowMs - received.receivedAtMs() >= computeFailureTimeoutMs(nodeCount)) {
+            return;
+        }
+        NodeReport report = received.report();
+        liveReports.put(nodeId, received);
+        for (ReplicaReport replica : report.getReplicasList()) {
+            if (replica.getLeader()) {
+                leaders.put(replica.getGroupId(), new GroupLeader(nodeId, report.getStateVersion(), replica));
+            }
+        }
+        report.getPartitionLoadsList().forEach(load -> partitionLoads.put(load.getPartition(), load));
+    }
+}

@@ -1,0 +1,198 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.ControlPolicy;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.LeaderTransfer;
+import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
+import io.grpc.Status;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Decides the next {@link ClusterState}. It has no clock, randomness, threads or I/O: its results are a function of the
+ * sequence of states and observations that it is given.
+ */
+public final class Planner {
+    public static final int FORMAT_VERSION = 1;
+
+    /** {@code state} has the next version if anything changed, and otherwise equals the current state. */
+    public record Decision(ClusterState state, List<LeaderTransfer> transfers) {}
+
+    private final ControlPolicy policy;
+    private final History history = new History();
+
+    public Planner(ControlPolicy policy) {
+        this.policy = policy;
+    }
+
+    /** Returns version 1, or empty while {@code members}, sorted by id, lack a partition or a coordinator role. */
+    public static Optional<ClusterState> createInitialState(
+            String clusterId, List<Member> members, List<Integer> founderIds, int partitionCount) {
+        List<Integer> coordinatorIds = members.stream()
+                .filter(member -> Observation.isAssignable(member, Roles.COORDINATOR))
+                .map(Member::getNodeId)
+                .toList();
+        if (coordinatorIds.isEmpty()
+                || members.stream().noneMatch(member -> Observation.isAssignable(member, Roles.PARTITION))
+                || !members.stream().map(Member::getNodeId).toList().containsAll(founderIds)) {
+            return Optional.empty();
+        }
+        return Optional.of(ClusterState.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setClusterId(clusterId)
+                .setVersion(1)
+                .addAllMembers(members)
+                .setControlGroup(ReplicaPlanner.createPlacement(ReplicaHost.CONTROL_GROUP_ID, founderIds))
+                .addAllPartitions(ReplicaPlanner.placePartitions(members, partitionCount))
+                .addAllRegions(DefaultMaps.createRegionMap(partitionCount).encode())
+                .addAllZones(DefaultMaps.createZoneMap(coordinatorIds).encode())
+                .build());
+    }
+
+    /** Returns the next version with {@code nodeId} draining, or throws if the other nodes cannot take its work. */
+    public static ClusterState planDrain(ClusterState state, int nodeId) {
+        int index =
+                state.getMembersList().stream().map(Member::getNodeId).toList().indexOf(nodeId);
+        if (index < 0) {
+            throw Status.NOT_FOUND
+                    .withDescription("node_id is %d, but the cluster has no such node".formatted(nodeId))
+                    .asRuntimeException();
+        }
+        ClusterState next = state.toBuilder()
+                .setVersion(state.getVersion() + 1)
+                .setMembers(index, state.getMembers(index).toBuilder().setDraining(true))
+                .build();
+        checkRemainingMachines(next, nodeId, Roles.CONTROL, countReplicas(List.of(state.getControlGroup()), nodeId));
+        checkRemainingMachines(next, nodeId, Roles.PARTITION, countReplicas(state.getPartitionsList(), nodeId));
+        checkRemainingMachines(next, nodeId, Roles.COORDINATOR, 1);
+        return next;
+    }
+
+    public Decision planNextState(ClusterState current, Observation observation) {
+        history.advanceTo(observation.getNowMs());
+        List<Member> members = planMembers(current, observation);
+        ClusterState next =
+                current.toBuilder().clearMembers().addAllMembers(members).build();
+        List<LeaderTransfer> transfers = List.of();
+        // A new leader would mistake the zones and groups of a node that it has not heard yet for idle ones.
+        if (members.stream()
+                .allMatch(member -> member.getDown()
+                        || observation.findReport(member.getNodeId()).isPresent())) {
+            Optional<Samples> trucks = observation.sampleTrucks(current.getPartitionsCount());
+            next = new ZonePlanner(planGroups(next, observation), observation, policy, history).planZones(trucks);
+            if (trucks.isPresent()) {
+                next = planRegions(next, trucks.get());
+            }
+            transfers = new LeaderBalancer(observation, history).planTransfers(next);
+        }
+        return new Decision(
+                next.equals(current)
+                        ? current
+                        : next.toBuilder().setVersion(current.getVersion() + 1).build(),
+                transfers);
+    }
+
+    /** Adds the nodes that report, marks silent ones as down, and removes those that left and hold nothing. */
+    private List<Member> planMembers(ClusterState state, Observation observation) {
+        Map<Integer, Member> members = new TreeMap<>();
+        Set<Integer> busyIds = findBusyNodeIds(state);
+        for (Member member : state.getMembersList()) {
+            int nodeId = member.getNodeId();
+            boolean isDown = member.getDown() || observation.hasTimedOut(nodeId);
+            boolean hasLeft = observation.hasTimedOut(nodeId) && (member.getDraining() || isGone(nodeId, observation));
+            if (!hasLeft || busyIds.contains(nodeId)) {
+                members.put(nodeId, member.toBuilder().setDown(isDown).build());
+            }
+        }
+        for (NodeReport report : observation.getLiveReports()) {
+            members.merge(
+                    report.getMember().getNodeId(),
+                    report.getMember(),
+                    (known, reported) -> reported.toBuilder()
+                            .setDraining(known.getDraining())
+                            .build());
+        }
+        return List.copyOf(members.values());
+    }
+
+    private ClusterState planGroups(ClusterState state, Observation observation) {
+        List<GroupPlacement> controlGroups =
+                planGroups(state, observation, Roles.CONTROL, List.of(state.getControlGroup()));
+        List<GroupPlacement> partitions = planGroups(state, observation, Roles.PARTITION, state.getPartitionsList());
+        return state.toBuilder()
+                .setControlGroup(controlGroups.getFirst())
+                .clearPartitions()
+                .addAllPartitions(partitions)
+                .build();
+    }
+
+    private List<GroupPlacement> planGroups(
+            ClusterState state, Observation observation, String role, List<GroupPlacement> groups) {
+        return new ReplicaPlanner(
+                        role,
+                        state.getMembersList(),
+                        observation,
+                        nodeId -> isGone(nodeId, observation),
+                        state.getVersion() + 1)
+                .planGroups(groups);
+    }
+
+    private ClusterState planRegions(ClusterState state, Samples trucks) {
+        KdTree regions = RegionPlanner.planRegions(
+                KdTree.decode(state.getRegionsList()),
+                state.getPartitionsCount(),
+                trucks,
+                policy.getRegionSkewLimit(),
+                history);
+        return state.toBuilder().clearRegions().addAllRegions(regions.encode()).build();
+    }
+
+    private boolean isGone(int nodeId, Observation observation) {
+        return observation.hasTimedOut(nodeId)
+                && observation.getSilenceMs(nodeId) >= TimeUnit.SECONDS.toMillis(policy.getReplacementDelaySeconds());
+    }
+
+    private static Set<Integer> findBusyNodeIds(ClusterState state) {
+        Set<Integer> nodeIds = new HashSet<>();
+        Stream.concat(Stream.of(state.getControlGroup()), state.getPartitionsList().stream())
+                .forEach(group -> nodeIds.addAll(StateView.getHostNodeIds(group)));
+        state.getZonesList().forEach(entry -> nodeIds.addAll(entry.getValuesList()));
+        return nodeIds;
+    }
+
+    /** Returns the size of the largest group that has a replica on {@code nodeId}. */
+    private static int countReplicas(List<GroupPlacement> groups, int nodeId) {
+        return groups.stream()
+                .filter(group -> group.getTargetNodeIdsList().contains(nodeId))
+                .mapToInt(GroupPlacement::getTargetNodeIdsCount)
+                .max()
+                .orElse(0);
+    }
+
+    private static void checkRemainingMachines(ClusterState state, int nodeId, String role, int requiredCount) {
+        long machineCount = state.getMembersList().stream()
+                .filter(member -> Observation.isAssignable(member, role))
+                .map(Member::getMachine)
+                .distinct()
+                .count();
+        if (machineCount < requiredCount) {
+            throw Status.FAILED_PRECONDITION
+                    .withDescription(
+                            "Draining node %d would leave %d live machines with the %s role, but %d are required. Add a node first"
+                                    .formatted(nodeId, machineCount, role, requiredCount))
+                    .asRuntimeException();
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import com.dellwyn.skyline.server.proto.Member;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Selects the node for a group's next replica: on another machine, then in its least used site, then least loaded. */
+final class ReplicaSelector {
+    private final Map<Integer, Member> members = new HashMap<>();
+    private final Map<Integer, Integer> replicaCounts = new HashMap<>();
+    private final Comparator<Integer> byLoad =
+            Comparator.comparingInt(this::getReplicaCount).thenComparing(Comparator.naturalOrder());
+    private final Map<String, NavigableSet<Integer>> assignableIdsBySite = new HashMap<>();
+
+    ReplicaSelector(Collection<Member> allMembers, String role) {
+        for (Member member : allMembers) {
+            members.put(member.getNodeId(), member);
+            if (Observation.isAssignable(member, role)) {
+                assignableIdsBySite
+                        .computeIfAbsent(member.getSite(), _ -> new TreeSet<>(byLoad))
+                        .add(member.getNodeId());
+            }
+        }
+    }
+
+    /** Returns the best node to join {@code keptNodeIds}, or empty if every machine is taken. */
+    Optional<Integer> selectNode(List<Integer> keptNodeIds) {
+        Set<String> usedMachines =
+                keptNodeIds.stream().map(id -> getMember(id).getMachine()).collect(Collectors.toSet());
+        return assignableIdsBySite.values().stream()
+                .flatMap(nodeIds ->
+                        nodeIds.stream()
+                                .filter(id ->
+                                        !usedMachines.contains(getMember(id).getMachine()))
+                                .findFirst()
+                                .stream())
+                .min(Comparator.<Integer>comparingLong(id -> countInSameSite(id, keptNodeIds))
+                        .thenComparing(byLoad));
+    }
+
+    long countInSameSite(int nodeId, List<Integer> otherNodeIds) {
+        String site = getMember(nodeId).getSite();
+        return otherNodeIds.stream()
+                .filter(id -> getMember(id).getSite().equals(site))
+                .count();
+    }
+
+    boolean sharesMachine(int nodeId, List<Integer> otherNodeIds) {
+        String machine = getMember(nodeId).getMachine();
+        return otherNodeIds.stream().anyMatch(id -> getMember(id).getMachine().equals(machine));
+    }
+
+    int getReplicaCount(int nodeId) {
+        return replicaCounts.getOrDefault(nodeId, 0);
+    }
+
+    void adjustReplicaCount(int nodeId, int difference) {
+        NavigableSet<Integer> siteIds =
+                assignableIdsBySite.getOrDefault(getMember(nodeId).getSite(), new TreeSet<>());
+        boolean isAssignable = siteIds.remove(nodeId);
+        replicaCounts.merge(nodeId, difference, Integer::sum);
+        if (isAssignable) {
+            siteIds.add(nodeId);
+        }
+    }
+
+    Member getMember(int nodeId) {
+        return Objects.requireNonNull(members.get(nodeId), "a node that hosts a replica stays a member");
+    }
+}

@@ -1,0 +1,108 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.KdTree.Divider;
+import com.dellwyn.skyline.server.proto.KdEntry.Axis;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Weighted positions that estimate where trucks or pickups are. */
+record Samples(List<Sample> samples) {
+    record Sample(FacePoint point, double weight) {}
+
+    /** About 1 km. Narrower tiles would each hold nearly the same candidates. */
+    private static final double MIN_TILE_SIDE = 1 / 6371.0;
+
+    private static final double MIN_SIDE_SHARE = 0.2;
+    private static final double SPREAD_QUANTILE = 0.05;
+
+    /** Returns the positions, with equal weights that add up to {@code totalWeight}. */
+    static List<Sample> project(List<Integer> latsE7, List<Integer> lonsE7, double totalWeight) {
+        return IntStream.range(0, latsE7.size())
+                .mapToObj(index ->
+                        new Sample(FacePoint.fromE7(latsE7.get(index), lonsE7.get(index)), totalWeight / latsE7.size()))
+                .toList();
+    }
+
+    double sumWeights() {
+        return samples.stream().mapToDouble(Sample::weight).sum();
+    }
+
+    Samples filter(Predicate<FacePoint> predicate) {
+        return new Samples(samples.stream()
+                .filter(sample -> predicate.test(sample.point()))
+                .toList());
+    }
+
+    Samples selectFace(int face) {
+        return filter(point -> point.face() == face);
+    }
+
+    Samples selectLow(Divider divider) {
+        return filter(divider::isLow);
+    }
+
+    Samples selectHigh(Divider divider) {
+        return filter(point -> !divider.isLow(point));
+    }
+
+    /** Returns a line inside {@code tile}, across the samples' wider axis, with about {@code lowShare} below it. */
+    Divider findDivider(Tile tile, double lowShare) {
+        if (samples.isEmpty()) {
+            Axis axis = getSide(tile, Axis.AXIS_U) >= getSide(tile, Axis.AXIS_V) ? Axis.AXIS_U : Axis.AXIS_V;
+            return new Divider(axis, getMin(tile, axis) + lowShare * getSide(tile, axis));
+        }
+        Samples byU = sortAlong(Axis.AXIS_U);
+        Samples byV = sortAlong(Axis.AXIS_V);
+        Axis axis = byU.measureSpread(Axis.AXIS_U) >= byV.measureSpread(Axis.AXIS_V) ? Axis.AXIS_U : Axis.AXIS_V;
+        double quantile = (axis == Axis.AXIS_U ? byU : byV).findQuantile(axis, lowShare);
+        double min = getMin(tile, axis);
+        double margin = Math.min(MIN_TILE_SIDE, getSide(tile, axis) / 4);
+        return new Divider(axis, Math.clamp(quantile, min + margin, min + getSide(tile, axis) - margin));
+    }
+
+    /** Returns the median, unless the samples lie too close together for a split to separate their work. */
+    Optional<Divider> findUsefulMedian(Tile tile) {
+        if (samples.isEmpty()) {
+            return Optional.empty();
+        }
+        Divider median = findDivider(tile, 0.5);
+        double lowShare = selectLow(median).sumWeights() / sumWeights();
+        boolean isUseful = Math.min(lowShare, 1 - lowShare) >= MIN_SIDE_SHARE
+                && sortAlong(median.axis()).measureSpread(median.axis()) >= 2 * MIN_TILE_SIDE;
+        return isUseful ? Optional.of(median) : Optional.empty();
+    }
+
+    private Samples sortAlong(Axis axis) {
+        return new Samples(samples.stream()
+                .sorted(Comparator.comparingDouble(sample -> Divider.getCoordinate(axis, sample.point())))
+                .toList());
+    }
+
+    private double measureSpread(Axis sortedAxis) {
+        return findQuantile(sortedAxis, 1 - SPREAD_QUANTILE) - findQuantile(sortedAxis, SPREAD_QUANTILE);
+    }
+
+    private double findQuantile(Axis sortedAxis, double share) {
+        double remainingWeight = share * sumWeights();
+        for (Sample sample : samples) {
+            remainingWeight -= sample.weight();
+            if (remainingWeight < 0) {
+                return Divider.getCoordinate(sortedAxis, sample.point());
+            }
+        }
+        return Divider.getCoordinate(sortedAxis, samples.getLast().point());
+    }
+
+    private static double getMin(Tile tile, Axis axis) {
+        return axis == Axis.AXIS_U ? tile.minU() : tile.minV();
+    }
+
+    private static double getSide(Tile tile, Axis axis) {
+        return (axis == Axis.AXIS_U ? tile.maxU() : tile.maxV()) - getMin(tile, axis);
+    }
+}

@@ -1,0 +1,125 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** One round of spreading the shards of a zone map over the coordinators, with as few moves as possible. */
+final class ZoneBalancer {
+    private record Shard(Tile tile, int index, double weight, boolean isWarm) {}
+
+    /** The weight of a zone without trucks, in units of the zone truck limit. */
+    private static final double US_BASE_WEIGHT = 0.25;
+
+    private static final double OUTER_BASE_WEIGHT = 0.001;
+
+    /** A move needs a difference in load of this many times the shard's weight. Above 1, no move undoes another. */
+    private static final double COLD_MOVE_FACTOR = 1.4;
+
+    private static final double WARM_MOVE_FACTOR = 1.9;
+
+    private final KdTree zones;
+    private final ZoneActivity activity;
+    private final List<Shard> shards = new ArrayList<>();
+    private final Map<Tile, List<Integer>> ownerIdsByTile = new HashMap<>();
+
+    /** Has an entry for each assignable coordinator. */
+    private final Map<Integer, Double> loads = new TreeMap<>();
+
+    ZoneBalancer(KdTree zones, List<Integer> assignableIds, Samples trucks, int zoneTruckLimit, ZoneActivity activity) {
+        this.zones = zones;
+        this.activity = activity;
+        assignableIds.forEach(nodeId -> loads.put(nodeId, 0.0));
+        Map<Tile, Double> truckCounts = new HashMap<>();
+        trucks.samples()
+                .forEach(sample ->
+                        truckCounts.merge(zones.findLeaf(sample.point()).tile(), sample.weight(), Double::sum));
+        for (Leaf leaf : zones.getLeaves()) {
+            Tile tile = leaf.tile();
+            double weight = (ZoneResizer.isInUs(tile) ? US_BASE_WEIGHT : OUTER_BASE_WEIGHT)
+                    + truckCounts.getOrDefault(tile, 0.0) / zoneTruckLimit;
+            ownerIdsByTile.put(tile, new ArrayList<>(leaf.values()));
+            for (int index = 0; index < leaf.values().size(); index++) {
+                int shardIndex = index;
+                boolean isWarm = activity.getLoads(tile).stream()
+                        .anyMatch(load -> load.getZone().getShard() == shardIndex);
+                shards.add(new Shard(tile, index, weight, isWarm));
+                adjustLoad(leaf.values().get(index), weight);
+            }
+        }
+    }
+
+    /** Moves every shard whose coordinator is not assignable. */
+    void evacuateShards() {
+        for (Shard shard : shards) {
+            if (!loads.containsKey(getOwnerId(shard))) {
+                moveShard(shard, findLeastLoadedId());
+            }
+        }
+    }
+
+    void balanceShards(Observation observation) {
+        while (true) {
+            int targetId = findLeastLoadedId();
+            boolean allowsWarm = observation.isSettled(targetId);
+            Optional<Shard> next = shards.stream()
+                    .filter(shard -> (allowsWarm || !shard.isWarm()) && isWorthMoving(shard, targetId))
+                    .max(Comparator.comparing((Shard shard) -> !shard.isWarm())
+                            .thenComparingDouble(shard -> getLoad(getOwnerId(shard)))
+                            .thenComparingDouble(Shard::weight));
+            if (next.isEmpty()
+                    || (next.get().isWarm()
+                            && !activity.tryReserveChange(next.get().tile()))) {
+                return;
+            }
+            moveShard(next.get(), targetId);
+        }
+    }
+
+    KdTree buildMap() {
+        return zones.replaceLeaves(leaf -> new Leaf(leaf.tile(), List.copyOf(getOwnerIds(leaf.tile()))));
+    }
+
+    /** Light shards stay, because sampling noise in the loads exceeds their weight. */
+    private boolean isWorthMoving(Shard shard, int targetId) {
+        double factor = shard.isWarm() ? WARM_MOVE_FACTOR : COLD_MOVE_FACTOR;
+        return shard.weight() >= US_BASE_WEIGHT
+                && getLoad(getOwnerId(shard)) - getLoad(targetId) >= factor * shard.weight();
+    }
+
+    private void moveShard(Shard shard, int targetId) {
+        adjustLoad(getOwnerId(shard), -shard.weight());
+        adjustLoad(targetId, shard.weight());
+        getOwnerIds(shard.tile()).set(shard.index(), targetId);
+    }
+
+    private int findLeastLoadedId() {
+        return loads.entrySet().stream()
+                .min(Map.Entry.comparingByValue())
+                .orElseThrow()
+                .getKey();
+    }
+
+    private List<Integer> getOwnerIds(Tile tile) {
+        return ownerIdsByTile.getOrDefault(tile, List.of());
+    }
+
+    private int getOwnerId(Shard shard) {
+        return getOwnerIds(shard.tile()).get(shard.index());
+    }
+
+    private double getLoad(int nodeId) {
+        return loads.getOrDefault(nodeId, 0.0);
+    }
+
+    private void adjustLoad(int nodeId, double difference) {
+        loads.computeIfPresent(nodeId, (_, load) -> load + difference);
+    }
+}

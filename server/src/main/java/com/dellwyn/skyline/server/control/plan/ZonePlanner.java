@@ -1,0 +1,157 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.ClusterView.ZoneRoute;
+import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.ControlPolicy;
+import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.ZoneAssignment;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One round of zone planning. The map changes in one of three ways: a failed coordinator's zones go at once to the
+ * fallbacks that already serve them; a change of cold zones applies at once; any other change waits as the next map
+ * until the successors of its warm zones are ready.
+ */
+final class ZonePlanner {
+    private static final long WARMING_TIMEOUT_MS = 120_000;
+    private static final String WARMING_KEY = "warming";
+
+    private final StateView view;
+    private final Observation observation;
+    private final ControlPolicy policy;
+    private final History history;
+    private final List<Integer> assignableIds;
+
+    ZonePlanner(ClusterState state, Observation observation, ControlPolicy policy, History history) {
+        this.view = new StateView(state);
+        this.observation = observation;
+        this.policy = policy;
+        this.history = history;
+        this.assignableIds = state.getMembersList().stream()
+                .filter(member -> Observation.isAssignable(member, Roles.COORDINATOR))
+                .map(Member::getNodeId)
+                .toList();
+    }
+
+    /** Without {@code trucks}, zones only leave the coordinators that cannot keep them. */
+    ClusterState planZones(Optional<Samples> trucks) {
+        ClusterState state = view.getState();
+        KdTree zones = view.getZoneMap();
+        if (assignableIds.isEmpty()) {
+            return activateMap(zones);
+        }
+        KdTree repairedZones = zones.replaceLeaves(this::replaceFailedCoordinators);
+        if (!repairedZones.equals(zones)) {
+            return activateMap(repairedZones);
+        }
+        if (state.getNextZonesCount() > 0) {
+            return continueTransition();
+        }
+        ZoneActivity activity = new ZoneActivity(view, observation, Math.max(2, assignableIds.size()));
+        long coordinatorCount = state.getMembersList().stream()
+                .filter(member -> member.getRolesList().contains(Roles.COORDINATOR))
+                .count();
+        KdTree resizedZones = trucks.map(samples ->
+                        new ZoneResizer(policy, activity, history).resizeZones(zones, samples, (int) coordinatorCount))
+                .orElse(zones);
+        ZoneBalancer balancer = new ZoneBalancer(
+                resizedZones,
+                assignableIds,
+                trucks.orElse(new Samples(List.of())),
+                policy.getZoneTruckLimit(),
+                activity);
+        balancer.evacuateShards();
+        if (trucks.isPresent()) {
+            balancer.balanceShards(observation);
+        }
+        return startTransition(balancer.buildMap(), activity);
+    }
+
+    private Leaf replaceFailedCoordinators(Leaf zone) {
+        if (zone.values().stream().allMatch(this::isServing)) {
+            return zone;
+        }
+        return new Leaf(
+                zone.tile(),
+                view.getRoutes(zone).stream().map(this::findServingId).toList());
+    }
+
+    private int findServingId(ZoneRoute route) {
+        return route.nodeIds().stream().filter(this::isServing).findFirst().orElseThrow();
+    }
+
+    private boolean isServing(int nodeId) {
+        return view.findMember(nodeId)
+                .filter(member -> !member.getDown() && member.getRolesList().contains(Roles.COORDINATOR))
+                .isPresent();
+    }
+
+    private ClusterState startTransition(KdTree nextZones, ZoneActivity activity) {
+        Set<ZoneAssignment> currentAssignments = Set.copyOf(StateView.listAssignments(view.getZoneMap()));
+        List<ZoneAssignment> warmingZones = StateView.listAssignments(nextZones).stream()
+                .filter(assignment -> !currentAssignments.contains(assignment))
+                .flatMap(assignment -> findWarmEquipment(ZoneKeys.getTile(assignment.getZone()), activity).stream()
+                        .map(equipment -> StateView.createAssignment(
+                                assignment.getZone().toBuilder()
+                                        .setEquipment(equipment)
+                                        .build(),
+                                assignment.getNodeId())))
+                .toList();
+        if (warmingZones.isEmpty()) {
+            return activateMap(nextZones);
+        }
+        return view.getState().toBuilder()
+                .addAllNextZones(nextZones.encode())
+                .addAllWarmingZones(warmingZones)
+                .build();
+    }
+
+    private ClusterState continueTransition() {
+        ClusterState state = view.getState();
+        if (state.getWarmingZonesList().stream().allMatch(this::isReady)) {
+            return activateMap(KdTree.decode(state.getNextZonesList()));
+        }
+        boolean hasLostNode =
+                state.getWarmingZonesList().stream().anyMatch(zone -> !assignableIds.contains(zone.getNodeId()));
+        return hasLostNode || history.hasPersisted(WARMING_KEY, true, WARMING_TIMEOUT_MS)
+                ? activateMap(view.getZoneMap())
+                : state;
+    }
+
+    private boolean isReady(ZoneAssignment assignment) {
+        return observation.getZoneLoads(assignment.getNodeId()).stream()
+                .anyMatch(load -> load.getReady() && load.getZone().equals(assignment.getZone()));
+    }
+
+    /** Returns the equipment types for which a current zone that overlaps {@code tile} is warm. */
+    private List<String> findWarmEquipment(Tile tile, ZoneActivity activity) {
+        return view.getZoneMap().faces().get(tile.face()).getLeaves().stream()
+                .map(Leaf::tile)
+                .filter(other -> other.minU() < tile.maxU()
+                        && tile.minU() < other.maxU()
+                        && other.minV() < tile.maxV()
+                        && tile.minV() < other.maxV())
+                .flatMap(other -> activity.getLoads(other).stream())
+                .map(load -> load.getZone().getEquipment())
+                .distinct()
+                .toList();
+    }
+
+    private ClusterState activateMap(KdTree zones) {
+        history.hasPersisted(WARMING_KEY, false, WARMING_TIMEOUT_MS);
+        return view.getState().toBuilder()
+                .clearZones()
+                .addAllZones(zones.encode())
+                .clearNextZones()
+                .clearWarmingZones()
+                .build();
+    }
+}

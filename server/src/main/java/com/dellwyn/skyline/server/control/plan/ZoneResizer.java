@@ -1,0 +1,170 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.cluster.KdTree.Divider;
+import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
+import com.dellwyn.skyline.server.cluster.KdTree.Node;
+import com.dellwyn.skyline.server.cluster.KdTree.Split;
+import com.dellwyn.skyline.server.control.plan.History.Division;
+import com.dellwyn.skyline.server.proto.ControlPolicy;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** One round of splitting, sharding and merging zones. New zones inherit the coordinator of their predecessor. */
+final class ZoneResizer {
+    private enum Condition {
+        OVERSIZED,
+        HOT,
+        OVERSHARDED,
+        MERGEABLE
+    }
+
+    private record ConditionKey(Condition condition, Tile tile, int shardCount) {}
+
+    static final int MAX_SHARD_COUNT = 8;
+
+    /** Sampling noise must not split a warm zone that is near the limit. */
+    private static final double WARM_LIMIT_FACTOR = 1.25;
+
+    private static final long OVERSIZED_DURATION_MS = 2000;
+    private static final long HOT_DURATION_MS = 15_000;
+    private static final long IDLE_DURATION_MS = 60_000;
+    private static final double MERGE_SHARE_OF_LIMITS = 0.2;
+    private static final double UNSHARD_SHARE_OF_LIMIT = 0.5;
+    private static final double EFFECTIVE_UTILIZATION_RATIO = 0.85;
+    private static final double SATURATED_UTILIZATION = 0.95;
+    private static final int MIN_DIVISIBLE_QUERY_COUNT = 16;
+
+    private final ControlPolicy policy;
+    private final ZoneActivity activity;
+    private final History history;
+    private int surplusUsZoneCount;
+
+    ZoneResizer(ControlPolicy policy, ZoneActivity activity, History history) {
+        this.policy = policy;
+        this.activity = activity;
+        this.history = history;
+    }
+
+    KdTree resizeZones(KdTree zones, Samples trucks, int coordinatorCount) {
+        long usZoneCount =
+                zones.getLeaves().stream().filter(leaf -> isInUs(leaf.tile())).count();
+        surplusUsZoneCount = (int) usZoneCount - DefaultMaps.getMinUsZoneCount(coordinatorCount);
+        return KdTree.create(tile -> resizeNode(zones.faces().get(tile.face()), trucks.selectFace(tile.face())));
+    }
+
+    static boolean isInUs(Tile tile) {
+        Tile us = DefaultMaps.CONTINENTAL_US;
+        return tile.face() == us.face()
+                && tile.minU() >= us.minU()
+                && tile.maxU() <= us.maxU()
+                && tile.minV() >= us.minV()
+                && tile.maxV() <= us.maxV();
+    }
+
+    private Node resizeNode(Node node, Samples trucks) {
+        return switch (node) {
+            case Leaf leaf -> resizeLeaf(leaf, trucks);
+            case Split split ->
+                tryMerge(split, trucks)
+                        .orElseGet(() -> new Split(
+                                split.tile(),
+                                split.divider(),
+                                resizeNode(split.low(), trucks.selectLow(split.divider())),
+                                resizeNode(split.high(), trucks.selectHigh(split.divider()))));
+        };
+    }
+
+    /** The margins never merge with the US zones, because at least four of those remain. */
+    private Optional<Node> tryMerge(Split split, Samples trucks) {
+        if (!(split.low() instanceof Leaf low && split.high() instanceof Leaf high)) {
+            return Optional.empty();
+        }
+        double utilization = activity.sumUtilization(low.tile()) + activity.sumUtilization(high.tile());
+        boolean isTiny = trucks.sumWeights() < MERGE_SHARE_OF_LIMITS * policy.getZoneTruckLimit()
+                && utilization < MERGE_SHARE_OF_LIMITS * policy.getZoneUtilizationLimit();
+        if (!history.hasPersisted(new ConditionKey(Condition.MERGEABLE, split.tile(), 1), isTiny, IDLE_DURATION_MS)
+                || (isInUs(split.tile()) && surplusUsZoneCount <= 0)
+                || !activity.tryReserveChange(activity.isWarm(low.tile()) ? low.tile() : high.tile())) {
+            return Optional.empty();
+        }
+        surplusUsZoneCount -= isInUs(split.tile()) ? 1 : 0;
+        return Optional.of(new Leaf(split.tile(), List.of(low.values().getFirst())));
+    }
+
+    private Node resizeLeaf(Leaf leaf, Samples trucks) {
+        Tile tile = leaf.tile();
+        boolean isOversized = activity.isWarm(tile)
+                ? history.hasPersisted(
+                        createKey(Condition.OVERSIZED, leaf),
+                        trucks.sumWeights() > WARM_LIMIT_FACTOR * policy.getZoneTruckLimit(),
+                        OVERSIZED_DURATION_MS)
+                : trucks.sumWeights() > policy.getZoneTruckLimit();
+        if (isOversized && splitBySize(leaf, trucks) instanceof Split split && activity.tryReserveChange(tile)) {
+            return split;
+        }
+        ZoneLoad busiestLoad = activity.getLoads(tile).stream()
+                .filter(ZoneLoad::getReady)
+                .max(Comparator.comparingDouble(ZoneLoad::getUtilization))
+                .orElse(ZoneLoad.getDefaultInstance());
+        boolean isHot = busiestLoad.getUtilization() > policy.getZoneUtilizationLimit()
+                && busiestLoad.getQueryCount() >= MIN_DIVISIBLE_QUERY_COUNT;
+        if (history.hasPersisted(createKey(Condition.HOT, leaf), isHot, HOT_DURATION_MS)) {
+            return divideHotZone(leaf, busiestLoad);
+        }
+        boolean isOversharded = leaf.values().size() > 1
+                && busiestLoad.getUtilization() * 2 < UNSHARD_SHARE_OF_LIMIT * policy.getZoneUtilizationLimit();
+        if (history.hasPersisted(createKey(Condition.OVERSHARDED, leaf), isOversharded, IDLE_DURATION_MS)
+                && activity.tryReserveChange(tile)) {
+            return new Leaf(tile, leaf.values().subList(0, leaf.values().size() / 2));
+        }
+        return leaf;
+    }
+
+    private Node splitBySize(Leaf leaf, Samples trucks) {
+        if (trucks.sumWeights() <= policy.getZoneTruckLimit()) {
+            return leaf;
+        }
+        List<Integer> ownerIds = List.of(leaf.values().getFirst());
+        return trucks.findUsefulMedian(leaf.tile())
+                .<Node>map(median -> median.splitTile(
+                        leaf.tile(),
+                        low -> splitBySize(new Leaf(low, ownerIds), trucks.selectLow(median)),
+                        high -> splitBySize(new Leaf(high, ownerIds), trucks.selectHigh(median))))
+                .orElse(leaf);
+    }
+
+    /** Each part repeats the zone's per-truck work, so division stops once it no longer lowers the utilization. */
+    private Node divideHotZone(Leaf leaf, ZoneLoad load) {
+        int ineffectiveCount = history.findDivision(createKey(Condition.HOT, leaf))
+                .filter(last -> load.getUtilization() > EFFECTIVE_UTILIZATION_RATIO * last.utilizationBefore())
+                .map(last -> last.ineffectiveCount() + 1)
+                .orElse(0);
+        // A saturated thread shows no gain until its work is less than one thread's, so it gets another attempt.
+        int maxIneffectiveCount = load.getUtilization() >= SATURATED_UTILIZATION ? 1 : 0;
+        Optional<Divider> median = new Samples(Samples.project(load.getPickupLatE7List(), load.getPickupLonE7List(), 1))
+                .findUsefulMedian(leaf.tile());
+        if (ineffectiveCount > maxIneffectiveCount
+                || (median.isEmpty() && leaf.values().size() >= MAX_SHARD_COUNT)
+                || !activity.tryReserveChange(leaf.tile())) {
+            return leaf;
+        }
+        List<Integer> ownerIds = leaf.values();
+        Node divided = median.<Node>map(divider -> divider.splitTile(
+                        leaf.tile(), low -> new Leaf(low, ownerIds), high -> new Leaf(high, ownerIds)))
+                .orElseGet(() -> new Leaf(
+                        leaf.tile(),
+                        Stream.concat(ownerIds.stream(), ownerIds.stream()).toList()));
+        Division division = new Division(load.getUtilization(), ineffectiveCount);
+        divided.getLeaves().forEach(part -> history.recordDivision(createKey(Condition.HOT, part), division));
+        return divided;
+    }
+
+    private static ConditionKey createKey(Condition condition, Leaf leaf) {
+        return new ConditionKey(condition, leaf.tile(), leaf.values().size());
+    }
+}

@@ -1,0 +1,109 @@
+package com.dellwyn.skyline.server.node;
+
+import com.dellwyn.skyline.server.candidate.CandidateRole;
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.LocalRoles;
+import com.dellwyn.skyline.server.control.ViewStore;
+import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
+import com.dellwyn.skyline.server.partition.PartitionRole;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.proto.PartitionLoad;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import com.dellwyn.skyline.server.replication.RaftHost;
+import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.replication.StateMachine;
+import io.grpc.BindableService;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that a node serves on its peer port for the data path: replication, partitions and zones. */
+final class BackendRoles implements LocalRoles {
+    private static final int MAX_ENGINE_THREAD_COUNT = 16;
+
+    private final NodeMetrics metrics;
+    private final List<BindableService> services = new ArrayList<>();
+    private final RaftHost raftHost;
+    private final PartitionRole partitionRole;
+    private final @Nullable CoordinatorRole coordinatorRole;
+
+    /**
+     * The partition role is created on every node, and is idle without replicas. A node that is restarted without that
+     * role can therefore serve its replicas until they have moved.
+     */
+    BackendRoles(NodeConfig config, PeerChannels channels, ViewStore views, NodeMetrics metrics, Resources resources) {
+        this.metrics = metrics;
+        MeterRegistry registry = metrics.getRegistry();
+        int nodeId = config.getNodeId();
+        ScheduledThreadPoolExecutor enginePool = new ScheduledThreadPoolExecutor(
+                Math.min(Runtime.getRuntime().availableProcessors(), MAX_ENGINE_THREAD_COUNT),
+                Thread.ofPlatform().name("engine-", 0).daemon().factory());
+        enginePool.setRemoveOnCancelPolicy(true);
+        resources.addResource(enginePool::shutdownNow);
+        CandidateRole candidateRole = resources.addResource(new CandidateRole(enginePool, registry));
+        raftHost = new RaftHost(nodeId, config.getDataDirectory(), channels, registry);
+        raftHost.setPlacementHint(
+                groupId -> StateView.getHostNodeIds(views.get().getPlacement(groupId)));
+        partitionRole = resources.addResource(new PartitionRole(
+                nodeId, config.getDataDirectory(), raftHost, channels, views, candidateRole, registry));
+        // Closed before the partition role, whose change feeds must have every applied entry.
+        resources.addResource(raftHost);
+        services.addAll(raftHost.getServices());
+        services.addAll(candidateRole.getServices());
+        services.addAll(partitionRole.getServices());
+        if (config.hasRole(Roles.COORDINATOR)) {
+            coordinatorRole = resources.addResource(new CoordinatorRole(channels, views, nodeId, enginePool, registry));
+            services.addAll(coordinatorRole.getServices());
+        } else {
+            coordinatorRole = null;
+        }
+    }
+
+    List<BindableService> getServices() {
+        return services;
+    }
+
+    void forceRecovery(Set<Integer> lostNodeIds) {
+        raftHost.forceRecovery(lostNodeIds);
+    }
+
+    @Override
+    public Replica<?> openPartition(int partition, List<Integer> initialNodeIds) {
+        return partitionRole.openPartition(partition, initialNodeIds);
+    }
+
+    @Override
+    public <R> Replica<R> openControlGroup(List<Integer> initialNodeIds, StateMachine<R> stateMachine) {
+        return raftHost.openReplica(ReplicaHost.CONTROL_GROUP_ID, initialNodeIds, stateMachine);
+    }
+
+    @Override
+    public void deleteReplica(int groupId) {
+        if (groupId == ReplicaHost.CONTROL_GROUP_ID) {
+            raftHost.deleteReplica(groupId);
+        } else {
+            partitionRole.deletePartition(groupId);
+        }
+    }
+
+    @Override
+    public List<PartitionLoad> getPartitionLoads() {
+        return partitionRole.getLoads();
+    }
+
+    @Override
+    public List<ZoneLoad> getZoneLoads() {
+        return coordinatorRole == null ? List.of() : coordinatorRole.getLoads();
+    }
+
+    @Override
+    public Map<String, Double> getMetrics() {
+        return metrics.summarizeMeters();
+    }
+}

@@ -1,0 +1,141 @@
+package com.dellwyn.skyline.server.node;
+
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.control.ControlAgent;
+import com.dellwyn.skyline.server.control.ControlOptions;
+import com.dellwyn.skyline.server.control.ViewStore;
+import com.dellwyn.skyline.server.gateway.GatewayOptions;
+import com.dellwyn.skyline.server.partition.FleetClient;
+import com.dellwyn.skyline.server.peer.HostPort;
+import com.dellwyn.skyline.server.peer.PeerNetwork;
+import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.NodeSettings;
+import com.dellwyn.skyline.server.security.Credentials;
+import com.dellwyn.skyline.server.security.TlsFiles;
+import com.dellwyn.skyline.server.security.TokenTable;
+import io.grpc.BindableService;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires the roles of one node together. */
+final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    private final NodeConfig config;
+    private final NodeSettings settings;
+    private final Resources resources = new Resources();
+
+    /** The gateway outlives the handover at a shutdown, so that its queries follow their zones. */
+    private final Resources gatewayResources = new Resources();
+
+    Node(NodeConfig config) {
+        this.config = config;
+        this.settings = config.getSettings();
+    }
+
+    /**
+     * Starts the roles and then blocks. It ends only by an exception, when the node cannot go on.
+     *
+     * @param lostNodeIds if present, recovery is forced without these nodes
+     */
+    void run(Optional<Set<Integer>> lostNodeIds) throws IOException {
+        config.checkExposure();
+        GatewayOptions gatewayOptions = createGatewayOptions();
+        lockDataDirectory();
+        ViewStore views = new ViewStore(config.getDataDirectory(), config.getNodeId(), settings.getPartitionCount());
+        NodeMetrics metrics = resources.addResource(new NodeMetrics());
+        PeerNetwork network = resources.addResource(new PeerNetwork(
+                settings.getClusterName(),
+                config.getNodeId(),
+                nodeId -> findPeerAddress(views, nodeId),
+                config.getSecurityDirectory().map(Credentials::getNodeTlsFiles).orElse(null)));
+        BackendRoles roles = new BackendRoles(config, network, views, metrics, resources);
+        lostNodeIds.ifPresent(roles::forceRecovery);
+        resources.addResource(gatewayResources);
+        ControlAgent agent = resources.addResource(new ControlAgent(createControlOptions(), views, network, roles));
+        List<BindableService> services = new ArrayList<>(roles.getServices());
+        services.addAll(agent.getServices());
+        network.startServer(HostPort.parse(settings.getPeerAddress()).toSocketAddress(), services);
+        agent.start();
+        LOG.info(
+                "Node {} with roles {} listens for peers on {}",
+                config.getNodeId(),
+                settings.getRolesList(),
+                settings.getPeerAddress());
+        CompletableFuture.anyOf(agent.getJoined(), agent.getFailure()).join();
+        if (config.hasRole(Roles.GATEWAY)) {
+            FleetClient fleet = gatewayResources.addResource(new FleetClient(network, views, metrics.getRegistry()));
+            LOG.warn("This build has no gateway for {} on port {}", fleet, gatewayOptions.port());
+        }
+        LOG.info(
+                "Node {} has joined the cluster at {}",
+                config.getNodeId(),
+                config.toMember().getUrl());
+        agent.getFailure().join();
+    }
+
+    @Override
+    public void close() {
+        LOG.info("Node {} is shutting down", config.getNodeId());
+        resources.close();
+    }
+
+    private void lockDataDirectory() throws IOException {
+        Path directory = Files.createDirectories(config.getDataDirectory());
+        FileChannel lockFile = resources.addResource(
+                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        if (lockFile.tryLock() == null) {
+            throw new ConfigException("data_dir %s is in use by another process".formatted(directory));
+        }
+    }
+
+    /** The configuration wins over the view, so that a cluster whose seeds have new addresses can restart. */
+    private @Nullable String findPeerAddress(ViewStore views, int nodeId) {
+        String address = settings.getPeerAddressOverridesOrDefault(nodeId, null);
+        if (address == null) {
+            address = nodeId == config.getNodeId()
+                    ? settings.getAdvertisedPeerAddress()
+                    : settings.getSeedsOrDefault(nodeId, null);
+        }
+        return address != null
+                ? address
+                : views.get().findMember(nodeId).map(Member::getPeerAddress).orElse(null);
+    }
+
+    private ControlOptions createControlOptions() {
+        return new ControlOptions(
+                config.toMember(),
+                settings.getSeedsMap().keySet().stream().sorted().toList(),
+                settings.getInitialNodeCount(),
+                settings.getPolicy());
+    }
+
+    private GatewayOptions createGatewayOptions() throws IOException {
+        HostPort address = HostPort.parse(settings.getPublicAddress());
+        Path securityDirectory = config.getSecurityDirectory().orElse(null);
+        if (securityDirectory == null) {
+            return GatewayOptions.createPlaintext(address.host(), address.port());
+        }
+        TlsFiles tls = Credentials.getNodeTlsFiles(securityDirectory);
+        TokenTable tokens = Credentials.loadTokens(securityDirectory);
+        return new GatewayOptions(
+                address.host(),
+                address.port(),
+                new GatewayOptions.TlsFiles(tls.certificate(), tls.privateKey()),
+                token -> tokens.findAccessLevel(token)
+                        .map(level -> GatewayOptions.AccessLevel.valueOf(level.toUpperCase(Locale.ROOT))),
+                GatewayOptions.Limits.DEFAULT);
+    }
+}
