@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 
 /** The partitions of one node. Close the {@link ReplicaHost} first, so that the feeds have every applied entry. */
 public final class PartitionRole implements AutoCloseable {
-    private static final Duration FEED_FLUSH_INTERVAL = Duration.ofMillis(200);
+    
     private static final Duration EXPORT_CHECK_INTERVAL = Duration.ofSeconds(10);
     private static final Duration LOAD_TIMEOUT = Duration.ofMillis(200);
     private static final int SAMPLE_COUNT = 64;
@@ -37,7 +37,7 @@ public final class PartitionRole implements AutoCloseable {
     private final HostedPartition.Environment environment;
     private final Map<Integer, HostedPartition> partitions = new ConcurrentHashMap<>();
     private final ScheduledExecutorService proposalExecutor;
-    private final ScheduledExecutorService feedExecutor;
+    private final FeedMaintenance feeds;
     private final PartitionService service;
 
     public PartitionRole(
@@ -50,17 +50,15 @@ public final class PartitionRole implements AutoCloseable {
             MeterRegistry registry) {
         this.feedDirectory = dataDirectory.resolve("feed");
         this.host = host;
-        RemoteLeaders remotes = new RemoteLeaders(new Leaders(new Peers(channels), views));
+        Peers peers = new Peers(channels);
+RemoteLeaders remotes = new RemoteLeaders(new Leaders(peers, views));
         environment = new HostedPartition.Environment(observer, remotes, views, registry);
-        proposalExecutor = Tasks.createScheduler("proposal-batcher-" + nodeId);
-        feedExecutor = Tasks.createScheduler("feed-writer-" + nodeId);
+        proposalExecutor = Tasks.createScheduler("proposal-batcher");
+        feeds = new FeedMaintenance(nodeId, partitions.values(), peers, views);
         ExportCaptures exports = new ExportCaptures();
         service = new PartitionService(partitions, exports, proposalExecutor);
         Tasks.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeIdleExports);
-        Tasks.repeatTask(
-                feedExecutor,
-                FEED_FLUSH_INTERVAL,
-                () -> partitions.values().forEach(hosted -> hosted.getFeed().flushEntries()));
+        
     }
 
     public List<BindableService> getServices() {
@@ -109,8 +107,7 @@ public final class PartitionRole implements AutoCloseable {
     @Override
     public void close() {
         proposalExecutor.close();
-        feedExecutor.close();
-        partitions.values().forEach(hosted -> hosted.getFeed().closeFeed());
+        feeds.close();
     }
 
     private static PartitionLoad measureLoad(int partition, PartitionState state) {

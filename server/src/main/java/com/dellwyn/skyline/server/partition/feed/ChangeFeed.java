@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * The recent changes of one replica, on disk. Thread-safe. Only {@link #addEntry} is free of I/O.
  *
  * <p>The feed has gaps where the replica installed a snapshot or could not write. A segment never spans a gap, so a
- * read inside one is reported as missing, and the gateway asks another replica.
+ * read inside one is reported as missing, and the gateway asks another replica until {@link FeedRepair} has filled it.
  */
 public final class ChangeFeed {
     /** The applied updates of the log entry at {@code sequence}, whose predecessor is {@code previousSequence}. */
@@ -46,7 +47,8 @@ public final class ChangeFeed {
     private final AtomicInteger queuedRowCount = new AtomicInteger();
     private final NavigableMap<Long, FeedSegment> segments = new TreeMap<>();
     private @Nullable FeedSegment activeSegment;
-    private long activeSinceNanos;
+    private @Nullable FeedSegment copiedSegment;
+private long activeSinceNanos;
     private long writtenSequence;
     private long expiredSequence;
     private boolean isFailing;
@@ -135,9 +137,45 @@ public final class ChangeFeed {
                 LOG.warn("Cannot read the changes after sequence {} in {}", after, directory, exception);
             }
         }
-        return FeedPage.newBuilder()
-                .setCoverage(after < expiredSequence ? FeedPage.Coverage.EXPIRED : FeedPage.Coverage.MISSING)
-                .build();
+        FeedPage.Builder page = FeedPage.newBuilder()
+                .setCoverage(after < expiredSequence ? FeedPage.Coverage.EXPIRED : FeedPage.Coverage.MISSING);
+        Optional.ofNullable(segments.higherKey(after)).ifPresent(page::setResumeAfter);
+        return page.build();
+    }
+
+    /** Returns the start of the first gap in (after, limit], or {@code limit} if there is none. */
+    synchronized long findGap(long after, long limit) throws IOException {
+        flushEntries();
+        long position = Math.max(after, expiredSequence);
+        while (position < limit && !isClosed) {
+            Map.Entry<Long, FeedSegment> segment = segments.floorEntry(position);
+            if (segment == null) {
+                return position;
+            }
+            segment.getValue().buildIndex();
+            long end = Math.min(
+                    segment.getValue().getLastKnownSequence(), Objects.requireNonNullElse(segments.higherKey(position), limit));
+            if (end <= position) {
+                return position;
+            }
+            position = end;
+        }
+        return limit;
+    }
+
+    /** Stores another replica's {@code page}, which starts at the gap that {@link #findGap} returned as {@code after}. */
+    synchronized void fillGap(long after, FeedPage page) throws IOException {
+        if (isClosed) {
+            return;
+        }
+        if (copiedSegment == null
+                || copiedSegment.getLastKnownSequence() != after
+                || copiedSegment.getByteCount() >= SEGMENT_BYTES
+                || !copiedSegment.equals(Optional.ofNullable(segments.floorEntry(after)).map(Map.Entry::getValue).orElse(null))) {
+            copiedSegment = FeedSegment.createSegment(directory, after, nanoClock.getAsLong());
+            segments.put(after, copiedSegment);
+        }
+        copiedSegment.appendBlocks(FeedBlocks.wrapBlocks(page), nanoClock.getAsLong());
     }
 
     public synchronized void closeFeed() {

@@ -58,10 +58,14 @@ public final class FeedBlocks {
         return buffer.getLong(offset + SEQUENCE_OFFSET);
     }
 
+    static ByteBuffer wrapBlocks(FeedPage page) {
+        return page.getBlocks().asReadOnlyByteBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+    }
+
     /** Decodes a page whose blocks its replica has verified. */
     public static ChangesResponse decodePage(FeedPage page) {
         ChangesResponse.Builder response = ChangesResponse.newBuilder().setThrough(page.getThrough());
-        ByteBuffer buffer = page.getBlocks().asReadOnlyByteBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer buffer = wrapBlocks(page);
         while (buffer.hasRemaining()) {
             int start = buffer.position();
             int end = start + buffer.getInt(start);

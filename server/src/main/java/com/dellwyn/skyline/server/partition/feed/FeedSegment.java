@@ -76,20 +76,20 @@ final class FeedSegment {
     }
 
     void appendEntries(List<ChangeFeed.Entry> entries, long nowNanos) throws IOException {
-        int[] lengths = entries.stream()
-                .mapToInt(entry -> FeedBlocks.computeLength(entry.rows()))
-                .toArray();
-        ByteBuffer buffer = ByteBuffer.allocate(Arrays.stream(lengths).sum()).order(ByteOrder.LITTLE_ENDIAN);
+        int length = entries.stream().mapToInt(entry -> FeedBlocks.computeLength(entry.rows())).sum();
+ByteBuffer buffer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
         entries.forEach(entry -> FeedBlocks.writeBlock(buffer, entry.sequence(), entry.rows()));
-        buffer.flip();
+        appendBlocks(buffer.flip(), nowNanos);
+    }
+
+    /** Appends the little-endian blocks in {@code buffer}, which must be at position 0. */
+    void appendBlocks(ByteBuffer buffer, long nowNanos) throws IOException {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             while (buffer.hasRemaining()) {
                 channel.write(buffer, (long) getByteCount() + buffer.position());
             }
         }
-        for (int index = 0; index < lengths.length; index++) {
-            addToIndex(entries.get(index).sequence(), lengths[index]);
-        }
+        indexBlocks(buffer);
         needsSync = true;
         lastWriteNanos = nowNanos;
     }
@@ -132,20 +132,18 @@ final class FeedSegment {
         Files.deleteIfExists(file);
     }
 
-    private void buildIndex() throws IOException {
-        if (isIndexed) {
-            return;
+    void buildIndex() throws IOException {
+        if (!isIndexed) {
+            indexBlocks(readBytes(0, Math.toIntExact(Files.size(file))));
+            isIndexed = true;
         }
-        ByteBuffer buffer = readBytes(0, Math.toIntExact(Files.size(file)));
-        for (int length; (length = FeedBlocks.verifyBlock(buffer, getByteCount())) > 0; ) {
-            addToIndex(FeedBlocks.getSequence(buffer, getByteCount()), length);
-        }
-        isIndexed = true;
     }
 
-    private void addToIndex(long sequence, int length) {
-        sequences.add(sequence);
-        offsets.add(getByteCount() + length);
+    private void indexBlocks(ByteBuffer buffer) {
+        for (int offset = 0, length; (length = FeedBlocks.verifyBlock(buffer, offset)) > 0; offset += length) {
+            sequences.add(FeedBlocks.getSequence(buffer, offset));
+            offsets.add(getByteCount() + length);
+        }
     }
 
     private ByteBuffer readBytes(int offset, int length) throws IOException {

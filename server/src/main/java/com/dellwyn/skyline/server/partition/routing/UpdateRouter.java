@@ -52,7 +52,7 @@ public final class UpdateRouter implements AutoCloseable {
     private final Supplier<ClusterView> views;
     private final Leaders leaders;
     private final OwnerCache owners;
-    private final OwnerSearch search;
+    private final SearchQueue fallback;
     private final Counter redirectCounter;
     private final Counter resendCounter;
     private final long sessionId = new SecureRandom().nextLong();
@@ -70,7 +70,7 @@ public final class UpdateRouter implements AutoCloseable {
         this.views = views;
         this.leaders = leaders;
         this.owners = owners;
-        this.search = new OwnerSearch(peers, views);
+        this.fallback = new SearchQueue(new OwnerSearch(peers, views), executor, this::resumeAtOwner);
         redirectCounter = registry.counter("skyline.router.redirects");
         resendCounter = registry.counter("skyline.router.failed.attempts");
         registry.gauge("skyline.router.pending.updates", pendingUpdateCount);
@@ -147,7 +147,7 @@ public final class UpdateRouter implements AutoCloseable {
             }
             if (leaders.isUnreachable(partition)) {
                 leaders.reportDelay(partition);
-                searchOwners(outbox.abandonAll(), partition);
+                fallback.addTrucks(outbox.abandonAll(), partition);
                 continue;
             }
             int nodeId = leaders.getLeader(partition);
@@ -185,28 +185,9 @@ public final class UpdateRouter implements AutoCloseable {
                 .addTruck(truck);
     }
 
-    private void searchOwners(List<PendingTruck> trucks, int unreachablePartition) {
-        Status outage = Leaders.describeOutage(unreachablePartition);
-        trucks.stream().filter(truck -> truck.wasSearched).forEach(truck -> truck.failRemaining(outage));
-        List<PendingTruck> remaining =
-                trucks.stream().filter(truck -> !truck.isFinished()).toList();
-        if (remaining.isEmpty()) {
-            return;
-        }
-        search.findOwners(
-                remaining.stream().map(truck -> truck.id).toList(),
-                found -> Tasks.scheduleTask(executor, 0, () -> {
-                    for (PendingTruck truck : remaining) {
-                        truck.wasSearched = true;
-                        Ownership ownership = found.get(truck.id);
-                        if (ownership == null) {
-                            truck.failRemaining(outage);
-                        } else {
-                            routeToOwner(truck, ownership.getOwner(), null);
-                        }
-                    }
-                    pacer.requestFlush();
-                }));
+    private void resumeAtOwner(PendingTruck truck, int owner) {
+        routeToOwner(truck, owner, null);
+        pacer.requestFlush();
     }
 
     private void onReply(int nodeId, PendingBatch batch, BatchReply reply) {
@@ -280,10 +261,7 @@ public final class UpdateRouter implements AutoCloseable {
 
     private void retryAfterHandoff(PendingTruck truck, int partition) {
         long delayNanos = HANDOFF_RETRY_NANOS << Math.min(truck.handoffRetryCount++, MAX_HANDOFF_RETRY_DOUBLINGS);
-        Tasks.scheduleTask(executor, delayNanos, () -> {
-            routeToOwner(truck, partition, null);
-            pacer.requestFlush();
-        });
+        Tasks.scheduleTask(executor, delayNanos, () -> resumeAtOwner(truck, partition));
     }
 
     private Outbox getOutbox(int partition) {

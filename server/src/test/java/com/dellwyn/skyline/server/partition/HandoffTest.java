@@ -1,0 +1,135 @@
+package com.dellwyn.skyline.server.partition;
+
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.export.CapturedPartition;
+import com.dellwyn.skyline.server.partition.handoff.HandoffPlanner;
+import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
+import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
+import com.dellwyn.skyline.server.partition.handoff.RowCollector;
+import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.Operation;
+import com.dellwyn.skyline.server.proto.partition.Outcome;
+import com.dellwyn.skyline.server.proto.partition.Ownership;
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class HandoffTest {
+    private static final ByteString ID = ByteString.copyFromUtf8("T1");
+    private static final ClusterView VIEW = TestUpdates.createView(List.of(List.of(1), List.of(1)), 0);
+
+    private final SimulatedFleet fleet = new SimulatedFleet(2);
+    private final SimulatedPartition source = fleet.partitions.get(0);
+    private final SimulatedPartition target = fleet.partitions.get(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+    void newLeaderFinishesAHandoffThatCrashedAtAnyStep(int crashPoint) {
+        source.createTruck(ID, TestUpdates.getLongitude(1));
+        long createdSequence = source.state.getSequence();
+        List<CapturedPartition> before = fleet.capturePartitions();
+        fleet.crashCountdown = crashPoint;
+        assertThatThrownBy(() -> new HandoffProtocol(fleet.createLeader(0), fleet).moveTrucks(1, source.listRows()))
+                .isInstanceOf(StatusRuntimeException.class);
+        fleet.partitions.forEach(SimulatedPartition::restartFromSnapshot);
+
+        boolean isAdopted = crashPoint >= 3;
+        boolean isSettled = crashPoint == 7;
+        assertThat(updatePrice(source)).isIn(Outcome.IN_HANDOFF, Outcome.REDIRECTED);
+        assertThat(updatePrice(target)).isEqualTo(isSettled ? Outcome.APPLIED : isAdopted ? Outcome.IN_HANDOFF : Outcome.NOT_OWNER);
+        List<CapturedPartition> during = fleet.capturePartitions();
+        assertThat(SimulatedFleet.exportIds(during)).contains(List.of(ID));
+        assertThat(SimulatedFleet.exportIds(List.of(before.get(0), during.get(1))).isEmpty()).isEqualTo(isAdopted);
+
+        fleet.finishHandoffs(0);
+
+        assertThat(updatePrice(source)).isEqualTo(Outcome.REDIRECTED);
+        assertThat(updatePrice(target)).isEqualTo(Outcome.APPLIED);
+        assertThat(Rows.getVersion(target.frames.getLast().changes().get(ID))).isEqualTo(isSettled ? 3 : 2);
+        for (long first = createdSequence; first <= source.state.getSequence(); first++) {
+            for (long second = 0; second <= target.state.getSequence(); second++) {
+                fleet.assertCutIsConsistent(new long[] {first, second});
+            }
+        }
+    }
+
+    @Test
+    void targetWithoutAQuorumCausesNoFreeze() {
+        source.createTruck(ID, TestUpdates.getLongitude(1));
+        RemotePartitions unreachable = new RemotePartitions() {
+            @Override
+            public void requireQuorum(int partition) {
+                throw Status.UNAVAILABLE.asRuntimeException();
+            }
+
+            @Override
+            public long commitStep(int partition, Command.Builder step) {
+                throw Status.UNAVAILABLE.asRuntimeException();
+            }
+        };
+
+        assertThatThrownBy(() -> new HandoffProtocol(source, unreachable).moveTrucks(1, source.listRows()))
+                .isInstanceOf(StatusRuntimeException.class);
+
+        assertThat(updatePrice(source)).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void plannerKeepsATruckThatIsJustAcrossTheBorder() {
+        source.createTruck(ByteString.copyFromUtf8("inside"), -91.1);
+        source.createTruck(ByteString.copyFromUtf8("170 m across"), -90.998);
+        source.createTruck(ID, -90.98);
+
+        HandoffPlanner.Plan plan = new HandoffPlanner(source).planHandoff(VIEW, Set.of()).orElseThrow();
+
+        assertThat(plan.target()).isEqualTo(1);
+        assertThat(plan.trucks()).extracting(Ownership::getTruckId).containsExactly(ID);
+    }
+
+    @Test
+    void plannerLimitsABatchAndSkipsABusyTarget() {
+        IntStream.range(0, 600).forEach(index -> source.createTruck(ByteString.copyFromUtf8("T" + index), TestUpdates.getLongitude(1)));
+        HandoffPlanner planner = new HandoffPlanner(source);
+
+        assertThat(planner.planHandoff(VIEW, Set.of(1))).isEmpty();
+        assertThat(planner.planHandoff(VIEW, Set.of()).orElseThrow().trucks()).hasSize(500);
+    }
+
+    @Test
+    void tombstoneExpiresAtItsDirectoryAfter24HoursAndTheVersionContinues() {
+        SimulatedPartition directory = fleet.partitions.get(TruckIds.findDirectory(ID, 2));
+        RowCollector collector = new RowCollector(directory, fleet);
+        directory.createTruck(ID, 0);
+        directory.executeOperation(Operation.newBuilder().setTruckId(ID).addUpdates(FieldUpdate.newBuilder().setRemove(true)));
+
+        directory.nowMs = Duration.ofDays(1_000).toMillis();
+        directory.advanceAge(Duration.ofHours(24));
+        collector.expireTombstones(2);
+        assertThat(directory.listRows()).hasSize(1);
+
+        directory.advanceAge(Duration.ofMillis(1));
+        collector.expireTombstones(2);
+        assertThat(directory.listRows()).isEmpty();
+
+        directory.restartFromSnapshot();
+        directory.createTruck(ID, 0);
+        assertThat(Rows.getVersion(directory.frames.getLast().changes().get(ID))).isEqualTo(3);
+    }
+
+    private static Outcome updatePrice(SimulatedPartition partition) {
+        return partition.executeOperation(Operation.newBuilder().setTruckId(ID).addUpdates(FieldUpdate.newBuilder().setPrice(7)))
+                .getOutcomes(0);
+    }
+}

@@ -1,0 +1,175 @@
+package com.dellwyn.skyline.server.partition;
+
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.server.model.Messages;
+import com.dellwyn.skyline.server.partition.export.CapturedPartition;
+import com.dellwyn.skyline.server.partition.state.Formats;
+import com.dellwyn.skyline.server.partition.state.PartitionState;
+import com.dellwyn.skyline.server.partition.state.RowRange;
+import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.Snapshots;
+import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.dellwyn.skyline.server.proto.partition.Adopt;
+import com.dellwyn.skyline.server.proto.partition.BatchResult;
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.Freeze;
+import com.dellwyn.skyline.server.proto.partition.Grant;
+import com.dellwyn.skyline.server.proto.partition.Operation;
+import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class PartitionStateTest {
+    private static final ByteString ID = ByteString.copyFromUtf8("T1");
+
+    private final SimulatedPartition partition = new SimulatedPartition(0);
+
+    @Test
+    void resentBatchReturnsItsFirstResultAlsoAfterASnapshot() {
+        partition.createTruck(ID, 0);
+        BatchResult first = partition.executeBatch(createUnstampedBatch(1, 1));
+        partition.executeBatch(createUnstampedBatch(2, 1));
+        partition.restartFromSnapshot();
+
+        assertThat(partition.executeBatch(createUnstampedBatch(1, 1))).isEqualTo(first);
+        assertThat(Rows.getVersion(partition.frames.getLast().changes().get(ID))).isEqualTo(3);
+    }
+
+    @Test
+    void abandonedBatchIsNotExecutedLater() {
+        partition.createTruck(ID, 0);
+        partition.executeBatch(createUnstampedBatch(2, 2));
+
+        assertThat(partition.executeBatch(createUnstampedBatch(1, 1)).getOutcomesList()).isEmpty();
+        assertThat(Rows.getVersion(partition.frames.getLast().changes().get(ID))).isEqualTo(2);
+    }
+
+    @Test
+    void directoryPartitionOfAnIdNeverChanges() {
+        assertThat(TruckIds.computeHash(ByteString.copyFromUtf8("a")))
+                .isEqualTo(HashCommon.murmurHash3(0xaf63dc4c8601ec8cL));
+    }
+
+    @Test
+    void snapshotHoldsTheStateAtItsCaptureInBoundedChunks() {
+        PartitionState state = new PartitionState(0);
+        state.apply(1, createCreations(5_000, 1));
+        Supplier<List<byte[]>> capture = Snapshots.captureState(state);
+        RowRange expected = state.getTrucks().copyAll();
+        state.apply(2, createCreations(6_000, 2));
+
+        List<byte[]> chunks = capture.get();
+        RowRange restored = Snapshots.restoreState(0, chunks).getTrucks().copyAll();
+
+        assertThat(chunks).hasSizeGreaterThan(3).allMatch(chunk -> chunk.length < 1 << 20);
+        assertThat(restored.getSlotCount()).isEqualTo(5_000);
+        IntStream.range(0, 5_000).forEach(slot -> assertThat(restored.getRow(slot)).isEqualTo(expected.getRow(slot)));
+        assertThatThrownBy(() -> Snapshots.restoreState(0, chunks.subList(0, chunks.size() - 1)))
+                .hasMessageContaining("snapshot row count");
+    }
+
+    @Test
+    void newerFormatVersionIsRefused() {
+        byte[] entry = createCreations(1, 1).toBuilder().setFormatVersion(2).build().toByteArray();
+        byte[] header = SnapshotHeader.newBuilder().setFormatVersion(2).build().toByteArray();
+
+        assertThatThrownBy(() -> Formats.parseCommand(entry)).hasMessage("log entry has format_version 2, but this build reads 1");
+        assertThatThrownBy(() -> Snapshots.restoreState(0, List.of(header))).hasMessage("snapshot has format_version 2, but this build reads 1");
+    }
+
+    @Test
+    void corruptedEntryIsRefusedByTheParserOrAppliesWithoutFailure() {
+        Random random = new Random(1);
+        partition.createTruck(ID, 0);
+        partition.commitCommand(Command.newBuilder().setFreeze(Freeze.newBuilder().setTarget(1).addAllTrucks(partition.listRows())));
+        Command adopt = Command.newBuilder()
+                .setFormatVersion(Formats.VERSION)
+                .setAdopt(Adopt.newBuilder().setFreezeSequence(1).setTrucks(partition.state.getHandoffs().copyFrozenRows(1)))
+                .build();
+        int refusedCount = 0;
+        for (int round = 0; round < 20_000; round++) {
+            byte[] entry = corruptBytes((random.nextBoolean() ? adopt : createCreations(2, 1)).toByteArray(), random);
+            Command command;
+            try {
+                command = Formats.parseCommand(entry);
+            } catch (IllegalArgumentException exception) {
+                refusedCount++;
+                continue;
+            }
+            PartitionState state = new PartitionState(0);
+            state.apply(1, command);
+            assertIsUsable(Snapshots.restoreState(0, Snapshots.captureState(state).get()));
+        }
+        assertThat(refusedCount).isBetween(2_000, 19_000);
+    }
+
+    @Test
+    void corruptedSnapshotIsRefusedOrUsable() {
+        Random random = new Random(2);
+        partition.createTruck(ID, 0);
+        partition.executeOperation(Operation.newBuilder().setTruckId(ByteString.copyFromUtf8("T2")).setFirstOwner(1));
+        partition.commitCommand(Command.newBuilder().setFreeze(Freeze.newBuilder().setTarget(1).addAllTrucks(partition.listRows())));
+        int refusedCount = 0;
+        for (int round = 0; round < 20_000; round++) {
+            List<byte[]> chunks = new ArrayList<>(Snapshots.captureState(partition.state).get());
+            int index = random.nextInt(chunks.size());
+            chunks.set(index, corruptBytes(chunks.get(index), random));
+            PartitionState state;
+            try {
+                state = Snapshots.restoreState(0, chunks);
+            } catch (IllegalArgumentException exception) {
+                refusedCount++;
+                continue;
+            }
+            assertIsUsable(state);
+        }
+        assertThat(refusedCount).isBetween(2_000, 19_000);
+    }
+
+    private static void assertIsUsable(PartitionState state) {
+        RowRange rows = state.getTrucks().copyAll();
+        for (int slot = 0; slot < rows.getSlotCount(); slot++) {
+            assertThat(Messages.toTruck(rows.getRow(slot)).getFixesCount()).isLessThanOrEqualTo(TruckRecord.MAX_FIX_COUNT);
+        }
+        assertThat(new CapturedPartition(state).getSummary().getTruckCount()).isLessThanOrEqualTo(rows.getSlotCount());
+    }
+
+    private static byte[] corruptBytes(byte[] bytes, Random random) {
+        byte[] corrupted = random.nextInt(4) == 0 ? Arrays.copyOf(bytes, random.nextInt(1, bytes.length + 8)) : bytes;
+        for (int count = random.nextInt(1, 4); count > 0; count--) {
+            corrupted[random.nextInt(corrupted.length)] = (byte) random.nextInt();
+        }
+        return corrupted;
+    }
+
+    private static Command createCreations(int truckCount, int batchNumber) {
+        UpdateBatch.Builder batch = UpdateBatch.newBuilder().setNumber(batchNumber);
+        for (int index = 0; index < truckCount; index++) {
+            batch.addOperations(Operation.newBuilder()
+                    .setTruckId(ByteString.copyFromUtf8("T" + index))
+                    .setGrant(Grant.newBuilder().setEpoch(1))
+                    .addUpdates(TestUpdates.createStoredTruck(0).toBuilder().setFixes(TestUpdates.encodeFixes(1 + index % 32, 0))));
+        }
+        return Command.newBuilder().setFormatVersion(Formats.VERSION).setUpdates(UpdateBatches.newBuilder().addBatches(batch)).build();
+    }
+
+    private static UpdateBatch.Builder createUnstampedBatch(long number, long firstPendingNumber) {
+        return UpdateBatch.newBuilder()
+                .setSessionId(7)
+                .setNumber(number)
+                .setFirstPendingNumber(firstPendingNumber)
+                .addOperations(Operation.newBuilder().setTruckId(ID).addUpdates(FieldUpdate.newBuilder().setPrice(5)));
+    }
+}

@@ -1,0 +1,141 @@
+package com.dellwyn.skyline.server.partition;
+
+import com.dellwyn.skyline.server.partition.export.CapturedPartition;
+import com.dellwyn.skyline.server.partition.export.ExportCut;
+import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
+import com.dellwyn.skyline.server.partition.handoff.LedPartition;
+import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
+import com.dellwyn.skyline.server.partition.state.PartitionState;
+import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Partitions whose leaders' tasks can crash around any commit, and whose past commands can be delivered again. */
+final class SimulatedFleet implements RemotePartitions {
+    private record Delivery(SimulatedPartition target, Command command) {}
+
+    final List<SimulatedPartition> partitions;
+
+    /** The number of crash points that pass before the crash, or negative for none. Each commit has two. */
+    int crashCountdown = -1;
+
+    private final List<Delivery> deliveries = new ArrayList<>();
+
+    SimulatedFleet(int partitionCount) {
+        partitions = IntStream.range(0, partitionCount).mapToObj(SimulatedPartition::new).toList();
+    }
+
+    @Override
+    public void requireQuorum(int partition) {}
+
+    @Override
+    public long commitStep(int partition, Command.Builder step) {
+        deliveries.add(new Delivery(partitions.get(partition), step.build()));
+        passCrashPoint();
+        long sequence = partitions.get(partition).commitCommand(step);
+        passCrashPoint();
+        return sequence;
+    }
+
+    /** Returns {@code partition} as its leader's tasks see it, with crash points. */
+    LedPartition createLeader(int partition) {
+        return new LedPartition() {
+            @Override
+            public int getPartition() {
+                return partition;
+            }
+
+            @Override
+            public <T> T readState(Function<PartitionState, T> reader) {
+                return partitions.get(partition).readState(reader);
+            }
+
+            @Override
+            public long commitCommand(Command.Builder command) {
+                return commitStep(partition, command);
+            }
+        };
+    }
+
+    void finishHandoffs(int source) {
+        HandoffProtocol protocol = new HandoffProtocol(createLeader(source), this);
+        protocol.listUnsettledTargets().forEach(protocol::finishHandoff);
+    }
+
+    void redeliverCommand(Random random) {
+        if (!deliveries.isEmpty()) {
+            Delivery delivery = deliveries.get(random.nextInt(deliveries.size()));
+            delivery.target().commitCommand(delivery.command().toBuilder());
+        }
+    }
+
+    /** Checks that in the least closed cut above {@code sequences}, observers see each truck's highest version. */
+    void assertCutIsConsistent(long[] sequences) {
+        List<SimulatedPartition.Frame> frames = closeCut(sequences);
+        Map<ByteString, byte[]> expected = new HashMap<>();
+        frames.forEach(frame -> frame.changes().forEach((id, row) -> expected.merge(id, row, (left, right) -> {
+            assertThat(Rows.getVersion(left)).isNotEqualTo(Rows.getVersion(right));
+            return Rows.getVersion(left) > Rows.getVersion(right) ? left : right;
+        })));
+        expected.values().removeIf(row -> !Rows.isTruck(row));
+        Set<ByteString> observedIds = new HashSet<>();
+        frames.forEach(frame -> frame.trucks().forEach((id, row) -> {
+            assertThat(row).as("copy of %s", id.toStringUtf8()).isEqualTo(expected.get(id));
+            observedIds.add(id);
+        }));
+        assertThat(observedIds).isEqualTo(expected.keySet());
+    }
+
+    /** Returns the ids that an export of {@code captures} lists, or empty if they are not causally closed. */
+    static Optional<List<ByteString>> exportIds(List<CapturedPartition> captures) {
+        ExportCut cut = new ExportCut(captures.stream().map(CapturedPartition::getSummary).toList());
+        if (!cut.findLaggingPartitions().isEmpty()) {
+            return Optional.empty();
+        }
+        List<ByteString> ids = new ArrayList<>();
+        for (int partition = 0; partition < captures.size(); partition++) {
+            captures.get(partition)
+                    .readRows(ExportRowsRequest.newBuilder().addAllExcludedTargets(cut.listExcludedTargets(partition)).build())
+                    .getRowsList()
+                    .forEach(row -> ids.add(Rows.getId(row.toByteArray())));
+        }
+        assertThat(cut.countTrucks()).isEqualTo(ids.size());
+        return Optional.of(ids);
+    }
+
+    List<CapturedPartition> capturePartitions() {
+        return partitions.stream().map(partition -> new CapturedPartition(partition.state)).toList();
+    }
+
+    private List<SimulatedPartition.Frame> closeCut(long[] sequences) {
+        List<SimulatedPartition.Frame> frames = partitions.stream()
+                .map(partition -> partition.frames.stream()
+                        .filter(frame -> frame.sequence() >= sequences[partition.getPartition()])
+                        .findFirst()
+                        .orElseThrow())
+                .toList();
+        long[] required = sequences.clone();
+        frames.forEach(frame -> frame.dependencies().forEach((peer, sequence) -> required[peer] = Math.max(required[peer], sequence)));
+        return Arrays.equals(required, sequences) ? frames : closeCut(required);
+    }
+
+    private void passCrashPoint() {
+        if (crashCountdown-- == 0) {
+            throw Status.UNAVAILABLE.asRuntimeException();
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package com.dellwyn.skyline.server.partition.feed;
+
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.server.proto.partition.FeedPage;
+import io.grpc.Status;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ChangeFeedTest {
+    private final AtomicLong clockNanos = new AtomicLong();
+
+    @TempDir
+    private Path directory;
+
+    private ChangeFeed feed;
+
+    @BeforeEach
+    void openFeed() throws IOException {
+        feed = openFeed("first");
+    }
+
+    @Test
+    void pagesHoldEveryChangeOnceAndStopAtTheAppliedSequence() {
+        addEntries(feed, 0, 4_000);
+
+        assertThat(feed.readPage(0, 4_000).getThrough()).isLessThan(3_000);
+        assertThat(readSequences(feed, 0, 3_000)).isEqualTo(listSequences(0, 3_000));
+        assertThat(readSequences(feed, 101, 200)).isEqualTo(listSequences(100, 200));
+    }
+
+    @Test
+    void rangeThatASnapshotSkippedIsMissingAndEndsThePageBeforeIt() {
+        addEntries(feed, 0, 10);
+        addEntries(feed, 20, 30);
+
+        assertThat(feed.readPage(0, 30).getThrough()).isEqualTo(10);
+        assertThat(feed.readPage(10, 30).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+        assertThat(feed.readPage(19, 30).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+        assertThat(readSequences(feed, 20, 30)).isEqualTo(listSequences(20, 30));
+    }
+
+    @Test
+    void replayAfterARestartLeavesNoDuplicate() throws IOException {
+        addEntries(feed, 0, 20);
+        clockNanos.addAndGet(Duration.ofMinutes(2).toNanos());
+        addEntries(feed, 20, 30);
+        feed.closeFeed();
+
+        feed = openFeed("first");
+        addEntries(feed, 10, 40);
+
+        assertThat(readSequences(feed, 0, 40)).isEqualTo(listSequences(0, 40));
+    }
+
+    @Test
+    void corruptBlockIsNeverServed() throws IOException {
+        addEntries(feed, 0, 10);
+        Path file = directory.resolve("first").resolve("0" + FeedSegment.SUFFIX);
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file, bytes);
+
+        assertThat(feed.readPage(0, 10).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+        feed = openFeed("first");
+        assertThat(feed.readPage(0, 10).getThrough()).isEqualTo(4);
+        assertThat(feed.readPage(4, 10).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+    }
+
+    @Test
+    void changesExpireOnlyAfterTheRetention() {
+        addEntries(feed, 0, 10);
+        clockNanos.addAndGet(Duration.ofMinutes(10).toNanos());
+        addEntries(feed, 10, 20);
+        assertThat(readSequences(feed, 0, 20)).isEqualTo(listSequences(0, 20));
+
+        clockNanos.addAndGet(Duration.ofMinutes(2).toNanos());
+        assertThat(feed.readPage(0, 20).getCoverage()).isEqualTo(FeedPage.Coverage.EXPIRED);
+        assertThat(readSequences(feed, 10, 20)).isEqualTo(listSequences(10, 20));
+    }
+
+    @Test
+    void repairCopiesWhatOtherReplicasHaveAndRetriesAfterAFailure() throws IOException {
+        ChangeFeed second = openFeed("second");
+        ChangeFeed third = openFeed("third");
+        addEntries(second, 100, 3_000);
+        addEntries(third, 2_900, 5_000);
+        addEntries(feed, 200, 300);
+        addEntries(feed, 4_000, 5_000);
+        FeedRepair.Source unreachable = _ -> {
+            throw Status.UNAVAILABLE.asRuntimeException();
+        };
+        FeedRepair repair = new FeedRepair();
+
+        assertThat(repair.fillGaps(feed, 0, 5_000, List.of(unreachable, after -> third.readPage(after, 5_000)))).isZero();
+        assertThat(repair.fillGaps(feed, 0, 5_000, List.of(after -> second.readPage(after, 3_000)))).isEqualTo(5_000);
+
+        assertThat(readSequences(feed, 100, 5_000)).isEqualTo(listSequences(100, 5_000));
+        assertThat(feed.readPage(0, 5_000).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+    }
+
+    private ChangeFeed openFeed(String name) throws IOException {
+        return new ChangeFeed(directory.resolve(name), clockNanos::get);
+    }
+
+    /** Adds an entry with one change at each even sequence in (after, through]. */
+    private static void addEntries(ChangeFeed feed, long after, long through) {
+        byte[] row = Arrays.copyOf(TruckRecord.allocate(new byte[] {'T'}, new byte[0], 0, 0, TruckRecord.MAX_FIX_COUNT), 572);
+        for (long sequence : listSequences(after, through)) {
+            feed.addEntry(new ChangeFeed.Entry(sequence - 2, sequence, List.of(row)));
+        }
+        feed.syncEntries();
+    }
+
+    private static List<Long> listSequences(long after, long through) {
+        return LongStream.iterate(after + 2, sequence -> sequence <= through, sequence -> sequence + 2).boxed().toList();
+    }
+
+    private static List<Long> readSequences(ChangeFeed feed, long after, long appliedSequence) {
+        List<Long> sequences = new ArrayList<>();
+        for (long position = after; position < appliedSequence; ) {
+            FeedPage page = feed.readPage(position, appliedSequence);
+            assertThat(page.getCoverage()).as("coverage after %d", position).isEqualTo(FeedPage.Coverage.COVERED);
+            FeedBlocks.decodePage(page).getChangesList().forEach(change -> sequences.add(change.getSequence()));
+            position = page.getThrough();
+        }
+        return sequences;
+    }
+}

@@ -1,0 +1,31 @@
+package com.dellwyn.skyline.server.partition.state;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class RowTableTest {
+    @Test
+    void randomInsertionsAndRemovalsMatchAMap() {
+        Random random = new Random(1);
+        RowTable table = new RowTable();
+        Map<ByteString, Integer> expectedEpochs = new HashMap<>();
+        for (int step = 0; step < 200_000; step++) {
+            ByteString id = ByteString.copyFromUtf8("T" + random.nextInt(1 + step / 100));
+            int slot = table.findSlot(id);
+            assertThat(slot == RowTable.NO_SLOT ? null : (Integer) table.getEpoch(slot)).isEqualTo(expectedEpochs.get(id));
+            if (random.nextInt(3) == 0) {
+                table.removeRow(id);
+                expectedEpochs.remove(id);
+            } else {
+                table.putRow(id, Rows.createPointer(id, 0, 0), step);
+                expectedEpochs.put(id, step);
+            }
+        }
+        assertThat(table.getRowCount()).isEqualTo(expectedEpochs.size());
+        assertThat(table.getSlotCount()).isLessThanOrEqualTo(2_000);
+    }
+}
