@@ -41,7 +41,10 @@ final class FeedMaintenance implements AutoCloseable {
         this.partitions = partitions;
         this.peers = peers;
         this.views = views;
-        Tasks.repeatTask(writer, FLUSH_INTERVAL, () -> partitions.forEach(hosted -> hosted.getFeed().flushEntries()));
+        Tasks.repeatTask(
+                writer,
+                FLUSH_INTERVAL,
+                () -> partitions.forEach(hosted -> hosted.getFeed().flushEntries()));
         Tasks.repeatTask(repairer, REPAIR_INTERVAL, this::repairFeeds);
     }
 
@@ -63,7 +66,12 @@ final class FeedMaintenance implements AutoCloseable {
             }
             try {
                 checkedSequences.put(
-                        hosted, repair.fillGaps(hosted.getFeed(), checkedSequence, appliedSequence, listSources(hosted.getPartition())));
+                        hosted,
+                        repair.fillGaps(
+                                hosted.getFeed(),
+                                checkedSequence,
+                                appliedSequence,
+                                listSources(hosted.getPartition())));
             } catch (IOException exception) {
                 LOG.debug("Cannot repair the feed of partition {}", hosted.getPartition(), exception);
             }
@@ -74,7 +82,10 @@ final class FeedMaintenance implements AutoCloseable {
         return views.get().getReplicaNodeIds(partition).stream()
                 .filter(peerId -> peerId != nodeId)
                 .<FeedRepair.Source>map(peerId -> after -> peers.createBlockingStub(peerId, Lane.BULK, READ_TIMEOUT)
-                        .readFeed(FeedRequest.newBuilder().setPartition(partition).setAfter(after).build()))
+                        .readFeed(FeedRequest.newBuilder()
+                                .setPartition(partition)
+                                .setAfter(after)
+                                .build()))
                 .toList();
     }
 }

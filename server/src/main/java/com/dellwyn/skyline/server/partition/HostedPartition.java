@@ -19,6 +19,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOError;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -143,7 +144,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     @Override
     public Effects apply(long index, byte[] entry) {
-        Command command = Formats.parseCommand(entry);
+        Command command = parseOrStop(entry);
         long previousSequence = state.getSequence();
         Effects effects = state.apply(index, command);
         feed.addEntry(new ChangeFeed.Entry(previousSequence, index, effects.getUpdatedRows()));
@@ -199,6 +200,15 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             leaderTasks = null;
         }
         environment.observer().onLeadershipLost(partition);
+    }
+
+    /** A host skips an entry after an exception and stops the replica after an error. Other replicas may read this entry. */
+    private static Command parseOrStop(byte[] entry) {
+        try {
+            return Formats.parseCommand(entry);
+        } catch (IllegalArgumentException exception) {
+            throw new IOError(exception);
+        }
     }
 
     private static long readMonotonicMs() {

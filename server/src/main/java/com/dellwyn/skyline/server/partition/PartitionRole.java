@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 
 /** The partitions of one node. Close the {@link ReplicaHost} first, so that the feeds have every applied entry. */
 public final class PartitionRole implements AutoCloseable {
-    
+
     private static final Duration EXPORT_CHECK_INTERVAL = Duration.ofSeconds(10);
     private static final Duration LOAD_TIMEOUT = Duration.ofMillis(200);
     private static final int SAMPLE_COUNT = 64;
@@ -51,14 +51,13 @@ public final class PartitionRole implements AutoCloseable {
         this.feedDirectory = dataDirectory.resolve("feed");
         this.host = host;
         Peers peers = new Peers(channels);
-RemoteLeaders remotes = new RemoteLeaders(new Leaders(peers, views));
+        RemoteLeaders remotes = new RemoteLeaders(new Leaders(peers, views));
         environment = new HostedPartition.Environment(observer, remotes, views, registry);
         proposalExecutor = Tasks.createScheduler("proposal-batcher");
         feeds = new FeedMaintenance(nodeId, partitions.values(), peers, views);
         ExportCaptures exports = new ExportCaptures();
         service = new PartitionService(partitions, exports, proposalExecutor);
         Tasks.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeIdleExports);
-        
     }
 
     public List<BindableService> getServices() {

@@ -1,5 +1,12 @@
 package com.dellwyn.skyline.server.partition;
 
+import static com.dellwyn.skyline.server.partition.TestUpdates.createPosition;
+import static com.dellwyn.skyline.server.partition.TestUpdates.createPrice;
+import static com.dellwyn.skyline.server.partition.TestUpdates.createTruck;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
@@ -32,12 +39,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static com.dellwyn.skyline.server.partition.TestUpdates.createPosition;
-import static com.dellwyn.skyline.server.partition.TestUpdates.createPrice;
-import static com.dellwyn.skyline.server.partition.TestUpdates.createTruck;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 class FleetClientTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -59,30 +60,40 @@ class FleetClientTest {
     void updatesOfOneRequestApplyInOrderAndFailIndividually() {
         startCluster(REPLICATED);
 
-        List<UpdateResult> results = applyUpdates(gateway, Stream.of(
-                createPrice("A", 1).setObservedAtMs(5),
-                createTruck("A", 1).setObservedAtMs(10),
-                createPrice("A", -1),
-                createPrice("A", 3).setObservedAtMs(9),
-                createPrice("A", 4).setObservedAtMs(11).setEquipment("Reefer"),
-                Update.newBuilder().setTruckId("B").setRemove(true).setObservedAtMs(10),
-                createTruck("B", 2).setObservedAtMs(10),
-                createPosition("C", 0)));
+        List<UpdateResult> results = applyUpdates(
+                gateway,
+                Stream.of(
+                        createPrice("A", 1).setObservedAtMs(5),
+                        createTruck("A", 1).setObservedAtMs(10),
+                        createPrice("A", -1),
+                        createPrice("A", 3).setObservedAtMs(9),
+                        createPrice("A", 4).setObservedAtMs(11).setEquipment("Reefer"),
+                        Update.newBuilder().setTruckId("B").setRemove(true).setObservedAtMs(10),
+                        createTruck("B", 2).setObservedAtMs(10),
+                        createPosition("C", 0)));
 
         assertThat(results)
                 .extracting(result -> result.hasError() ? result.getError().getCode() : "" + result.getApplied())
-                .containsExactly("NOT_FOUND", "true", "INVALID_ARGUMENT", "false", "true", "true", "false", "NOT_FOUND");
+                .containsExactly(
+                        "NOT_FOUND", "true", "INVALID_ARGUMENT", "false", "true", "true", "false", "NOT_FOUND");
         GetTruckResponse read = cluster.createGateway().getTruck("A").join();
         assertThat(read.getTruck().getPricePerMile()).isEqualTo(4);
         assertThat(read.getTruck().getEquipment()).isEqualTo("reefer");
         assertThat(read.getVersion()).isEqualTo(2);
         assertThat(read.getPartition()).isEqualTo(1);
-        assertThat(gateway.confirmSequences().join()[1]).isGreaterThanOrEqualTo(results.get(4).getSequence());
+        assertThat(gateway.confirmSequences().join()[1])
+                .isGreaterThanOrEqualTo(results.get(4).getSequence());
         assertFails(gateway.getTruck("B"), Status.Code.NOT_FOUND);
         assertFails(gateway.getTruck("C"), Status.Code.NOT_FOUND);
-        assertFails(gateway.getChanges(ChangesRequest.newBuilder().setPartition(3).build()), Status.Code.INVALID_ARGUMENT);
-        assertFails(gateway.getChanges(ChangesRequest.newBuilder().setAfter(1_000_000).build()), Status.Code.OUT_OF_RANGE);
-        assertFails(gateway.applyUpdates(createRequest(IntStream.range(0, 10_001).mapToObj(_ -> createPrice("A", 1)))), Status.Code.INVALID_ARGUMENT);
+        assertFails(
+                gateway.getChanges(ChangesRequest.newBuilder().setPartition(3).build()), Status.Code.INVALID_ARGUMENT);
+        assertFails(
+                gateway.getChanges(
+                        ChangesRequest.newBuilder().setAfter(1_000_000).build()),
+                Status.Code.OUT_OF_RANGE);
+        assertFails(
+                gateway.applyUpdates(createRequest(IntStream.range(0, 10_001).mapToObj(_ -> createPrice("A", 1)))),
+                Status.Code.INVALID_ARGUMENT);
 
         assertAllApplied(applyUpdates(gateway, IntStream.range(0, 1_000).mapToObj(price -> createPrice("A", price))));
         assertThat(readChanges().get("A").subList(2, 1_002))
@@ -96,41 +107,52 @@ class FleetClientTest {
         List<FleetClient> gateways = List.of(gateway, cluster.createGateway(), cluster.createGateway());
 
         IntStream.range(0, PARTITION_COUNT)
-                .mapToObj(region -> gateways.get(region).applyUpdates(createRequest(listIds(300).map(id -> createTruck(id, region)))))
+                .mapToObj(region -> gateways.get(region)
+                        .applyUpdates(createRequest(listIds(300).map(id -> createTruck(id, region)))))
                 .toList()
                 .forEach(response -> assertAllApplied(response.join().getResultsList()));
         assertAllApplied(applyUpdates(gateway, listIds(300).map(id -> createPosition(id, 0))));
         cluster.shiftRegions(1);
         AtomicInteger roundCount = new AtomicInteger(4);
         await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(1)).until(() -> {
-            assertAllApplied(applyUpdates(gateways.get(roundCount.incrementAndGet() % 3), listIds(300).map(id -> createPrice(id, 1))));
-            assertThat(exportIds()).containsExactlyInAnyOrderElementsOf(listIds(300).toList());
-            return cluster.getLoads().stream().allMatch(load -> load.getTruckCount() == (load.getPartition() == 1 ? 300 : 0));
+            assertAllApplied(applyUpdates(
+                    gateways.get(roundCount.incrementAndGet() % 3), listIds(300).map(id -> createPrice(id, 1))));
+            assertThat(exportIds())
+                    .containsExactlyInAnyOrderElementsOf(listIds(300).toList());
+            return cluster.getLoads().stream()
+                    .allMatch(load -> load.getTruckCount() == (load.getPartition() == 1 ? 300 : 0));
         });
 
         assertVersionsAreConsecutive(300, roundCount.get());
-        assertThat(cluster.getLoads()).filteredOn(load -> load.getPartition() == 1).singleElement()
-                .satisfies(load -> assertThat(load.getSampleLatE7List()).hasSizeBetween(60, 68).containsOnly(390_000_000));
+        assertThat(cluster.getLoads())
+                .filteredOn(load -> load.getPartition() == 1)
+                .singleElement()
+                .satisfies(load -> assertThat(load.getSampleLatE7List())
+                        .hasSizeBetween(60, 68)
+                        .containsOnly(390_000_000));
     }
 
     @Test
     void unstampedUpdatesApplyOnceAndStayInTheFeedWhileEachNodeLosesItsDisk() throws Exception {
         startCluster(REPLICATED);
-        assertAllApplied(applyUpdates(gateway, listIds(50).map(id -> createTruck(id, id.hashCode() % PARTITION_COUNT))));
+        assertAllApplied(applyUpdates(
+                gateway, listIds(50).map(id -> createTruck(id, id.hashCode() % PARTITION_COUNT))));
         AtomicBoolean isStopped = new AtomicBoolean();
         CompletableFuture<List<UpdateResult>> writer = Tasks.startBlocking(() -> {
             List<UpdateResult> results = new ArrayList<>();
             for (int round = 1; !isStopped.get(); round++) {
                 int region = round % PARTITION_COUNT;
                 int sequenceNumber = round;
-                results.addAll(applyUpdates(gateway, listIds(50).map(id -> createPosition(id, region).setPricePerMile(sequenceNumber / 1000.0))));
+                results.addAll(applyUpdates(
+                        gateway,
+                        listIds(50).map(id -> createPosition(id, region).setPricePerMile(sequenceNumber / 1000.0))));
             }
             return results;
         });
 
         for (int nodeId = 1; nodeId <= 3; nodeId++) {
             cluster.stopNode(nodeId);
-            MoreFiles.deleteRecursively(cluster.getDataDirectory(nodeId), RecursiveDeleteOption.ALLOW_INSECURE);
+            MoreFiles.deleteRecursively(cluster.raft.getDataDirectory(nodeId), RecursiveDeleteOption.ALLOW_INSECURE);
             cluster.waitUntilAvailable();
             cluster.startNode(nodeId);
             cluster.waitUntilCaughtUp(nodeId);
@@ -140,26 +162,43 @@ class FleetClientTest {
         List<UpdateResult> results = writer.get();
         Map<String, List<Change>> changes = readChanges();
         assertThat(changes).hasSize(50);
-        changes.values().forEach(history -> assertThat(history.subList(1, history.size()))
-                .extracting(change -> change.getTruck().getPricePerMile())
-                .doesNotHaveDuplicates());
+        changes.values()
+                .forEach(history -> assertThat(history.subList(1, history.size()))
+                        .extracting(change -> change.getTruck().getPricePerMile())
+                        .doesNotHaveDuplicates());
         assertThat(results).anyMatch(UpdateResult::getApplied);
         for (int index = 0; index < results.size(); index++) {
             UpdateResult result = results.get(index);
             double price = (index / 50 + 1) / 1000.0;
-            assertThat(result.hasError()
-                            ? result.getError().getCode().equals("UNAVAILABLE")
-                            : changes.get(result.getTruckId()).stream()
-                                    .anyMatch(change -> change.getSequence() == result.getSequence() && change.getTruck().getPricePerMile() == price))
+            assertThat(
+                            result.hasError()
+                                    ? result.getError().getCode().equals("UNAVAILABLE")
+                                    : changes.get(result.getTruckId()).stream()
+                                            .anyMatch(change -> change.getSequence() == result.getSequence()
+                                                    && change.getTruck().getPricePerMile() == price))
                     .as("%s", result)
                     .isTrue();
         }
     }
 
     @Test
+    void updateThatWaitsAtAnIsolatedLeaderAppliesOnceAtItsSuccessor() {
+        startCluster(REPLICATED);
+        assertAllApplied(applyUpdates(gateway, Stream.of(createTruck("A", 0))));
+
+        cluster.raft.isolateNode(cluster.findLeader(0));
+        assertAllApplied(applyUpdates(gateway, Stream.of(createPrice("A", 1))));
+        cluster.raft.healLinks();
+        assertAllApplied(applyUpdates(gateway, Stream.of(createPrice("A", 2))));
+
+        assertVersionsAreConsecutive(1, 3);
+    }
+
+    @Test
     void otherRegionsWorkWhileOnePartitionHasNoMajority() {
         startCluster(List.of(List.of(1, 2, 3), List.of(3, 4, 5), List.of(3, 4, 5)));
-        assertAllApplied(applyUpdates(gateway, Stream.concat(listIds(30).map(id -> createTruck(id, 1)), Stream.of(createTruck("X", 0)))));
+        assertAllApplied(applyUpdates(
+                gateway, Stream.concat(listIds(30).map(id -> createTruck(id, 1)), Stream.of(createTruck("X", 0)))));
         String idWithLostDirectory = listIds(30)
                 .filter(id -> TruckIds.findDirectory(ByteString.copyFromUtf8(id), PARTITION_COUNT) == 0)
                 .findFirst()
@@ -175,11 +214,15 @@ class FleetClientTest {
 
         assertThat(read.join().getPartition()).isEqualTo(1);
         assertThat(refused.join().getResults(0).getError().getCode()).isEqualTo("UNAVAILABLE");
-        await().atMost(TIMEOUT).until(() -> gateway.confirmSequences().get(), sequences -> sequences[0] == -1 && sequences[1] > 0);
+        await().atMost(TIMEOUT)
+                .until(() -> gateway.confirmSequences().get(), sequences -> sequences[0] == -1 && sequences[1] > 0);
 
         cluster.startNode(1);
         cluster.startNode(2);
-        await().atMost(TIMEOUT).until(() -> applyUpdates(gateway, Stream.of(createPrice("X", 3))).getFirst().getApplied());
+        await().atMost(TIMEOUT)
+                .until(() -> applyUpdates(gateway, Stream.of(createPrice("X", 3)))
+                        .getFirst()
+                        .getApplied());
     }
 
     private void startCluster(List<List<Integer>> placement) {
@@ -191,7 +234,8 @@ class FleetClientTest {
         List<Long> expected = LongStream.rangeClosed(1, lastVersion).boxed().toList();
         assertThat(readChanges().values())
                 .hasSize(truckCount)
-                .allSatisfy(history -> assertThat(history).extracting(Change::getVersion).isEqualTo(expected));
+                .allSatisfy(history ->
+                        assertThat(history).extracting(Change::getVersion).isEqualTo(expected));
     }
 
     /** Returns the whole feed by truck id, in version order. */
@@ -199,18 +243,24 @@ class FleetClientTest {
         List<Change> changes = new ArrayList<>();
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             ChangesRequest.Builder request = ChangesRequest.newBuilder().setPartition(partition);
-            for (ChangesResponse page; (page = gateway.getChanges(request.build()).join()).getThrough() > request.getAfter(); ) {
+            ChangesResponse page = gateway.getChanges(request.build()).join();
+            while (page.getThrough() > request.getAfter()) {
                 changes.addAll(page.getChangesList());
-                request.setAfter(page.getThrough());
+                page = gateway.getChanges(request.setAfter(page.getThrough()).build())
+                        .join();
             }
         }
-        return changes.stream().sorted(Comparator.comparingLong(Change::getVersion)).collect(Collectors.groupingBy(Change::getTruckId));
+        return changes.stream()
+                .sorted(Comparator.comparingLong(Change::getVersion))
+                .collect(Collectors.groupingBy(Change::getTruckId));
     }
 
     private List<String> exportIds() {
         List<String> ids = new ArrayList<>();
         try (Fleet.Export export = gateway.openExport().join()) {
-            for (Optional<ExportPage> page; (page = export.readPage().join()).isPresent(); ) {
+            for (Optional<ExportPage> page = export.readPage().join();
+                    page.isPresent();
+                    page = export.readPage().join()) {
                 page.get().getTrucksList().forEach(truck -> ids.add(truck.getTruckId()));
             }
         }
@@ -222,7 +272,9 @@ class FleetClientTest {
     }
 
     private static UpdateRequest createRequest(Stream<Update.Builder> updates) {
-        return UpdateRequest.newBuilder().addAllUpdates(updates.map(Update.Builder::build).toList()).build();
+        return UpdateRequest.newBuilder()
+                .addAllUpdates(updates.map(Update.Builder::build).toList())
+                .build();
     }
 
     private static List<UpdateResult> applyUpdates(Fleet fleet, Stream<Update.Builder> updates) {
@@ -234,6 +286,8 @@ class FleetClientTest {
     }
 
     private static void assertFails(CompletableFuture<?> future, Status.Code expectedCode) {
-        assertThatThrownBy(future::join).satisfies(failure -> assertThat(Status.fromThrowable(failure).getCode()).isEqualTo(expectedCode));
+        assertThatThrownBy(future::join)
+                .satisfies(failure ->
+                        assertThat(Status.fromThrowable(failure).getCode()).isEqualTo(expectedCode));
     }
 }

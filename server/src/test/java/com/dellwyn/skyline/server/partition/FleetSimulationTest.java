@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
 import com.dellwyn.skyline.server.partition.handoff.RowCollector;
 import com.dellwyn.skyline.server.partition.state.Rows;
@@ -25,7 +27,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Interleaves updates, handoffs, crashes, repeated commands, snapshots and expiry, and compares with a model. */
 class FleetSimulationTest {
@@ -59,7 +60,8 @@ class FleetSimulationTest {
         }
         for (int index = 0; index < 200; index++) {
             fleet.assertCutIsConsistent(fleet.partitions.stream()
-                    .mapToLong(partition -> random.nextBoolean() ? 0 : random.nextLong(partition.state.getSequence() + 1))
+                    .mapToLong(
+                            partition -> random.nextBoolean() ? 0 : random.nextLong(partition.state.getSequence() + 1))
                     .toArray());
         }
         IntStream.range(0, PARTITION_COUNT).forEach(fleet::finishHandoffs);
@@ -72,14 +74,18 @@ class FleetSimulationTest {
     private void runRandomStep() {
         int partition = random.nextInt(PARTITION_COUNT);
         switch (random.nextInt(20)) {
-            case 0, 1, 2 -> messages.add(new Message(partition, selectId(), createUpdates(), false, Grant.getDefaultInstance()));
+            case 0, 1, 2 ->
+                messages.add(new Message(partition, selectId(), createUpdates(), false, Grant.getDefaultInstance()));
             case 3 -> runWithCrash(() -> moveRows(partition));
             case 4 -> runWithCrash(() -> fleet.finishHandoffs(partition));
             case 5 -> fleet.redeliverCommand(random);
             case 6 -> fleet.partitions.get(partition).restartFromSnapshot();
             case 7 -> runWithCrash(() -> collectRows(partition));
-            case 8 -> assertThat(SimulatedFleet.exportIds(fleet.capturePartitions()).orElseThrow())
-                    .containsExactlyInAnyOrderElementsOf(models.keySet().stream().filter(id -> getModel(id).exists()).toList());
+            case 8 ->
+                assertThat(SimulatedFleet.exportIds(fleet.capturePartitions()).orElseThrow())
+                        .containsExactlyInAnyOrderElementsOf(models.keySet().stream()
+                                .filter(id -> getModel(id).exists())
+                                .toList());
             case 9 -> {
                 if (!grantedMessages.isEmpty()) {
                     Message old = grantedMessages.get(random.nextInt(grantedMessages.size()));
@@ -95,7 +101,9 @@ class FleetSimulationTest {
     }
 
     private void moveRows(int source) {
-        List<Ownership> rows = fleet.partitions.get(source).listRows().stream().filter(_ -> random.nextBoolean()).toList();
+        List<Ownership> rows = fleet.partitions.get(source).listRows().stream()
+                .filter(_ -> random.nextBoolean())
+                .toList();
         new HandoffProtocol(fleet.createLeader(source), fleet)
                 .moveTrucks((source + random.nextInt(1, PARTITION_COUNT)) % PARTITION_COUNT, rows);
     }
@@ -120,7 +128,9 @@ class FleetSimulationTest {
     private void deliverMessage(Message message) {
         ByteString id = message.id();
         ModelTruck model = getModel(id);
-        if (fleet.partitions.stream().allMatch(partition -> partition.state.findOwnedTrucks(List.of(id)).isEmpty())) {
+        if (fleet.partitions.stream()
+                .allMatch(partition ->
+                        partition.state.findOwnedTrucks(List.of(id)).isEmpty())) {
             model.forgetTombstone();
         }
         Operation.Builder operation = Operation.newBuilder().setTruckId(id);
@@ -130,7 +140,9 @@ class FleetSimulationTest {
                         ? operation.setFirstOwner(random.nextInt(PARTITION_COUNT))
                         : operation.setGrant(message.grant()).addAllUpdates(message.updates()));
         switch (result.getOutcomes(0)) {
-            case NOT_OWNER -> messages.add(new Message(TruckIds.findDirectory(id, PARTITION_COUNT), id, message.updates(), true, message.grant()));
+            case NOT_OWNER ->
+                messages.add(new Message(
+                        TruckIds.findDirectory(id, PARTITION_COUNT), id, message.updates(), true, message.grant()));
             case IN_HANDOFF -> messages.add(message);
             case REDIRECTED -> {
                 Redirect redirect = result.getRedirects(0);
@@ -139,9 +151,12 @@ class FleetSimulationTest {
             }
             default -> {
                 assertThat(result.getOutcomesList())
-                        .isEqualTo(message.updates().stream().map(update -> model.applyUpdate(update, nowMs)).toList());
+                        .isEqualTo(message.updates().stream()
+                                .map(update -> model.applyUpdate(update, nowMs))
+                                .toList());
                 if (result.getOutcomesList().contains(Outcome.APPLIED)) {
-                    long version = Rows.getVersion(partition.frames.getLast().changes().get(id));
+                    long version =
+                            Rows.getVersion(partition.frames.getLast().changes().get(id));
                     assertThat(version).isGreaterThan(versions.getOrDefault(id, 0L));
                     versions.put(id, version);
                 }
@@ -150,10 +165,12 @@ class FleetSimulationTest {
     }
 
     private void assertReadMatchesModel(ByteString id) {
-        ReadTruckRequest.Builder request = ReadTruckRequest.newBuilder().setTruckId(id).setPartition(random.nextInt(PARTITION_COUNT));
+        ReadTruckRequest.Builder request =
+                ReadTruckRequest.newBuilder().setTruckId(id).setPartition(random.nextInt(PARTITION_COUNT));
         for (int hop = 0; ; hop++) {
             assertThat(hop).as("redirects").isLessThan(4 * PARTITION_COUNT);
-            ReadTruckResponse response = fleet.partitions.get(request.getPartition()).state.readTruck(request.build());
+            ReadTruckResponse response =
+                    fleet.partitions.get(request.getPartition()).state.readTruck(request.build());
             if (response.hasRow()) {
                 getModel(id).assertMatches(response.getRow().toByteArray());
                 return;
@@ -164,12 +181,17 @@ class FleetSimulationTest {
             }
             request.setDirectory(!response.hasRedirect())
                     .setGrant(response.getRedirect().getGrant())
-                    .setPartition(response.hasRedirect() ? response.getRedirect().getOwner() : TruckIds.findDirectory(id, PARTITION_COUNT));
+                    .setPartition(
+                            response.hasRedirect()
+                                    ? response.getRedirect().getOwner()
+                                    : TruckIds.findDirectory(id, PARTITION_COUNT));
         }
     }
 
     private List<FieldUpdate> createUpdates() {
-        return Stream.generate(() -> TestUpdates.createRandomUpdate(random, nowMs)).limit(random.nextInt(1, 4)).toList();
+        return Stream.generate(() -> TestUpdates.createRandomUpdate(random, nowMs))
+                .limit(random.nextInt(1, 4))
+                .toList();
     }
 
     private ByteString selectId() {

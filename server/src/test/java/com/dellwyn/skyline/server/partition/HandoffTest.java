@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.partition;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.handoff.HandoffPlanner;
@@ -23,8 +26,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class HandoffTest {
     private static final ByteString ID = ByteString.copyFromUtf8("T1");
@@ -48,10 +49,13 @@ class HandoffTest {
         boolean isAdopted = crashPoint >= 3;
         boolean isSettled = crashPoint == 7;
         assertThat(updatePrice(source)).isIn(Outcome.IN_HANDOFF, Outcome.REDIRECTED);
-        assertThat(updatePrice(target)).isEqualTo(isSettled ? Outcome.APPLIED : isAdopted ? Outcome.IN_HANDOFF : Outcome.NOT_OWNER);
+        assertThat(updatePrice(target))
+                .isEqualTo(isSettled ? Outcome.APPLIED : isAdopted ? Outcome.IN_HANDOFF : Outcome.NOT_OWNER);
         List<CapturedPartition> during = fleet.capturePartitions();
         assertThat(SimulatedFleet.exportIds(during)).contains(List.of(ID));
-        assertThat(SimulatedFleet.exportIds(List.of(before.get(0), during.get(1))).isEmpty()).isEqualTo(isAdopted);
+        assertThat(SimulatedFleet.exportIds(List.of(before.get(0), during.get(1)))
+                        .isEmpty())
+                .isEqualTo(isAdopted);
 
         fleet.finishHandoffs(0);
 
@@ -92,7 +96,8 @@ class HandoffTest {
         source.createTruck(ByteString.copyFromUtf8("170 m across"), -90.998);
         source.createTruck(ID, -90.98);
 
-        HandoffPlanner.Plan plan = new HandoffPlanner(source).planHandoff(VIEW, Set.of()).orElseThrow();
+        HandoffPlanner.Plan plan =
+                new HandoffPlanner(source).planHandoff(VIEW, Set.of()).orElseThrow();
 
         assertThat(plan.target()).isEqualTo(1);
         assertThat(plan.trucks()).extracting(Ownership::getTruckId).containsExactly(ID);
@@ -100,7 +105,9 @@ class HandoffTest {
 
     @Test
     void plannerLimitsABatchAndSkipsABusyTarget() {
-        IntStream.range(0, 600).forEach(index -> source.createTruck(ByteString.copyFromUtf8("T" + index), TestUpdates.getLongitude(1)));
+        IntStream.range(0, 600)
+                .forEach(
+                        index -> source.createTruck(ByteString.copyFromUtf8("T" + index), TestUpdates.getLongitude(1)));
         HandoffPlanner planner = new HandoffPlanner(source);
 
         assertThat(planner.planHandoff(VIEW, Set.of(1))).isEmpty();
@@ -112,7 +119,9 @@ class HandoffTest {
         SimulatedPartition directory = fleet.partitions.get(TruckIds.findDirectory(ID, 2));
         RowCollector collector = new RowCollector(directory, fleet);
         directory.createTruck(ID, 0);
-        directory.executeOperation(Operation.newBuilder().setTruckId(ID).addUpdates(FieldUpdate.newBuilder().setRemove(true)));
+        directory.executeOperation(Operation.newBuilder()
+                .setTruckId(ID)
+                .addUpdates(FieldUpdate.newBuilder().setRemove(true)));
 
         directory.nowMs = Duration.ofDays(1_000).toMillis();
         directory.advanceAge(Duration.ofHours(24));
@@ -125,11 +134,15 @@ class HandoffTest {
 
         directory.restartFromSnapshot();
         directory.createTruck(ID, 0);
-        assertThat(Rows.getVersion(directory.frames.getLast().changes().get(ID))).isEqualTo(3);
+        assertThat(Rows.getVersion(directory.frames.getLast().changes().get(ID)))
+                .isEqualTo(3);
     }
 
     private static Outcome updatePrice(SimulatedPartition partition) {
-        return partition.executeOperation(Operation.newBuilder().setTruckId(ID).addUpdates(FieldUpdate.newBuilder().setPrice(7)))
+        return partition
+                .executeOperation(Operation.newBuilder()
+                        .setTruckId(ID)
+                        .addUpdates(FieldUpdate.newBuilder().setPrice(7)))
                 .getOutcomes(0);
     }
 }

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
@@ -8,7 +10,6 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The update rules for one truck, written for clarity. */
 final class ModelTruck {

@@ -1,16 +1,12 @@
 package com.dellwyn.skyline.server.partition;
 
+import static org.awaitility.Awaitility.await;
+
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.peer.PeerNetwork;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
-import com.dellwyn.skyline.server.replication.RaftHost;
+import com.dellwyn.skyline.server.replication.RaftTestCluster;
 import com.dellwyn.skyline.server.replication.Replica;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,35 +16,34 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import static org.awaitility.Awaitility.await;
 
 /** Partition roles in one process, on real Raft hosts, disks and loopback connections. Node ids start at 1. */
 final class PartitionCluster implements AutoCloseable {
-    private record TestNode(PeerNetwork network, RaftHost host, PartitionRole role) {}
+    private static final int GATEWAY_NODE_ID = 99;
 
     private static final PartitionObserver NO_OBSERVER = new PartitionObserver() {
         @Override
-        public void onLeadershipAcquired(int partition, long term, long sequence, byte[][] records, Map<Integer, Long> dependencies) {}
+        public void onLeadershipAcquired(
+                int partition, long term, long sequence, byte[][] records, Map<Integer, Long> dependencies) {}
 
         @Override
-        public void onEntryApplied(int partition, long sequence, int[] slots, byte[][] records, Map<Integer, Long> dependencies) {}
+        public void onEntryApplied(
+                int partition, long sequence, int[] slots, byte[][] records, Map<Integer, Long> dependencies) {}
 
         @Override
         public void onLeadershipLost(int partition) {}
     };
 
-    private final Path directory;
+    final RaftTestCluster raft;
+
     private final List<List<Integer>> placement;
-    private final Map<Integer, String> addresses = new ConcurrentHashMap<>();
-    private final Map<Integer, TestNode> nodes = new ConcurrentHashMap<>();
-    private final PeerNetwork gatewayNetwork = new PeerNetwork("test", 99, addresses::get, null);
+    private final Map<Integer, PartitionRole> roles = new ConcurrentHashMap<>();
     private final List<FleetClient> gateways = new ArrayList<>();
     private volatile ClusterView view;
 
     /** {@code placement} lists the nodes of each partition. */
     PartitionCluster(Path directory, List<List<Integer>> placement) {
-        this.directory = directory;
+        this.raft = new RaftTestCluster(directory);
         this.placement = placement;
         shiftRegions(0);
         placement.stream().flatMap(List::stream).distinct().forEach(this::startNode);
@@ -63,7 +58,7 @@ final class PartitionCluster implements AutoCloseable {
 
     /** Returns a gateway with an empty cache. */
     FleetClient createGateway() {
-        gateways.add(new FleetClient(gatewayNetwork, () -> view, new SimpleMeterRegistry()));
+        gateways.add(new FleetClient(raft.getChannels(GATEWAY_NODE_ID), () -> view, new SimpleMeterRegistry()));
         return gateways.getLast();
     }
 
@@ -72,65 +67,58 @@ final class PartitionCluster implements AutoCloseable {
         view = TestUpdates.createView(placement, shift);
     }
 
-    Path getDataDirectory(int nodeId) {
-        return directory.resolve("node-" + nodeId);
-    }
-
     List<PartitionLoad> getLoads() {
-        return nodes.values().stream().flatMap(node -> node.role().getLoads().stream()).toList();
+        return roles.values().stream().flatMap(role -> role.getLoads().stream()).toList();
     }
 
     int findLeader(int partition) {
         return await().atMost(Duration.ofSeconds(60))
                 .until(
-                        () -> nodes.keySet().stream()
-                                .filter(nodeId -> nodes.get(nodeId).role().getLoads().stream().anyMatch(load -> load.getPartition() == partition))
+                        () -> roles.keySet().stream()
+                                .filter(nodeId -> roles.get(nodeId).getLoads().stream()
+                                        .anyMatch(load -> load.getPartition() == partition))
                                 .findFirst(),
                         Optional::isPresent)
                 .orElseThrow();
     }
 
     void waitUntilCaughtUp(int nodeId) {
-        await().atMost(Duration.ofSeconds(60)).until(() -> openReplicas(nodeId).stream().allMatch(Replica::isCaughtUp));
+        await().atMost(Duration.ofSeconds(60))
+                .until(() -> openReplicas(nodeId).stream().allMatch(Replica::isCaughtUp));
     }
 
     void startNode(int nodeId) {
-        MeterRegistry registry = new SimpleMeterRegistry();
-        PeerNetwork network = new PeerNetwork("test", nodeId, addresses::get, null);
-        RaftHost host = new RaftHost(nodeId, getDataDirectory(nodeId), network, registry);
-        PartitionRole role = new PartitionRole(nodeId, getDataDirectory(nodeId), host, network, () -> view, NO_OBSERVER, registry);
-        nodes.put(nodeId, new TestNode(network, host, role));
+        raft.startNode(nodeId, host -> {
+            roles.put(
+                    nodeId,
+                    new PartitionRole(
+                            nodeId,
+                            raft.getDataDirectory(nodeId),
+                            host,
+                            raft.getChannels(nodeId),
+                            () -> view,
+                            NO_OBSERVER,
+                            new SimpleMeterRegistry()));
+            return roles.get(nodeId).getServices();
+        });
         openReplicas(nodeId);
-        try {
-            int port = network.startServer(
-                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                    Stream.concat(host.getServices().stream(), role.getServices().stream()).toList());
-            addresses.put(nodeId, "127.0.0.1:" + port);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
     }
 
-    /** Closes the network first, so that pending calls break without a reply. */
     void stopNode(int nodeId) {
-        TestNode node = nodes.remove(nodeId);
-        addresses.remove(nodeId);
-        node.network().close();
-        node.host().close();
-        node.role().close();
+        raft.stopNode(nodeId);
+        roles.remove(nodeId).close();
     }
 
     @Override
     public void close() {
         gateways.forEach(FleetClient::close);
-        List.copyOf(nodes.keySet()).forEach(this::stopNode);
-        gatewayNetwork.close();
+        List.copyOf(roles.keySet()).forEach(this::stopNode);
     }
 
     private List<Replica<?>> openReplicas(int nodeId) {
         return IntStream.range(0, placement.size())
                 .filter(partition -> placement.get(partition).contains(nodeId))
-                .<Replica<?>>mapToObj(partition -> nodes.get(nodeId).role().openPartition(partition, placement.get(partition)))
+                .<Replica<?>>mapToObj(partition -> roles.get(nodeId).openPartition(partition, placement.get(partition)))
                 .toList();
     }
 }

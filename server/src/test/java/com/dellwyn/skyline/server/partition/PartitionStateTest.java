@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.partition;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.partition.export.CapturedPartition;
@@ -28,8 +31,6 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class PartitionStateTest {
     private static final ByteString ID = ByteString.copyFromUtf8("T1");
@@ -44,7 +45,8 @@ class PartitionStateTest {
         partition.restartFromSnapshot();
 
         assertThat(partition.executeBatch(createUnstampedBatch(1, 1))).isEqualTo(first);
-        assertThat(Rows.getVersion(partition.frames.getLast().changes().get(ID))).isEqualTo(3);
+        assertThat(Rows.getVersion(partition.frames.getLast().changes().get(ID)))
+                .isEqualTo(3);
     }
 
     @Test
@@ -52,8 +54,10 @@ class PartitionStateTest {
         partition.createTruck(ID, 0);
         partition.executeBatch(createUnstampedBatch(2, 2));
 
-        assertThat(partition.executeBatch(createUnstampedBatch(1, 1)).getOutcomesList()).isEmpty();
-        assertThat(Rows.getVersion(partition.frames.getLast().changes().get(ID))).isEqualTo(2);
+        assertThat(partition.executeBatch(createUnstampedBatch(1, 1)).getOutcomesList())
+                .isEmpty();
+        assertThat(Rows.getVersion(partition.frames.getLast().changes().get(ID)))
+                .isEqualTo(2);
     }
 
     @Test
@@ -75,28 +79,35 @@ class PartitionStateTest {
 
         assertThat(chunks).hasSizeGreaterThan(3).allMatch(chunk -> chunk.length < 1 << 20);
         assertThat(restored.getSlotCount()).isEqualTo(5_000);
-        IntStream.range(0, 5_000).forEach(slot -> assertThat(restored.getRow(slot)).isEqualTo(expected.getRow(slot)));
+        IntStream.range(0, 5_000)
+                .forEach(slot -> assertThat(restored.getRow(slot)).isEqualTo(expected.getRow(slot)));
         assertThatThrownBy(() -> Snapshots.restoreState(0, chunks.subList(0, chunks.size() - 1)))
                 .hasMessageContaining("snapshot row count");
     }
 
     @Test
     void newerFormatVersionIsRefused() {
-        byte[] entry = createCreations(1, 1).toBuilder().setFormatVersion(2).build().toByteArray();
+        byte[] entry =
+                createCreations(1, 1).toBuilder().setFormatVersion(2).build().toByteArray();
         byte[] header = SnapshotHeader.newBuilder().setFormatVersion(2).build().toByteArray();
 
-        assertThatThrownBy(() -> Formats.parseCommand(entry)).hasMessage("log entry has format_version 2, but this build reads 1");
-        assertThatThrownBy(() -> Snapshots.restoreState(0, List.of(header))).hasMessage("snapshot has format_version 2, but this build reads 1");
+        assertThatThrownBy(() -> Formats.parseCommand(entry))
+                .hasMessage("log entry has format_version 2, but this build reads 1");
+        assertThatThrownBy(() -> Snapshots.restoreState(0, List.of(header)))
+                .hasMessage("snapshot has format_version 2, but this build reads 1");
     }
 
     @Test
     void corruptedEntryIsRefusedByTheParserOrAppliesWithoutFailure() {
         Random random = new Random(1);
         partition.createTruck(ID, 0);
-        partition.commitCommand(Command.newBuilder().setFreeze(Freeze.newBuilder().setTarget(1).addAllTrucks(partition.listRows())));
+        partition.commitCommand(
+                Command.newBuilder().setFreeze(Freeze.newBuilder().setTarget(1).addAllTrucks(partition.listRows())));
         Command adopt = Command.newBuilder()
                 .setFormatVersion(Formats.VERSION)
-                .setAdopt(Adopt.newBuilder().setFreezeSequence(1).setTrucks(partition.state.getHandoffs().copyFrozenRows(1)))
+                .setAdopt(Adopt.newBuilder()
+                        .setFreezeSequence(1)
+                        .setTrucks(partition.state.getHandoffs().copyFrozenRows(1)))
                 .build();
         int refusedCount = 0;
         for (int round = 0; round < 20_000; round++) {
@@ -110,7 +121,8 @@ class PartitionStateTest {
             }
             PartitionState state = new PartitionState(0);
             state.apply(1, command);
-            assertIsUsable(Snapshots.restoreState(0, Snapshots.captureState(state).get()));
+            assertIsUsable(
+                    Snapshots.restoreState(0, Snapshots.captureState(state).get()));
         }
         assertThat(refusedCount).isBetween(2_000, 19_000);
     }
@@ -119,11 +131,14 @@ class PartitionStateTest {
     void corruptedSnapshotIsRefusedOrUsable() {
         Random random = new Random(2);
         partition.createTruck(ID, 0);
-        partition.executeOperation(Operation.newBuilder().setTruckId(ByteString.copyFromUtf8("T2")).setFirstOwner(1));
-        partition.commitCommand(Command.newBuilder().setFreeze(Freeze.newBuilder().setTarget(1).addAllTrucks(partition.listRows())));
+        partition.executeOperation(
+                Operation.newBuilder().setTruckId(ByteString.copyFromUtf8("T2")).setFirstOwner(1));
+        partition.commitCommand(
+                Command.newBuilder().setFreeze(Freeze.newBuilder().setTarget(1).addAllTrucks(partition.listRows())));
         int refusedCount = 0;
         for (int round = 0; round < 20_000; round++) {
-            List<byte[]> chunks = new ArrayList<>(Snapshots.captureState(partition.state).get());
+            List<byte[]> chunks =
+                    new ArrayList<>(Snapshots.captureState(partition.state).get());
             int index = random.nextInt(chunks.size());
             chunks.set(index, corruptBytes(chunks.get(index), random));
             PartitionState state;
@@ -141,7 +156,8 @@ class PartitionStateTest {
     private static void assertIsUsable(PartitionState state) {
         RowRange rows = state.getTrucks().copyAll();
         for (int slot = 0; slot < rows.getSlotCount(); slot++) {
-            assertThat(Messages.toTruck(rows.getRow(slot)).getFixesCount()).isLessThanOrEqualTo(TruckRecord.MAX_FIX_COUNT);
+            assertThat(Messages.toTruck(rows.getRow(slot)).getFixesCount())
+                    .isLessThanOrEqualTo(TruckRecord.MAX_FIX_COUNT);
         }
         assertThat(new CapturedPartition(state).getSummary().getTruckCount()).isLessThanOrEqualTo(rows.getSlotCount());
     }
@@ -160,9 +176,13 @@ class PartitionStateTest {
             batch.addOperations(Operation.newBuilder()
                     .setTruckId(ByteString.copyFromUtf8("T" + index))
                     .setGrant(Grant.newBuilder().setEpoch(1))
-                    .addUpdates(TestUpdates.createStoredTruck(0).toBuilder().setFixes(TestUpdates.encodeFixes(1 + index % 32, 0))));
+                    .addUpdates(TestUpdates.createStoredTruck(0).toBuilder()
+                            .setFixes(TestUpdates.encodeFixes(1 + index % 32, 0))));
         }
-        return Command.newBuilder().setFormatVersion(Formats.VERSION).setUpdates(UpdateBatches.newBuilder().addBatches(batch)).build();
+        return Command.newBuilder()
+                .setFormatVersion(Formats.VERSION)
+                .setUpdates(UpdateBatches.newBuilder().addBatches(batch))
+                .build();
     }
 
     private static UpdateBatch.Builder createUnstampedBatch(long number, long firstPendingNumber) {
@@ -170,6 +190,8 @@ class PartitionStateTest {
                 .setSessionId(7)
                 .setNumber(number)
                 .setFirstPendingNumber(firstPendingNumber)
-                .addOperations(Operation.newBuilder().setTruckId(ID).addUpdates(FieldUpdate.newBuilder().setPrice(5)));
+                .addOperations(Operation.newBuilder()
+                        .setTruckId(ID)
+                        .addUpdates(FieldUpdate.newBuilder().setPrice(5)));
     }
 }

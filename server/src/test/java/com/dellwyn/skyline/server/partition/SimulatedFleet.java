@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.export.ExportCut;
 import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
@@ -22,7 +24,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Partitions whose leaders' tasks can crash around any commit, and whose past commands can be delivered again. */
 final class SimulatedFleet implements RemotePartitions {
@@ -36,7 +37,9 @@ final class SimulatedFleet implements RemotePartitions {
     private final List<Delivery> deliveries = new ArrayList<>();
 
     SimulatedFleet(int partitionCount) {
-        partitions = IntStream.range(0, partitionCount).mapToObj(SimulatedPartition::new).toList();
+        partitions = IntStream.range(0, partitionCount)
+                .mapToObj(SimulatedPartition::new)
+                .toList();
     }
 
     @Override
@@ -87,10 +90,11 @@ final class SimulatedFleet implements RemotePartitions {
     void assertCutIsConsistent(long[] sequences) {
         List<SimulatedPartition.Frame> frames = closeCut(sequences);
         Map<ByteString, byte[]> expected = new HashMap<>();
-        frames.forEach(frame -> frame.changes().forEach((id, row) -> expected.merge(id, row, (left, right) -> {
-            assertThat(Rows.getVersion(left)).isNotEqualTo(Rows.getVersion(right));
-            return Rows.getVersion(left) > Rows.getVersion(right) ? left : right;
-        })));
+        frames.forEach(frame -> frame.changes()
+                .forEach((id, row) -> expected.merge(id, row, (left, right) -> {
+                    assertThat(Rows.getVersion(left)).isNotEqualTo(Rows.getVersion(right));
+                    return Rows.getVersion(left) > Rows.getVersion(right) ? left : right;
+                })));
         expected.values().removeIf(row -> !Rows.isTruck(row));
         Set<ByteString> observedIds = new HashSet<>();
         frames.forEach(frame -> frame.trucks().forEach((id, row) -> {
@@ -102,14 +106,17 @@ final class SimulatedFleet implements RemotePartitions {
 
     /** Returns the ids that an export of {@code captures} lists, or empty if they are not causally closed. */
     static Optional<List<ByteString>> exportIds(List<CapturedPartition> captures) {
-        ExportCut cut = new ExportCut(captures.stream().map(CapturedPartition::getSummary).toList());
+        ExportCut cut = new ExportCut(
+                captures.stream().map(CapturedPartition::getSummary).toList());
         if (!cut.findLaggingPartitions().isEmpty()) {
             return Optional.empty();
         }
         List<ByteString> ids = new ArrayList<>();
         for (int partition = 0; partition < captures.size(); partition++) {
             captures.get(partition)
-                    .readRows(ExportRowsRequest.newBuilder().addAllExcludedTargets(cut.listExcludedTargets(partition)).build())
+                    .readRows(ExportRowsRequest.newBuilder()
+                            .addAllExcludedTargets(cut.listExcludedTargets(partition))
+                            .build())
                     .getRowsList()
                     .forEach(row -> ids.add(Rows.getId(row.toByteArray())));
         }
@@ -118,7 +125,9 @@ final class SimulatedFleet implements RemotePartitions {
     }
 
     List<CapturedPartition> capturePartitions() {
-        return partitions.stream().map(partition -> new CapturedPartition(partition.state)).toList();
+        return partitions.stream()
+                .map(partition -> new CapturedPartition(partition.state))
+                .toList();
     }
 
     private List<SimulatedPartition.Frame> closeCut(long[] sequences) {
@@ -129,7 +138,8 @@ final class SimulatedFleet implements RemotePartitions {
                         .orElseThrow())
                 .toList();
         long[] required = sequences.clone();
-        frames.forEach(frame -> frame.dependencies().forEach((peer, sequence) -> required[peer] = Math.max(required[peer], sequence)));
+        frames.forEach(frame ->
+                frame.dependencies().forEach((peer, sequence) -> required[peer] = Math.max(required[peer], sequence)));
         return Arrays.equals(required, sequences) ? frames : closeCut(required);
     }
 

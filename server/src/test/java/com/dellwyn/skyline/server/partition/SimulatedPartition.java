@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
 import com.dellwyn.skyline.server.partition.state.Effects;
 import com.dellwyn.skyline.server.partition.state.Formats;
@@ -25,12 +27,15 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** One partition's state, applied synchronously, with the history that an observer and the feed would see. */
 final class SimulatedPartition implements LedPartition {
     /** The observer's trucks by id and its dependencies, with the newest change of each truck, after one entry. */
-    record Frame(long sequence, Map<ByteString, byte[]> trucks, Map<Integer, Long> dependencies, Map<ByteString, byte[]> changes) {}
+    record Frame(
+            long sequence,
+            Map<ByteString, byte[]> trucks,
+            Map<Integer, Long> dependencies,
+            Map<ByteString, byte[]> changes) {}
 
     final List<Frame> frames = new ArrayList<>(List.of(new Frame(0, Map.of(), Map.of(), Map.of())));
     PartitionState state;
@@ -61,7 +66,10 @@ final class SimulatedPartition implements LedPartition {
     }
 
     Effects applyCommand(Command.Builder command) {
-        byte[] entry = command.setFormatVersion(Formats.VERSION).setTimeMs(nowMs).build().toByteArray();
+        byte[] entry = command.setFormatVersion(Formats.VERSION)
+                .setTimeMs(nowMs)
+                .build()
+                .toByteArray();
         // Raft's own entries leave gaps between the indices of commands.
         Effects effects = state.apply(state.getSequence() + 2, Formats.parseCommand(entry));
         int[] slots = effects.copySlots();
@@ -82,11 +90,15 @@ final class SimulatedPartition implements LedPartition {
 
     BatchResult executeOperation(Operation.Builder operation) {
         batchNumber++;
-        return executeBatch(UpdateBatch.newBuilder().setNumber(batchNumber).setFirstPendingNumber(batchNumber).addOperations(operation));
+        return executeBatch(UpdateBatch.newBuilder()
+                .setNumber(batchNumber)
+                .setFirstPendingNumber(batchNumber)
+                .addOperations(operation));
     }
 
     BatchResult executeBatch(UpdateBatch.Builder batch) {
-        return applyCommand(Command.newBuilder().setUpdates(UpdateBatches.newBuilder().addBatches(batch)))
+        return applyCommand(Command.newBuilder()
+                        .setUpdates(UpdateBatches.newBuilder().addBatches(batch)))
                 .getBatchResults()
                 .getFirst();
     }
@@ -94,13 +106,17 @@ final class SimulatedPartition implements LedPartition {
     /** Registers and creates a truck, with this partition as its directory and owner. */
     void createTruck(ByteString id, double longitude) {
         Operation.Builder operation = Operation.newBuilder().setTruckId(id);
-        Grant grant = executeOperation(operation.clone().setFirstOwner(partition)).getRedirects(0).getGrant();
-        assertThat(executeOperation(operation.setGrant(grant).addUpdates(TestUpdates.createStoredTruck(longitude))).getOutcomesList())
+        Grant grant = executeOperation(operation.clone().setFirstOwner(partition))
+                .getRedirects(0)
+                .getGrant();
+        assertThat(executeOperation(operation.setGrant(grant).addUpdates(TestUpdates.createStoredTruck(longitude)))
+                        .getOutcomesList())
                 .containsExactly(Outcome.APPLIED);
     }
 
     void advanceAge(Duration duration) {
-        applyCommand(Command.newBuilder().setElapsedMs(duration.toMillis()).setUpdates(UpdateBatches.getDefaultInstance()));
+        applyCommand(
+                Command.newBuilder().setElapsedMs(duration.toMillis()).setUpdates(UpdateBatches.getDefaultInstance()));
     }
 
     /** Replaces the state with its own snapshot, and restarts the observer as a new leader does. */

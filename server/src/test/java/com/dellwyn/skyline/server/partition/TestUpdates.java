@@ -28,22 +28,31 @@ public final class TestUpdates {
     /** Returns a view whose regions are strips of about 5 degrees of longitude, eastwards from 96 W at latitude 39. */
     public static ClusterView createView(List<List<Integer>> placement, int regionShift) {
         double[] borders = IntStream.range(1, placement.size())
-                .mapToDouble(region -> FacePoint.fromE7(390_000_000, (-96 + 5 * region) * 10_000_000).u())
+                .mapToDouble(region -> FacePoint.fromE7(390_000_000, (-96 + 5 * region) * 10_000_000)
+                        .u())
                 .toArray();
         return (ClusterView) java.lang.reflect.Proxy.newProxyInstance(
-                ClusterView.class.getClassLoader(), new Class<?>[] {ClusterView.class}, (_, method, arguments) -> switch (method.getName()) {
+                ClusterView.class.getClassLoader(),
+                new Class<?>[] {ClusterView.class},
+                (_, method, arguments) -> switch (method.getName()) {
                     case "getPartitionCount" -> placement.size();
                     case "getReplicaNodeIds" -> placement.get((int) arguments[0]);
                     case "findRegion" -> {
                         double u = ((FacePoint) arguments[0]).u();
-                        yield ((int) Arrays.stream(borders).filter(border -> border <= u).count() + regionShift) % placement.size();
+                        yield ((int) Arrays.stream(borders)
+                                                .filter(border -> border <= u)
+                                                .count()
+                                        + regionShift)
+                                % placement.size();
                     }
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
     }
 
     public static Update.Builder createPosition(String truckId, int region) {
-        return Update.newBuilder().setTruckId(truckId).addFixes(Fix.newBuilder().setLat(39).setLon(getLongitude(region)));
+        return Update.newBuilder()
+                .setTruckId(truckId)
+                .addFixes(Fix.newBuilder().setLat(39).setLon(getLongitude(region)));
     }
 
     public static Update.Builder createTruck(String truckId, int region) {
@@ -63,7 +72,12 @@ public final class TestUpdates {
     }
 
     public static FieldUpdate createStoredTruck(double longitude) {
-        return FieldUpdate.newBuilder().setPrice(1).setRating(2).setHours(3).setFixes(encodeFixes(1, longitude)).build();
+        return FieldUpdate.newBuilder()
+                .setPrice(1)
+                .setRating(2)
+                .setHours(3)
+                .setFixes(encodeFixes(1, longitude))
+                .build();
     }
 
     /** Returns a valid update. Its time, if it has one, is close to {@code nowMs}, so that ties are common. */

@@ -48,7 +48,7 @@ public final class ChangeFeed {
     private final NavigableMap<Long, FeedSegment> segments = new TreeMap<>();
     private @Nullable FeedSegment activeSegment;
     private @Nullable FeedSegment copiedSegment;
-private long activeSinceNanos;
+    private long activeSinceNanos;
     private long writtenSequence;
     private long expiredSequence;
     private boolean isFailing;
@@ -154,7 +154,8 @@ private long activeSinceNanos;
             }
             segment.getValue().buildIndex();
             long end = Math.min(
-                    segment.getValue().getLastKnownSequence(), Objects.requireNonNullElse(segments.higherKey(position), limit));
+                    segment.getValue().getLastKnownSequence(),
+                    Objects.requireNonNullElse(segments.higherKey(position), limit));
             if (end <= position) {
                 return position;
             }
@@ -171,7 +172,9 @@ private long activeSinceNanos;
         if (copiedSegment == null
                 || copiedSegment.getLastKnownSequence() != after
                 || copiedSegment.getByteCount() >= SEGMENT_BYTES
-                || !copiedSegment.equals(Optional.ofNullable(segments.floorEntry(after)).map(Map.Entry::getValue).orElse(null))) {
+                || !copiedSegment.equals(Optional.ofNullable(segments.floorEntry(after))
+                        .map(Map.Entry::getValue)
+                        .orElse(null))) {
             copiedSegment = FeedSegment.createSegment(directory, after, nanoClock.getAsLong());
             segments.put(after, copiedSegment);
         }

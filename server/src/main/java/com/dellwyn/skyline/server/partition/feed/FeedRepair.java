@@ -41,7 +41,8 @@ public final class FeedRepair {
                 if (!page.getBlocks().isEmpty()) {
                     byteLimiter.acquire(page.getBlocks().size());
                     feed.fillGap(gap, page);
-                    next = page.getThrough();
+                    // A later segment may hide the end of the page, and be followed by another gap.
+                    next = gap + 1;
                     hasFailure = false;
                     break;
                 }

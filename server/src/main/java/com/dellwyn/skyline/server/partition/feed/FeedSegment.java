@@ -52,7 +52,7 @@ final class FeedSegment {
         return new FeedSegment(file, startSequence, true, nowNanos);
     }
 
-    /** Reads nothing until the first page is requested, so a restart does not scan the whole feed. */
+    /** Defers reading the file to {@link #buildIndex}, so that a restart does not wait for it. */
     static FeedSegment openSegment(Path file, long nowNanos) {
         long startSequence = Long.parseLong(file.getFileName().toString().replace(SUFFIX, ""));
         return new FeedSegment(file, startSequence, false, nowNanos);
@@ -76,8 +76,10 @@ final class FeedSegment {
     }
 
     void appendEntries(List<ChangeFeed.Entry> entries, long nowNanos) throws IOException {
-        int length = entries.stream().mapToInt(entry -> FeedBlocks.computeLength(entry.rows())).sum();
-ByteBuffer buffer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+        int length = entries.stream()
+                .mapToInt(entry -> FeedBlocks.computeLength(entry.rows()))
+                .sum();
+        ByteBuffer buffer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
         entries.forEach(entry -> FeedBlocks.writeBlock(buffer, entry.sequence(), entry.rows()));
         appendBlocks(buffer.flip(), nowNanos);
     }

@@ -24,6 +24,9 @@ public final class Directory {
     /** The least time, on the partition's age, for which a tombstone is kept. */
     public static final long TOMBSTONE_RETENTION_MS = Duration.ofHours(24).toMillis();
 
+    /** The stored age that marks the pointer of a registration. Its owner may not have created the truck. */
+    private static final long REGISTRATION_AGE_MS = Long.MAX_VALUE;
+
     private final int partition;
     private final RowTable trucks;
     private final RowTable pointers;
@@ -52,7 +55,7 @@ public final class Directory {
     }
 
     Redirect registerOwner(ByteString id, int owner, Effects effects) {
-        pointers.putRow(id, Rows.createPointer(id, owner, effects.ageMs), epochFloor + 1);
+        pointers.putRow(id, Rows.createPointer(id, owner, REGISTRATION_AGE_MS), epochFloor + 1);
         return createGrant(owner, epochFloor + 1, effects.sequence);
     }
 
@@ -67,12 +70,19 @@ public final class Directory {
                 || (pointers.getEpoch(slot) == grant.getEpoch() && Rows.getOwner(pointers.getRow(slot)) == partition);
     }
 
-    /** Returns the other partition that the pointer of {@code id} names, without a grant, or null. */
+    /**
+     * Returns a partition that has owned {@code id} since this one, without a grant, or null. The epochs along such
+     * pointers rise, so they form no cycle. A registration is not followed: its owner may have an older pointer.
+     */
     @Nullable
     Redirect findForwarding(ByteString id) {
         int slot = pointers.findSlot(id);
-        int owner = slot == RowTable.NO_SLOT ? partition : Rows.getOwner(pointers.getRow(slot));
-        return owner == partition ? null : Redirect.newBuilder().setOwner(owner).build();
+        if (slot == RowTable.NO_SLOT || Rows.getStoredAgeMs(pointers.getRow(slot)) == REGISTRATION_AGE_MS) {
+            return null;
+        }
+        return Redirect.newBuilder()
+                .setOwner(Rows.getOwner(pointers.getRow(slot)))
+                .build();
     }
 
     void applyRelocate(Relocate relocate, Effects effects) {

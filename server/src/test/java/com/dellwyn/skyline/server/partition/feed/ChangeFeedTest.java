@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition.feed;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import io.grpc.Status;
@@ -15,7 +17,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ChangeFeedTest {
     private final AtomicLong clockNanos = new AtomicLong();
@@ -102,8 +103,10 @@ class ChangeFeedTest {
         };
         FeedRepair repair = new FeedRepair();
 
-        assertThat(repair.fillGaps(feed, 0, 5_000, List.of(unreachable, after -> third.readPage(after, 5_000)))).isZero();
-        assertThat(repair.fillGaps(feed, 0, 5_000, List.of(after -> second.readPage(after, 3_000)))).isEqualTo(5_000);
+        assertThat(repair.fillGaps(feed, 0, 5_000, List.of(unreachable, after -> third.readPage(after, 5_000))))
+                .isZero();
+        assertThat(repair.fillGaps(feed, 0, 5_000, List.of(after -> second.readPage(after, 3_000))))
+                .isEqualTo(5_000);
 
         assertThat(readSequences(feed, 100, 5_000)).isEqualTo(listSequences(100, 5_000));
         assertThat(feed.readPage(0, 5_000).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
@@ -115,7 +118,8 @@ class ChangeFeedTest {
 
     /** Adds an entry with one change at each even sequence in (after, through]. */
     private static void addEntries(ChangeFeed feed, long after, long through) {
-        byte[] row = Arrays.copyOf(TruckRecord.allocate(new byte[] {'T'}, new byte[0], 0, 0, TruckRecord.MAX_FIX_COUNT), 572);
+        byte[] row = Arrays.copyOf(
+                TruckRecord.allocate(new byte[] {'T'}, new byte[0], 0, 0, TruckRecord.MAX_FIX_COUNT), 572);
         for (long sequence : listSequences(after, through)) {
             feed.addEntry(new ChangeFeed.Entry(sequence - 2, sequence, List.of(row)));
         }
@@ -123,7 +127,9 @@ class ChangeFeedTest {
     }
 
     private static List<Long> listSequences(long after, long through) {
-        return LongStream.iterate(after + 2, sequence -> sequence <= through, sequence -> sequence + 2).boxed().toList();
+        return LongStream.iterate(after + 2, sequence -> sequence <= through, sequence -> sequence + 2)
+                .boxed()
+                .toList();
     }
 
     private static List<Long> readSequences(ChangeFeed feed, long after, long appliedSequence) {

@@ -1,11 +1,12 @@
 package com.dellwyn.skyline.server.partition.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RowTableTest {
     @Test
@@ -16,7 +17,8 @@ class RowTableTest {
         for (int step = 0; step < 200_000; step++) {
             ByteString id = ByteString.copyFromUtf8("T" + random.nextInt(1 + step / 100));
             int slot = table.findSlot(id);
-            assertThat(slot == RowTable.NO_SLOT ? null : (Integer) table.getEpoch(slot)).isEqualTo(expectedEpochs.get(id));
+            assertThat(slot == RowTable.NO_SLOT ? null : (Integer) table.getEpoch(slot))
+                    .isEqualTo(expectedEpochs.get(id));
             if (random.nextInt(3) == 0) {
                 table.removeRow(id);
                 expectedEpochs.remove(id);
