@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.bench.OwnedCluster;
 import com.dellwyn.skyline.bench.workload.FleetGenerator;
 import com.dellwyn.skyline.bench.workload.QueryGenerator;
 import com.dellwyn.skyline.bench.workload.Variant;
@@ -73,7 +74,7 @@ final class DemoCommand implements Callable<Integer> {
         }
         PrintWriter out = spec.commandLine().getOut();
         out.printf("Starting %d nodes with %d partitions, 3 replicas each...%n", NODE_COUNT, PARTITION_COUNT);
-        try (var cluster = new TemporaryCluster(NODE_COUNT, PARTITION_COUNT, basePort)) {
+        try (var cluster = new OwnedCluster(null, NODE_COUNT, PARTITION_COUNT, basePort)) {
             try {
                 runDemo(cluster.startNodes(), out);
             } catch (RuntimeException e) {

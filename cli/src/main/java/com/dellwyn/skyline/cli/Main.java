@@ -2,6 +2,7 @@ package com.dellwyn.skyline.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dellwyn.skyline.bench.BenchCommand;
 import com.dellwyn.skyline.cli.output.Terminal;
 import com.dellwyn.skyline.server.launch.LaunchException;
 import com.dellwyn.skyline.server.node.ConfigException;
@@ -44,6 +45,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             StatusCommand.class,
             DrainCommand.class,
             CredentialsCommand.class,
+            BenchCommand.class,
             HelpCommand.class
         })
 public final class Main {
