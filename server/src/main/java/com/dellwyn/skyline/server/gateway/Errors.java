@@ -1,0 +1,127 @@
+package com.dellwyn.skyline.server.gateway;
+
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.server.gateway.json.JsonWriter;
+import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.ContentTooLargeException;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import com.linecorp.armeria.common.stream.ClosedStreamException;
+import com.linecorp.armeria.server.HttpResponseException;
+import com.linecorp.armeria.server.HttpStatusException;
+import com.linecorp.armeria.server.ServerErrorHandler;
+import com.linecorp.armeria.server.ServiceConfig;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Converts failures to gRPC statuses, and gives every failed HTTP request a JSON body. */
+final class Errors implements ServerErrorHandler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Errors.class);
+
+    private final int maxRequestBytes;
+
+    Errors(int maxRequestBytes) {
+        this.maxRequestBytes = maxRequestBytes;
+    }
+
+    static Status convertToStatus(Throwable failure) {
+        return switch (failure) {
+            case CompletionException e when e.getCause() != null -> convertToStatus(e.getCause());
+            case StatusRuntimeException e -> e.getStatus();
+            case TimeoutException _, com.linecorp.armeria.common.TimeoutException _ ->
+                Status.DEADLINE_EXCEEDED.withDescription("the request timed out");
+            case CancellationException _, ClosedStreamException _ -> Status.CANCELLED;
+            default -> {
+                LOGGER.error("A request failed", failure);
+                yield Status.INTERNAL.withDescription("the request failed; the gateway's log has the cause");
+            }
+        };
+    }
+
+    static Error convertToError(Status status) {
+        return Error.newBuilder()
+                .setCode(status.getCode().name())
+                .setMessage(Objects.requireNonNullElse(status.getDescription(), ""))
+                .build();
+    }
+
+    static AggregatedHttpResponse createResponse(Status status) {
+        return createResponse(convertToHttpStatus(status.getCode()), status);
+    }
+
+    @Override
+    public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable failure) {
+        return switch (failure) {
+            // Armeria's default handler passes these on to renderStatus.
+            case HttpStatusException _, HttpResponseException _, ContentTooLargeException _ -> null;
+            default -> createResponse(convertToStatus(failure)).toHttpResponse();
+        };
+    }
+
+    @Override
+    public @Nullable AggregatedHttpResponse renderStatus(
+            @Nullable ServiceRequestContext context,
+            ServiceConfig config,
+            @Nullable RequestHeaders headers,
+            HttpStatus httpStatus,
+            @Nullable String description,
+            @Nullable Throwable cause) {
+        if (!httpStatus.isError()) {
+            return null;
+        }
+        String route = headers == null ? "the request" : headers.method() + " " + headers.path();
+        return switch (httpStatus.code()) {
+            case 404 -> createResponse(Status.NOT_FOUND.withDescription(route + " matches no route"));
+            case 405 ->
+                createResponse(httpStatus, Status.UNIMPLEMENTED.withDescription(route + " has an unsupported method"));
+            case 413 ->
+                createResponse(Status.INVALID_ARGUMENT.withDescription(
+                        "the request body is too large; it must have at most %d bytes".formatted(maxRequestBytes)));
+            default ->
+                createResponse(
+                        httpStatus,
+                        (httpStatus.isClientError() ? Status.INVALID_ARGUMENT : Status.UNAVAILABLE)
+                                .withDescription(Objects.requireNonNullElse(description, httpStatus.reasonPhrase())));
+        };
+    }
+
+    private static AggregatedHttpResponse createResponse(HttpStatus httpStatus, Status status) {
+        ResponseHeadersBuilder headers = ResponseHeaders.builder(httpStatus).contentType(MediaType.JSON);
+        if (status.getCode() == Status.Code.UNAUTHENTICATED) {
+            headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        return AggregatedHttpResponse.of(
+                headers.build(), HttpData.wrap(JsonWriter.encodeError(convertToError(status))));
+    }
+
+    private static HttpStatus convertToHttpStatus(Status.Code code) {
+        return switch (code) {
+            case OK -> HttpStatus.OK;
+            case CANCELLED -> HttpStatus.CLIENT_CLOSED_REQUEST;
+            case INVALID_ARGUMENT, FAILED_PRECONDITION, OUT_OF_RANGE -> HttpStatus.BAD_REQUEST;
+            case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
+            case PERMISSION_DENIED -> HttpStatus.FORBIDDEN;
+            case NOT_FOUND -> HttpStatus.NOT_FOUND;
+            case ALREADY_EXISTS, ABORTED -> HttpStatus.CONFLICT;
+            case RESOURCE_EXHAUSTED -> HttpStatus.TOO_MANY_REQUESTS;
+            case UNIMPLEMENTED -> HttpStatus.NOT_IMPLEMENTED;
+            case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE;
+            case DEADLINE_EXCEEDED -> HttpStatus.GATEWAY_TIMEOUT;
+            case UNKNOWN, INTERNAL, DATA_LOSS -> HttpStatus.INTERNAL_SERVER_ERROR;
+        };
+    }
+}

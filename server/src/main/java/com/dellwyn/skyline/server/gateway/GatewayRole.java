@@ -1,0 +1,180 @@
+package com.dellwyn.skyline.server.gateway;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import com.dellwyn.skyline.api.SkylineGrpc;
+import com.dellwyn.skyline.server.cluster.ClusterAdmin;
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.gateway.GatewayOptions.AccessLevel;
+import com.dellwyn.skyline.server.gateway.watch.QueryService;
+import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.ServerCacheControl;
+import com.linecorp.armeria.common.SessionProtocol;
+import com.linecorp.armeria.common.TlsKeyPair;
+import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.common.util.EventLoopGroups;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.HttpStatusException;
+import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.file.FileService;
+import com.linecorp.armeria.server.grpc.GrpcService;
+import io.grpc.ServerInterceptors;
+import io.grpc.Status;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.protobuf.services.HealthStatusManager;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Serves the public port: gRPC, HTTP with JSON, WebSocket, probes, metrics and the console. */
+public final class GatewayRole implements AutoCloseable {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+    private static final long HEALTH_INTERVAL_MS = 100; private static final long CLOSE_TIMEOUT_MS = 200;
+    private static final MediaType PROMETHEUS_TEXT = MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
+    private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
+            + "img-src 'self' data:; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+    /** Each event loop has its own coordinator streams, so more loops multiply the progress messages. */
+    private final EventLoopGroup eventLoops = EventLoopGroups.newEventLoopGroup(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4), "gateway", true);
+
+    private final Executor workers =
+            task -> Thread.ofVirtual().name("gateway-worker").start(task);
+    private final QueryService queries;
+    private final Server server; private final AtomicBoolean isClosed = new AtomicBoolean();
+
+    /** Binds the port and starts serving. */
+    public GatewayRole(
+            GatewayOptions options,
+            Fleet fleet,
+            PeerChannels channels,
+            Supplier<ClusterView> views,
+            ClusterAdmin admin,
+            PrometheusMeterRegistry registry) {
+        GatewayOptions.Limits limits = options.limits();
+        queries = new QueryService(fleet, channels, views, eventLoops, workers, registry, limits.maxQueriesPerStream());
+        try {
+            InetSocketAddress address = new InetSocketAddress(options.host(), options.port());
+            if (address.isUnresolved()) {
+                throw new IllegalArgumentException("host \"%s\" does not resolve".formatted(options.host()));
+            }
+            AccessControl access =
+                    new AccessControl(options, address.getAddress().isLoopbackAddress());
+            ServerBuilder builder = configureServer(options, address).decorator(access::serveSameOrigin);
+            new HttpApi(fleet, queries, admin, workers, access).addRoutes(builder);
+            builder.service(
+                    "/v1/watch",
+                    WebSocketWatchStream.createService(queries).decorate(access.createDecorator(AccessLevel.READ)));
+            builder.service(
+                    createGrpcService(new GrpcApi(fleet, queries, admin, workers), access, limits),
+                    service -> service.decorate((delegate, context, request) -> {
+                        // The limit on a request would bound the sum of a stream's messages. gRPC limits each one.
+                        context.setMaxRequestLength(0);
+                        return delegate.serve(context, request);
+                    }));
+            addOperatorRoutes(builder, access, registry);
+            server = builder.build();
+            server.start().join();
+        } catch (RuntimeException e) {
+            queries.close();
+            stopEventLoops();
+            Throwable cause = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
+            throw new IllegalStateException(
+                    "cannot serve %s:%d: %s".formatted(options.host(), options.port(), cause.getMessage()), cause);
+        }
+        registry.gauge("skyline.gateway.connections", server, Server::numConnections);
+    }
+
+    public int getPort() {
+        return server.activeLocalPort();
+    }
+
+    /** Ends the watch streams with UNAVAILABLE, so that their clients reconnect elsewhere, and closes the port. */
+    @Override
+    public void close() {
+if (isClosed.getAndSet(true)) { return; }
+queries.close();
+// Armeria closes the port and the connections at once, then idles for 2 s before its acceptor thread ends.
+server.stop().whenCompleteAsync((_, _) -> stopEventLoops(), workers).copy().completeOnTimeout(null, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
+    }
+
+    private ServerBuilder configureServer(GatewayOptions options, InetSocketAddress address) {
+        GatewayOptions.TlsFiles tls = options.tls();
+        ServerBuilder builder = Server.builder()
+                .port(address, tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
+                .workerGroup(eventLoops, false)
+                .maxRequestLength(options.limits().maxRequestBytes())
+                .maxNumConnections(options.limits().maxConnections())
+                .requestTimeout(REQUEST_TIMEOUT)
+                .idleTimeout(IDLE_TIMEOUT)
+                .errorHandler(new Errors(options.limits().maxRequestBytes()))
+                .disableServerHeader()
+                .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
+                .setHeader("cross-origin-resource-policy", "same-origin");
+        return tls == null
+                ? builder
+                : builder.tls(TlsKeyPair.of(
+                        tls.privateKey().toFile(), tls.certificateChain().toFile()));
+    }
+
+    private GrpcService createGrpcService(GrpcApi api, AccessControl access, GatewayOptions.Limits limits) {
+        HealthStatusManager health = new HealthStatusManager();
+        Runnable updateHealth = () -> {
+            ServingStatus status = queries.isReady() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
+            health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
+            health.setStatus(SkylineGrpc.SERVICE_NAME, status);
+        };
+        var _ = eventLoops.scheduleWithFixedDelay(updateHealth, 0, HEALTH_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        return GrpcService.builder()
+                .addService(ServerInterceptors.intercept(api, access))
+                .addService(health.getHealthService())
+                .addService(ProtoReflectionServiceV1.newInstance())
+                .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
+                .maxRequestMessageLength(limits.maxRequestBytes())
+                .build();
+    }
+
+    private void addOperatorRoutes(ServerBuilder builder, AccessControl access, PrometheusMeterRegistry registry) {
+        builder.service("/healthz", (_, _) -> HttpResponse.of("ok\n"));
+        builder.service(
+                "/readyz",
+                (_, _) -> queries.isReady()
+                        ? HttpResponse.of("ok\n")
+                        : Errors.createResponse(Status.UNAVAILABLE.withDescription(
+                                        "a partition has confirmed no sequence in the last 2 seconds"))
+                                .toHttpResponse());
+        HttpService metrics = (_, _) -> HttpResponse.of(CompletableFuture.supplyAsync(
+                () -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, registry.scrape()), workers));
+        builder.service("/metrics", metrics.decorate(access.createDecorator(AccessLevel.READ)));
+        FileService console = FileService.builder(GatewayRole.class.getClassLoader(), "console")
+                .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+                .cacheControl(ServerCacheControl.REVALIDATED)
+                .build();
+        // The API's paths are excluded so that a wrong method on one stays a 405.
+        builder.route()
+                .path("regex:^/(?!v1/)")
+                .build(console.decorate((delegate, context, request) -> delegate.serve(context, request)
+                        .peekHeaders(headers -> {
+                            if (headers.status().isError()) {
+                                throw HttpStatusException.of(HttpStatus.NOT_FOUND);
+                            }
+                        })));
+    }
+
+    private void stopEventLoops() {
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

@@ -1,0 +1,155 @@
+package com.dellwyn.skyline.server.gateway;
+
+import com.dellwyn.skyline.api.ChangesRequest;
+import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.api.DrainNodeRequest;
+import com.dellwyn.skyline.api.DrainNodeResponse;
+import com.dellwyn.skyline.api.ExplainRequest;
+import com.dellwyn.skyline.api.ExplainResponse;
+import com.dellwyn.skyline.api.ExportPage;
+import com.dellwyn.skyline.api.ExportRequest;
+import com.dellwyn.skyline.api.GetTruckRequest;
+import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.PackedFrames;
+import com.dellwyn.skyline.api.SkylineGrpc;
+import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.SkylineResponse;
+import com.dellwyn.skyline.api.StatusRequest;
+import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.api.WatchCommand;
+import com.dellwyn.skyline.api.WatchFrame;
+import com.dellwyn.skyline.server.cluster.ClusterAdmin;
+import com.dellwyn.skyline.server.gateway.watch.PackedEncoder;
+import com.dellwyn.skyline.server.gateway.watch.PlainEncoder;
+import com.dellwyn.skyline.server.gateway.watch.QueryService;
+import com.dellwyn.skyline.server.partition.Fleet;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The gRPC form of the API. */
+final class GrpcApi extends SkylineGrpc.SkylineImplBase {
+    private final Fleet fleet;
+    private final QueryService queries;
+    private final ClusterAdmin admin;
+    private final Executor workers;
+
+    GrpcApi(Fleet fleet, QueryService queries, ClusterAdmin admin, Executor workers) {
+        this.fleet = fleet;
+        this.queries = queries;
+        this.admin = admin;
+        this.workers = workers;
+    }
+
+    @Override
+    public void applyUpdates(UpdateRequest request, StreamObserver<UpdateResponse> responses) {
+        sendResult(responses, () -> UpdateBatch.decodeProtobuf(request).applyTo(fleet));
+    }
+
+    @Override
+    public void getTruck(GetTruckRequest request, StreamObserver<GetTruckResponse> responses) {
+        sendResult(
+                responses,
+                () -> fleet.getTruck(UnknownFields.requireNone(request).getTruckId()));
+    }
+
+    @Override
+    public void querySkyline(SkylineRequest request, StreamObserver<SkylineResponse> responses) {
+        sendResult(responses, () -> {
+            CompletableFuture<SkylineResponse> answer = queries.querySkyline(UnknownFields.requireNone(request));
+            var _ = ServiceRequestContext.current().log().whenComplete().thenRun(() -> answer.cancel(false));
+            return answer;
+        });
+    }
+
+    @Override
+    public void explainTruck(ExplainRequest request, StreamObserver<ExplainResponse> responses) {
+        sendResult(responses, () -> queries.explainTruck(UnknownFields.requireNone(request)));
+    }
+
+    @Override
+    public StreamObserver<WatchCommand> watch(StreamObserver<WatchFrame> responses) {
+        return new GrpcWatchStream(
+                queries, responses, batch -> PlainEncoder.writeBatch(batch, Function.identity(), responses::onNext));
+    }
+
+    @Override
+    public StreamObserver<WatchCommand> watchPacked(StreamObserver<PackedFrames> responses) {
+        PackedEncoder encoder = new PackedEncoder();
+        return new GrpcWatchStream(queries, responses, batch -> responses.onNext(encoder.encodeBatch(batch)));
+    }
+
+    @Override
+    public void getChanges(ChangesRequest request, StreamObserver<ChangesResponse> responses) {
+        sendResult(responses, () -> fleet.getChanges(UnknownFields.requireNone(request)));
+    }
+
+    @Override
+    public void exportFleet(ExportRequest request, StreamObserver<ExportPage> responses) {
+        PageWriter writer = new PageWriter((ServerCallStreamObserver<ExportPage>) responses);
+        var _ = ExportPump.copyPages(fleet, workers, writer::writePage).whenComplete((_, failure) -> {
+            if (failure == null) {
+                responses.onCompleted();
+            } else {
+                responses.onError(Errors.convertToStatus(failure).asRuntimeException());
+            }
+        });
+    }
+
+    @Override
+    public void getStatus(StatusRequest request, StreamObserver<StatusResponse> responses) {
+        sendResult(responses, admin::getStatus);
+    }
+
+    @Override
+    public void drainNode(DrainNodeRequest request, StreamObserver<DrainNodeResponse> responses) {
+        sendResult(
+                responses,
+                () -> admin.drainNode(UnknownFields.requireNone(request).getNodeId())
+                        .thenApply(_ -> DrainNodeResponse.getDefaultInstance()));
+    }
+
+    private static <T> void sendResult(StreamObserver<T> responses, Supplier<CompletableFuture<T>> call) {
+        // With a handler, the response to a cancelled call is dropped instead of throwing.
+        ((ServerCallStreamObserver<T>) responses).setOnCancelHandler(() -> {});
+        var _ = CompletableFuture.completedFuture(call)
+                .thenCompose(Supplier::get)
+                .whenComplete((response, failure) -> {
+                    if (failure == null) {
+                        responses.onNext(response);
+                        responses.onCompleted();
+                    } else {
+                        responses.onError(Errors.convertToStatus(failure).asRuntimeException());
+                    }
+                });
+    }
+
+    /** Turns the readiness of a call into one future per page. */
+    private static final class PageWriter {
+        private final ServerCallStreamObserver<ExportPage> responses;
+        private volatile CompletableFuture<Boolean> readiness = new CompletableFuture<>();
+
+        PageWriter(ServerCallStreamObserver<ExportPage> responses) {
+            this.responses = responses;
+            responses.setOnReadyHandler(() -> readiness.complete(true));
+            responses.setOnCancelHandler(() -> readiness.cancel(false));
+        }
+
+        CompletableFuture<?> writePage(ExportPage page) {
+            CompletableFuture<Boolean> next = new CompletableFuture<>();
+            readiness = next;
+            if (responses.isCancelled()) {
+                next.cancel(false);
+            } else {
+                responses.onNext(page);
+            }
+            return next;
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package com.dellwyn.skyline.server.gateway;
+
+import com.dellwyn.skyline.api.ChangesRequest;
+import com.dellwyn.skyline.api.DrainNodeResponse;
+import com.dellwyn.skyline.api.ExplainRequest;
+import com.dellwyn.skyline.api.ExportPage;
+import com.dellwyn.skyline.api.GetTruckRequest;
+import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.server.cluster.ClusterAdmin;
+import com.dellwyn.skyline.server.gateway.GatewayOptions.AccessLevel;
+import com.dellwyn.skyline.server.gateway.json.JsonReader;
+import com.dellwyn.skyline.server.gateway.json.JsonWriter;
+import com.dellwyn.skyline.server.gateway.watch.QueryService;
+import com.dellwyn.skyline.server.partition.Fleet;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.Message;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpResponseWriter;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Status;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The HTTP and JSON form of the API. JSON is read and written on the workers, because a body can be large. */
+final class HttpApi {
+    private static final String TRUCKS_PATH = "/v1/trucks/";
+    private static final MediaType JSON_LINES = MediaType.parse("application/x-ndjson");
+
+    private final Fleet fleet;
+    private final QueryService queries;
+    private final ClusterAdmin admin;
+    private final Executor workers;
+    private final AccessControl access;
+
+    HttpApi(Fleet fleet, QueryService queries, ClusterAdmin admin, Executor workers, AccessControl access) {
+        this.fleet = fleet;
+        this.queries = queries;
+        this.admin = admin;
+        this.workers = workers;
+        this.access = access;
+    }
+
+    void addRoutes(ServerBuilder server) {
+        addRoute(server, HttpMethod.POST, "/v1/updates", AccessLevel.WRITE, this::applyUpdates);
+        addRoute(server, HttpMethod.GET, "prefix:" + TRUCKS_PATH, AccessLevel.READ, this::getTruckByPath);
+        addRoute(server, HttpMethod.POST, "/v1/truck", AccessLevel.READ, this::getTruckByBody);
+        addRoute(server, HttpMethod.POST, "/v1/skyline", AccessLevel.READ, this::querySkyline);
+        addRoute(server, HttpMethod.POST, "/v1/explain", AccessLevel.READ, this::explainTruck);
+        addRoute(server, HttpMethod.GET, "/v1/partitions/{partition}/changes", AccessLevel.READ, this::getChanges);
+        addRoute(server, HttpMethod.GET, "/v1/export", AccessLevel.READ, this::exportFleet);
+        addRoute(server, HttpMethod.GET, "/v1/status", AccessLevel.READ, (_, _) -> createResponse(admin.getStatus()));
+        addRoute(server, HttpMethod.POST, "/v1/nodes/{node_id}/drain", AccessLevel.ADMIN, this::drainNode);
+    }
+
+    private void addRoute(
+            ServerBuilder server, HttpMethod method, String path, AccessLevel level, HttpService service) {
+        server.route().methods(method).path(path).build(service.decorate(access.createDecorator(level)));
+    }
+
+    private HttpResponse applyUpdates(ServiceRequestContext context, HttpRequest request) {
+        return serveJson(request, json -> UpdateBatch.decodeJson(json).applyTo(fleet));
+    }
+
+    /** Reads the raw path, because routing collapses repeated slashes and drops what follows a semicolon. */
+    private HttpResponse getTruckByPath(ServiceRequestContext context, HttpRequest request) {
+        String path = context.rawPath().split("\\?", 2)[0];
+        int prefixIndex = path.indexOf(TRUCKS_PATH);
+        String encodedId = prefixIndex < 0
+                ? context.mappedPath().substring(1)
+                : path.substring(prefixIndex + TRUCKS_PATH.length());
+        // The server decodes the request line as ISO-8859-1, so this recovers bytes that were sent without escaping.
+        byte[] id = URLDecoder.decode(encodedId.replace("+", "%2B"), StandardCharsets.ISO_8859_1)
+                .getBytes(StandardCharsets.ISO_8859_1);
+        return createResponse(fleet.getTruck(new String(id, StandardCharsets.UTF_8)));
+    }
+
+    private HttpResponse getTruckByBody(ServiceRequestContext context, HttpRequest request) {
+        return serveJson(
+                request,
+                json -> fleet.getTruck(JsonReader.mergeObject(json, GetTruckRequest.newBuilder())
+                        .getTruckId()));
+    }
+
+    private HttpResponse querySkyline(ServiceRequestContext context, HttpRequest request) {
+        return serveJson(request, json -> {
+            var answer = queries.querySkyline(
+                    JsonReader.mergeObject(json, SkylineRequest.newBuilder()).build());
+            var _ = context.log().whenComplete().thenRun(() -> answer.cancel(false));
+            return answer;
+        });
+    }
+
+    private HttpResponse explainTruck(ServiceRequestContext context, HttpRequest request) {
+        return serveJson(
+                request,
+                json -> queries.explainTruck(JsonReader.mergeObject(json, ExplainRequest.newBuilder())
+                        .build()));
+    }
+
+    private HttpResponse getChanges(ServiceRequestContext context, HttpRequest request) {
+        for (String name : context.queryParams().names()) {
+            if (!name.equals("after")) {
+                throw Status.INVALID_ARGUMENT
+                        .withDescription("%s is an unknown parameter; the only parameter is after".formatted(name))
+                        .asRuntimeException();
+            }
+        }
+        return createResponse(fleet.getChanges(ChangesRequest.newBuilder()
+                .setPartition(parsePathInteger(context, "partition"))
+                .setAfter(parseInteger("after", context.queryParams().get("after", "0"), Long.MAX_VALUE))
+                .build()));
+    }
+
+    /** A failure after the first page aborts the response, so that a truncated export never looks complete. */
+    private HttpResponse exportFleet(ServiceRequestContext context, HttpRequest request) {
+        context.clearRequestTimeout();
+        HttpResponseWriter response = HttpResponse.streaming();
+        AtomicBoolean isStarted = new AtomicBoolean();
+        var _ = ExportPump.copyPages(fleet, workers, page -> {
+                    if (!isStarted.getAndSet(true)) {
+                        response.write(createExportHeaders(page));
+                    }
+                    response.write(HttpData.wrap(JsonWriter.encodeLines(page.getTrucksList())));
+                    return response.whenConsumed();
+                })
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        response.close();
+                    } else {
+                        response.close(Errors.convertToStatus(failure).asRuntimeException());
+                    }
+                });
+        return response;
+    }
+
+    private HttpResponse drainNode(ServiceRequestContext context, HttpRequest request) {
+        return createResponse(admin.drainNode(parsePathInteger(context, "node_id"))
+                .thenApply(_ -> DrainNodeResponse.getDefaultInstance()));
+    }
+
+    /** Reads the body as JSON whatever its Content-Type. */
+    private <T extends Message> HttpResponse serveJson(
+            HttpRequest request, Function<JsonNode, CompletableFuture<T>> handler) {
+        return createResponse(request.aggregate()
+                .thenComposeAsync(
+                        body -> handler.apply(
+                                JsonReader.parseTree(body.content().array())),
+                        workers));
+    }
+
+    private HttpResponse createResponse(CompletableFuture<? extends Message> result) {
+        return HttpResponse.of(result.thenApplyAsync(
+                message -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, JsonWriter.encodeMessage(message)), workers));
+    }
+
+    private static ResponseHeaders createExportHeaders(ExportPage page) {
+        return ResponseHeaders.builder(HttpStatus.OK)
+                .contentType(JSON_LINES)
+                .add(
+                        "skyline-cut",
+                        page.getCutList().stream().map(String::valueOf).collect(Collectors.joining(",")))
+                .addLong("skyline-truck-count", page.getTotalTruckCount())
+                .build();
+    }
+
+    private static int parsePathInteger(ServiceRequestContext context, String name) {
+        return (int) parseInteger(name, Objects.requireNonNull(context.pathParam(name)), Integer.MAX_VALUE);
+    }
+
+    private static long parseInteger(String name, String text, long maximum) {
+        if (text.matches("\\d{1,18}") && Long.parseLong(text) <= maximum) {
+            return Long.parseLong(text);
+        }
+        throw Status.INVALID_ARGUMENT
+                .withDescription("%s is \"%s\", but must be an integer in [0, %d]".formatted(name, text, maximum))
+                .asRuntimeException();
+    }
+}

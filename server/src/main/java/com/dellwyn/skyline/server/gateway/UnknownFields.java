@@ -1,0 +1,31 @@
+package com.dellwyn.skyline.server.gateway;
+
+import com.google.protobuf.Message;
+import io.grpc.Status;
+
+/** Refuses protobuf fields that this version does not know: ignoring a newer client's limit would change the answer. */
+final class UnknownFields {
+    private UnknownFields() {}
+
+    /** Checks {@code message} and the messages in its singular fields, and returns it. */
+    static <T extends Message> T requireNone(T message) {
+        requireNoneAtTopLevel(message);
+        for (Object value : message.getAllFields().values()) {
+            if (value instanceof Message child) {
+                requireNone(child);
+            }
+        }
+        return message;
+    }
+
+    static void requireNoneAtTopLevel(Message message) {
+        if (!message.getUnknownFields().isEmpty()) {
+            throw Status.INVALID_ARGUMENT
+                    .withDescription("%s has unknown fields with the numbers %s"
+                            .formatted(
+                                    message.getDescriptorForType().getName(),
+                                    message.getUnknownFields().asMap().keySet()))
+                    .asRuntimeException();
+        }
+    }
+}

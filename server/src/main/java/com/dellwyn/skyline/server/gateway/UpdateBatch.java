@@ -1,0 +1,102 @@
+package com.dellwyn.skyline.server.gateway;
+
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.server.gateway.json.JsonReader;
+import com.dellwyn.skyline.server.partition.Fleet;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The updates of one request. An update that cannot be decoded gets its error here, and does not fail the others. */
+final class UpdateBatch {
+    private static final int MAX_UPDATE_COUNT = 10_000;
+
+    private final UpdateRequest.Builder decoded = UpdateRequest.newBuilder();
+    private final SortedMap<Integer, UpdateResult> errorsByIndex = new TreeMap<>();
+
+    private UpdateBatch(int updateCount) {
+        if (updateCount > MAX_UPDATE_COUNT) {
+            throw Status.INVALID_ARGUMENT
+                    .withDescription(
+                            "updates has %d entries, but must have at most %d".formatted(updateCount, MAX_UPDATE_COUNT))
+                    .asRuntimeException();
+        }
+    }
+
+    static UpdateBatch decodeJson(JsonNode request) {
+        JsonNode updates = request.path("updates");
+        if (updates.isArray()) {
+            ((ObjectNode) request).remove("updates");
+        }
+        // Reports every other field, and any other type of request or of updates.
+        JsonReader.mergeObject(request, UpdateRequest.newBuilder());
+        UpdateBatch batch = new UpdateBatch(updates.size());
+        for (int index = 0; index < updates.size(); index++) {
+            JsonNode update = updates.get(index);
+            try {
+                batch.decoded.addUpdates(decodeUpdate(update));
+            } catch (StatusRuntimeException e) {
+                batch.addError(index, update.path("truck_id").asText(""), e);
+            }
+        }
+        return batch;
+    }
+
+    static UpdateBatch decodeProtobuf(UpdateRequest request) {
+        UnknownFields.requireNoneAtTopLevel(request);
+        UpdateBatch batch = new UpdateBatch(request.getUpdatesCount());
+        for (int index = 0; index < request.getUpdatesCount(); index++) {
+            Update update = request.getUpdates(index);
+            try {
+                UnknownFields.requireNoneAtTopLevel(update);
+                update.getFixesList().forEach(UnknownFields::requireNoneAtTopLevel);
+                batch.decoded.addUpdates(update);
+            } catch (StatusRuntimeException e) {
+                batch.addError(index, update.getTruckId(), e);
+            }
+        }
+        return batch;
+    }
+
+    CompletableFuture<UpdateResponse> applyTo(Fleet fleet) {
+        return fleet.applyUpdates(decoded.build()).thenApply(this::insertErrors);
+    }
+
+    private static Update.Builder decodeUpdate(JsonNode json) {
+        Update.Builder update = JsonReader.mergeObject(json, Update.newBuilder());
+        // Protobuf cannot distinguish an empty list from an absent one.
+        if (json.hasNonNull("fixes") && update.getFixesCount() == 0 && !update.getRemove()) {
+            throw Status.INVALID_ARGUMENT
+                    .withDescription("fixes has 0 entries, but must have 1 to 32")
+                    .asRuntimeException();
+        }
+        return update;
+    }
+
+    private void addError(int index, String truckId, StatusRuntimeException failure) {
+        errorsByIndex.put(
+                index,
+                UpdateResult.newBuilder()
+                        .setTruckId(truckId)
+                        .setError(Errors.convertToError(failure.getStatus()))
+                        .build());
+    }
+
+    private UpdateResponse insertErrors(UpdateResponse response) {
+        if (errorsByIndex.isEmpty()) {
+            return response;
+        }
+        List<UpdateResult> results = new ArrayList<>(response.getResultsList());
+        errorsByIndex.forEach(results::add);
+        return UpdateResponse.newBuilder().addAllResults(results).build();
+    }
+}

@@ -1,0 +1,179 @@
+package com.dellwyn.skyline.server.gateway.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.OneofDescriptor;
+import com.google.protobuf.Message;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.io.CharConversionException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * Reads request messages from JSON, and throws INVALID_ARGUMENT with the path of the offending field. Protobuf's own
+ * JsonFormat accepts malformed JSON and names no path: see journal/gateway-json.md.
+ */
+public final class JsonReader {
+    private static final int MAX_NESTING_DEPTH = 16;
+
+    /** Exceeds the 2.8 million tokens of the largest valid request: 10,000 updates with 32 fixes each. */
+    private static final int MAX_TOKEN_COUNT = 4_000_000;
+
+    private static final int MAX_QUOTED_LENGTH = 80;
+    private static final Pattern NUMBER =
+            Pattern.compile("-?\\d{1,40}(\\.\\d{1,40})?([eE][-+]?\\d{1,3})?|NaN|-?Infinity");
+
+    /** The parts of Jackson's messages that describe its own API. */
+    private static final Pattern PARSER_DETAILS = Pattern.compile(
+            ", from `[^`]*`|\\s*\\((start marker|for \\w+ starting) at .*|\\s*\\(bound as .*|: enable .*");
+
+    /** NaN and Infinity are tokens, so that they fail the range check of their field instead of the whole request. */
+    private static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
+                    .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(MAX_NESTING_DEPTH)
+                            .maxTokenCount(MAX_TOKEN_COUNT)
+                            .build())
+                    .build())
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    private JsonReader() {}
+
+    public static JsonNode parseTree(byte[] json) {
+        try {
+            return MAPPER.readTree(json);
+        } catch (JsonProcessingException e) {
+            JsonLocation location = e.getLocation();
+            String position = location == null
+                    ? ""
+                    : " at line %d, column %d".formatted(location.getLineNr(), location.getColumnNr());
+            throw createError("malformed JSON%s: %s"
+                    .formatted(
+                            position,
+                            PARSER_DETAILS.matcher(e.getOriginalMessage()).replaceAll("")));
+        } catch (CharConversionException e) {
+            throw createError("malformed JSON: " + e.getMessage());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Sets the fields of {@code builder} from the object {@code node}. A null value leaves its field unset. */
+    public static <B extends Message.Builder> B mergeObject(JsonNode node, B builder) {
+        mergeObject(node, builder, "");
+        return builder;
+    }
+
+    private static void mergeObject(JsonNode node, Message.Builder builder, String path) {
+        if (!node.isObject()) {
+            throw createTypeError(path.isEmpty() ? "the JSON value" : path, node, "an object");
+        }
+        Descriptor type = builder.getDescriptorForType();
+        String prefix = path.isEmpty() ? "" : path + ".";
+        for (Map.Entry<String, JsonNode> property : node.properties()) {
+            FieldDescriptor field = type.findFieldByName(property.getKey());
+            if (field == null) {
+                throw createError("%s%s is an unknown field; the fields are %s"
+                        .formatted(
+                                prefix,
+                                truncateText(property.getKey()),
+                                type.getFields().stream()
+                                        .map(FieldDescriptor::getName)
+                                        .toList()));
+            }
+            if (!property.getValue().isNull()) {
+                mergeField(property.getValue(), builder, field, prefix + field.getName());
+            }
+        }
+    }
+
+    private static void mergeField(JsonNode node, Message.Builder builder, FieldDescriptor field, String path) {
+        OneofDescriptor oneof = field.getRealContainingOneof();
+        if (oneof != null && builder.hasOneof(oneof)) {
+            throw createError("%s and %s are both set, but a %s must have only one"
+                    .formatted(builder.getOneofFieldDescriptor(oneof).getName(), path, oneof.getName()));
+        }
+        if (!field.isRepeated()) {
+            builder.setField(field, convertValue(node, builder, field, path));
+            return;
+        }
+        if (!node.isArray()) {
+            throw createTypeError(path, node, "an array");
+        }
+        for (int index = 0; index < node.size(); index++) {
+            builder.addRepeatedField(field, convertValue(node.get(index), builder, field, path + "[" + index + "]"));
+        }
+    }
+
+    private static Object convertValue(JsonNode node, Message.Builder parent, FieldDescriptor field, String path) {
+        return switch (field.getJavaType()) {
+            case MESSAGE -> {
+                Message.Builder child = parent.newBuilderForField(field);
+                mergeObject(node, child, path);
+                yield child.build();
+            }
+            case STRING -> {
+                if (!node.isTextual() || !StandardCharsets.UTF_8.newEncoder().canEncode(node.textValue())) {
+                    throw createTypeError(path, node, "a string of valid Unicode");
+                }
+                yield node.textValue();
+            }
+            case BOOLEAN -> {
+                if (!node.isBoolean()) {
+                    throw createTypeError(path, node, "true or false");
+                }
+                yield node.booleanValue();
+            }
+            case DOUBLE -> node.isNumber() ? node.doubleValue() : Double.parseDouble(getNumberText(node, path));
+            case LONG -> convertToLong(node, path);
+            default -> throw new IllegalArgumentException("field " + field.getFullName() + " has an unsupported type");
+        };
+    }
+
+    private static long convertToLong(JsonNode node, String path) {
+        if (node.isIntegralNumber() && node.canConvertToLong()) {
+            return node.longValue();
+        }
+        try {
+            return new BigDecimal(node.isNumber() ? node.asText() : getNumberText(node, path)).longValueExact();
+        } catch (ArithmeticException | NumberFormatException e) {
+            throw createTypeError(path, node, "a 64-bit integer");
+        }
+    }
+
+    private static String getNumberText(JsonNode node, String path) {
+        if (!node.isTextual() || !NUMBER.matcher(node.textValue()).matches()) {
+            throw createTypeError(path, node, "a number");
+        }
+        return node.textValue();
+    }
+
+    private static StatusRuntimeException createTypeError(String path, JsonNode node, String expected) {
+        String actual = node.isMissingNode() ? "empty" : truncateText(node.toString());
+        return createError("%s is %s, but must be %s".formatted(path, actual, expected));
+    }
+
+    private static String truncateText(String text) {
+        return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
+    }
+
+    private static StatusRuntimeException createError(String message) {
+        return Status.INVALID_ARGUMENT.withDescription(message).asRuntimeException();
+    }
+}

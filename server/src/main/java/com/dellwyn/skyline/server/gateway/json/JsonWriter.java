@@ -1,0 +1,110 @@
+package com.dellwyn.skyline.server.gateway.json;
+
+import com.dellwyn.skyline.api.Change;
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.WatchFrame;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * Writes response messages as JSON with snake_case names, default values, and 64-bit integers as numbers. A field with
+ * presence is omitted when unset, except that the truck of a removal is null.
+ */
+public final class JsonWriter {
+    private static final JsonFactory FACTORY = new JsonFactoryBuilder()
+            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+            .rootValueSeparator("")
+            .build();
+
+    private JsonWriter() {}
+
+    public static byte[] encodeMessage(Message message) {
+        return encodeAll(List.of(message), "");
+    }
+
+    /** Returns JSON Lines. */
+    public static byte[] encodeLines(List<? extends Message> messages) {
+        return encodeAll(messages, "\n");
+    }
+
+    /** Returns an object whose only field is {@code error}. */
+    public static byte[] encodeError(Error error) {
+        return encodeMessage(WatchFrame.newBuilder().setError(error).build());
+    }
+
+    private static byte[] encodeAll(List<? extends Message> messages, String terminator) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
+            for (Message message : messages) {
+                writeMessage(json, message);
+                json.writeRaw(terminator);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    private static void writeMessage(JsonGenerator json, Message message) throws IOException {
+        json.writeStartObject();
+        if (message instanceof Member member && !member.hasTruck()) {
+            // Nearly all output is of this form, which needs no reflection.
+            json.writeStringField("truck_id", member.getTruckId());
+            json.writeNumberField("probability", member.getProbability());
+        } else if (message instanceof WatchFrame frame && frame.hasError()) {
+            json.writeFieldName("error");
+            writeMessage(json, frame.getError());
+        } else {
+            for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+                if (!field.hasPresence() || message.hasField(field)) {
+                    json.writeFieldName(field.getName());
+                    writeField(json, field, message.getField(field));
+                } else if (message instanceof Change) {
+                    json.writeNullField(field.getName());
+                }
+            }
+        }
+        json.writeEndObject();
+    }
+
+    private static void writeField(JsonGenerator json, FieldDescriptor field, Object value) throws IOException {
+        if (field.isMapField()) {
+            List<FieldDescriptor> entryFields = field.getMessageType().getFields();
+            json.writeStartObject();
+            for (Object element : (List<?>) value) {
+                Message entry = (Message) element;
+                json.writeFieldName(entry.getField(entryFields.get(0)).toString());
+                writeValue(json, entry.getField(entryFields.get(1)));
+            }
+            json.writeEndObject();
+        } else if (field.isRepeated()) {
+            json.writeStartArray();
+            for (Object element : (List<?>) value) {
+                writeValue(json, element);
+            }
+            json.writeEndArray();
+        } else {
+            writeValue(json, value);
+        }
+    }
+
+    private static void writeValue(JsonGenerator json, Object value) throws IOException {
+        switch (value) {
+            case Message message -> writeMessage(json, message);
+            case String text -> json.writeString(text);
+            case Boolean flag -> json.writeBoolean(flag);
+            case Double decimal -> json.writeNumber(decimal);
+            case Number integer -> json.writeNumber(integer.longValue());
+            default -> throw new IllegalArgumentException("value has the unsupported " + value.getClass());
+        }
+    }
+}

@@ -1,0 +1,276 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
+import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.QueryCommand;
+import com.dellwyn.skyline.server.proto.QueryCommands;
+import com.dellwyn.skyline.server.proto.QueryDelta;
+import com.dellwyn.skyline.server.proto.ZoneFrame;
+import com.dellwyn.skyline.server.proto.ZoneFrames;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One event loop's answer stream from one coordinator. It reconnects by itself. Confined to that event loop. */
+final class CoordinatorLink {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorLink.class);
+    private static final long SLOT_EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int PREFETCHED_MESSAGE_COUNT = 16;
+
+    private final int nodeId;
+    private final QueryRouter router;
+    private final WatchServices services;
+    private final Executor eventLoop;
+    private final LinkHealth health = new LinkHealth();
+    private final Long2ObjectMap<Opening> openings = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<ZoneProgress> zones = new Long2ObjectOpenHashMap<>();
+    private final Map<ZoneKey, OpeningWindow> windows = new HashMap<>();
+    private final SequencedSet<OpeningWindow> changedWindows = new LinkedHashSet<>();
+    private final QueryCommands.Builder commands = QueryCommands.newBuilder();
+
+    private @Nullable AnswerStream stream;
+    private boolean isSendScheduled;
+    private long nextKey = 1;
+    private long idleNanos;
+    private long slotExpiryNanos;
+
+    CoordinatorLink(int nodeId, QueryRouter router, WatchServices services, Executor eventLoop) {
+        this.nodeId = nodeId;
+        this.router = router;
+        this.services = services;
+        this.eventLoop = eventLoop;
+        connect();
+    }
+
+    LinkHealth.State getState() {
+        return health.getState();
+    }
+
+    /** Returns how long this link has had no opening. */
+    long getIdleNanos() {
+        return idleNanos;
+    }
+
+    Opening addOpening(Query query, ZoneKey zone, OpeningWindow.Priority priority) {
+        OpeningWindow window = windows.computeIfAbsent(zone, OpeningWindow::new);
+        Opening opening = new Opening(nextKey++, query, this, window);
+        openings.put(opening.key, opening);
+        window.add(opening, priority);
+        scheduleAdmission(window);
+        return opening;
+    }
+
+    /** Sends the query's latest revision, unless an earlier one is unanswered: a burst of moves is conflated. */
+    void sendMoveIfDue(Opening opening) {
+        if (opening.progress != null
+                && opening.answeredRevision == opening.requestedRevision
+                && opening.requestedRevision < opening.query.getRevision()) {
+            addOpenCommand(opening, Cut.EMPTY);
+            scheduleSend();
+        }
+    }
+
+    void removeOpening(Opening opening) {
+        openings.remove(opening.key);
+        bindProgress(opening, null);
+        opening.window.remove(opening);
+        if (opening.window.isEmpty()) {
+            windows.remove(opening.window.zone);
+        }
+        if (opening.requestedRevision > 0 && stream != null) {
+            commands.addCommands(QueryCommand.newBuilder().setCloseQueryKey(opening.key));
+        }
+        scheduleAdmission(opening.window);
+    }
+
+    /** Detects silence, reconnects, and expires window slots. */
+    void maintain(long elapsedNanos) {
+        idleNanos = openings.isEmpty() ? idleNanos + elapsedNanos : 0;
+        LinkHealth.State previousState = health.getState();
+        health.advance(elapsedNanos);
+        if (stream == null) {
+            connect();
+        } else if (health.isSilent()) {
+            fail(Status.DEADLINE_EXCEEDED.withDescription("the stream is silent"));
+        } else if (health.getState() != previousState) {
+            LOGGER.info("The coordinator on node {} is healthy again", nodeId);
+            router.invalidateRoutes();
+        }
+        slotExpiryNanos += elapsedNanos;
+        if (slotExpiryNanos >= SLOT_EXPIRY_INTERVAL_NANOS) {
+            slotExpiryNanos = 0;
+            for (OpeningWindow window : windows.values()) {
+                if (window.expireOldestSlot(System.nanoTime())) {
+                    scheduleAdmission(window);
+                }
+            }
+            for (ZoneProgress zone : zones.values()) {
+                services.metrics().cutAge.record(services.freshness().computeAgeNanos(zone.cut), TimeUnit.NANOSECONDS);
+            }
+        }
+    }
+
+    void disconnect() {
+        AnswerStream closed = stream;
+        stream = null;
+        commands.clear();
+        if (closed != null) {
+            closed.call.cancel("the gateway closed the stream", null);
+        }
+    }
+
+    private void connect() {
+        // The stream outlives the client call in whose context it may be created.
+        Context previous = Context.ROOT.attach();
+        try {
+            ClientCall<QueryCommands, ZoneFrames> call = services.channels()
+                    .getChannel(nodeId, PeerChannels.Lane.REQUESTS)
+                    .newCall(CoordinatorGrpc.getStreamAnswersMethod(), CallOptions.DEFAULT.withExecutor(eventLoop));
+            stream = new AnswerStream(call);
+            call.start(stream, new Metadata());
+            call.request(PREFETCHED_MESSAGE_COUNT);
+        } finally {
+            Context.ROOT.detach(previous);
+        }
+    }
+
+    private void fail(Status status) {
+        if (health.getState() != LinkHealth.State.FAILED) {
+            LOGGER.warn("Lost the coordinator on node {} with {} queries: {}", nodeId, openings.size(), status);
+            services.metrics().failovers.increment();
+        }
+        disconnect();
+        health.onFailure();
+        router.onOpeningsLost(List.copyOf(openings.values()));
+    }
+
+    private void onFrame(ZoneFrame frame) {
+        ZoneProgress progress = zones.get(frame.getZoneInstance());
+        if (progress == null) {
+            progress = new ZoneProgress(frame.getZoneInstance());
+        }
+        Cut cut = Cut.create(frame.getCutCount(), frame::getCut);
+        if (!cut.hasSameSequences(progress.cut)) {
+            progress.cut = cut;
+        }
+        for (int index = 0; index < frame.getDeltasCount(); index++) {
+            QueryDelta delta = frame.getDeltas(index);
+            Opening opening = openings.get(delta.getQueryKey());
+            if (opening != null) {
+                onDelta(opening, delta, progress);
+            }
+        }
+    }
+
+    private void onDelta(Opening opening, QueryDelta delta, ZoneProgress progress) {
+        if (delta.getReset()) {
+            bindProgress(opening, progress);
+            opening.window.onAnswered(opening);
+            scheduleAdmission(opening.window);
+        }
+        opening.answeredRevision = delta.getRevision();
+        sendMoveIfDue(opening);
+        opening.query.onDelta(opening, delta);
+    }
+
+    private void bindProgress(Opening opening, @Nullable ZoneProgress progress) {
+        if (opening.progress != null && --opening.progress.openingCount == 0) {
+            zones.remove(opening.progress.zoneInstance);
+        }
+        opening.progress = progress;
+        if (progress != null && progress.openingCount++ == 0) {
+            zones.put(progress.zoneInstance, progress);
+        }
+    }
+
+    private void addOpenCommand(Opening opening, Cut minCut) {
+        opening.requestedRevision = opening.query.getRevision();
+        commands.addCommands(QueryCommand.newBuilder()
+                .setOpen(OpenQuery.newBuilder()
+                        .setQueryKey(opening.key)
+                        .setZone(opening.window.zone)
+                        .setSpec(opening.query.getDefinition().spec())
+                        .setRevision(opening.requestedRevision)
+                        .addAllMinCut(minCut.toList())));
+    }
+
+    private void scheduleAdmission(OpeningWindow window) {
+        changedWindows.add(window);
+        scheduleSend();
+    }
+
+    private void scheduleSend() {
+        if (!isSendScheduled) {
+            isSendScheduled = true;
+            eventLoop.execute(this::sendCommands);
+        }
+    }
+
+    private void sendCommands() {
+        long nowNanos = System.nanoTime();
+        while (!changedWindows.isEmpty()) {
+            OpeningWindow window = changedWindows.removeFirst();
+            for (Opening opening = window.admitNext(nowNanos); opening != null; opening = window.admitNext(nowNanos)) {
+                if (!opening.query.suspendIfBacklogged(opening)) {
+                    addOpenCommand(opening, opening.query.getMinCut());
+                    services.metrics().openings.increment();
+                }
+            }
+        }
+        isSendScheduled = false;
+        if (stream != null && commands.getCommandsCount() > 0) {
+            stream.call.sendMessage(commands.build());
+            commands.clear();
+        }
+    }
+
+    /** Ignores its events once another stream has replaced it. */
+    private final class AnswerStream extends ClientCall.Listener<ZoneFrames> {
+        private final ClientCall<QueryCommands, ZoneFrames> call;
+        private int consumedMessageCount;
+
+        AnswerStream(ClientCall<QueryCommands, ZoneFrames> call) {
+            this.call = call;
+        }
+
+        @Override
+        public void onMessage(ZoneFrames message) {
+            if (stream != this) {
+                return;
+            }
+            if (health.getState() == LinkHealth.State.FAILED) {
+                router.invalidateRoutes();
+            }
+            health.onMessage();
+            message.getFramesList().forEach(CoordinatorLink.this::onFrame);
+            // Each request wakes the transport's thread, so requests are batched.
+            if (++consumedMessageCount == PREFETCHED_MESSAGE_COUNT / 2) {
+                call.request(consumedMessageCount);
+                consumedMessageCount = 0;
+            }
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            if (stream == this) {
+                fail(status);
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import io.grpc.Status;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+
+/** An immutable vector of one sequence per partition. The queries of a zone share one instance per published cut. */
+public final class Cut {
+    /** Marks a partition that a probe could not confirm. Every sequence covers it. */
+    static final long UNCONFIRMED = -1;
+
+    /** Has no components, so every cut covers it. */
+    static final Cut EMPTY = new Cut(new long[0]);
+
+    private final long[] sequences;
+
+    /** Takes ownership of {@code sequences}. */
+    Cut(long[] sequences) {
+        this.sequences = sequences;
+    }
+
+    static Cut create(int partitionCount, IntToLongFunction sequenceOfPartition) {
+        long[] sequences = new long[partitionCount];
+        Arrays.setAll(sequences, sequenceOfPartition);
+        return new Cut(sequences);
+    }
+
+    /** Validates a client's {@code min_cut}, and throws INVALID_ARGUMENT for a wrong length or a negative entry. */
+    static Cut parseMinCut(List<Long> minCut, int partitionCount) {
+        if (!minCut.isEmpty() && minCut.size() != partitionCount) {
+            throw Status.INVALID_ARGUMENT
+                    .withDescription("min_cut has %d entries, but must have 0 or %d, one per partition"
+                            .formatted(minCut.size(), partitionCount))
+                    .asRuntimeException();
+        }
+        for (int partition = 0; partition < minCut.size(); partition++) {
+            if (minCut.get(partition) < 0) {
+                throw Status.INVALID_ARGUMENT
+                        .withDescription(
+                                "min_cut[%d] is %d, but must be at least 0".formatted(partition, minCut.get(partition)))
+                        .asRuntimeException();
+            }
+        }
+        return minCut.isEmpty() ? EMPTY : create(partitionCount, minCut::get);
+    }
+
+    int getPartitionCount() {
+        return sequences.length;
+    }
+
+    /** Returns 0 for every partition of {@link #EMPTY}. */
+    long getSequence(int partition) {
+        return sequences.length == 0 ? 0 : sequences[partition];
+    }
+
+    boolean covers(Cut other) {
+        for (int partition = 0; partition < other.sequences.length; partition++) {
+            if (sequences[partition] < other.sequences[partition]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean hasSameSequences(Cut other) {
+        return Arrays.equals(sequences, other.sequences);
+    }
+
+    boolean isFullyConfirmed() {
+        return Arrays.stream(sequences).noneMatch(sequence -> sequence == UNCONFIRMED);
+    }
+
+    /** Throws OUT_OF_RANGE if {@code confirmed}, which was probed after this min_cut arrived, lies below it. */
+    void requireReachedBy(Cut confirmed) {
+        for (int partition = 0; partition < sequences.length; partition++) {
+            long reached = confirmed.sequences[partition];
+            if (reached != UNCONFIRMED && reached < sequences[partition]) {
+                throw Status.OUT_OF_RANGE
+                        .withDescription("min_cut[%d] is %d, but the partition has reached only sequence %d"
+                                .formatted(partition, sequences[partition], reached))
+                        .asRuntimeException();
+            }
+        }
+    }
+
+    List<Long> toList() {
+        return Arrays.stream(sequences).boxed().toList();
+    }
+}

@@ -1,0 +1,97 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import com.dellwyn.skyline.api.ExplainRequest;
+import com.dellwyn.skyline.api.ExplainResponse;
+import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.Truck;
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
+import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Evaluates one truck for one pickup. A coordinator may have pruned the truck, so its record is read before and after
+ * the evaluation: equal versions prove that the record is the truck's state at the evaluation's cut.
+ */
+final class Explainer {
+    private static final int MAX_ATTEMPT_COUNT = 10;
+    private static final long COORDINATOR_TIMEOUT_SECONDS = 10;
+
+    private final Fleet fleet;
+    private final WatchServices services;
+
+    Explainer(Fleet fleet, WatchServices services) {
+        this.fleet = fleet;
+        this.services = services;
+    }
+
+    /** Blocks the calling thread. */
+    ExplainResponse explainTruck(ExplainRequest request) {
+        QueryDefinition definition = QueryDefinition.parse(request.getPickup(), request.getEquipment());
+        Cut minCut =
+                Cut.parseMinCut(request.getMinCutList(), services.views().get().getPartitionCount());
+        Cut confirmed = services.freshness().confirmCut().join();
+        minCut.requireReachedBy(confirmed);
+        GetTruckResponse latest = fleet.getTruck(request.getTruckId()).join();
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+            GetTruckResponse read = latest;
+            requireEquipment(read.getTruck(), definition.equipment());
+            Cut requiredCut = Cut.create(
+                    confirmed.getPartitionCount(),
+                    partition -> Math.max(
+                            Math.max(minCut.getSequence(partition), confirmed.getSequence(partition)),
+                            partition == read.getPartition() ? read.getSequence() : 0));
+            ExplainResponse response = explainRecord(definition, read.getTruck(), requiredCut);
+            latest = fleet.getTruck(request.getTruckId()).join();
+            if (latest.getVersion() == read.getVersion()) {
+                Cut cut = Cut.create(response.getCutCount(), response::getCut);
+                return response.toBuilder()
+                        .setStale(services.freshness().isStale(cut))
+                        .build();
+            }
+        }
+        throw Status.ABORTED
+                .withDescription("truck_id \"%s\" changed during each of %d evaluations"
+                        .formatted(request.getTruckId(), MAX_ATTEMPT_COUNT))
+                .asRuntimeException();
+    }
+
+    private ExplainResponse explainRecord(QueryDefinition definition, Truck truck, Cut minCut) {
+        ClusterView.ZoneRoute route = services.views().get().findZone(definition.pickup(), definition.equipment(), 0);
+        ExplainRecordRequest request = ExplainRecordRequest.newBuilder()
+                .setZone(route.zone())
+                .setLatE7(definition.spec().getLatE7())
+                .setLonE7(definition.spec().getLonE7())
+                .setTruck(truck)
+                .addAllMinCut(minCut.toList())
+                .build();
+        Status lastFailure = Status.UNAVAILABLE;
+        for (int nodeId : route.nodeIds()) {
+            try {
+                return CoordinatorGrpc.newBlockingStub(
+                                services.channels().getChannel(nodeId, PeerChannels.Lane.REQUESTS))
+                        .withDeadlineAfter(COORDINATOR_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .explainRecord(request);
+            } catch (StatusRuntimeException e) {
+                lastFailure = e.getStatus();
+            }
+        }
+        throw Status.UNAVAILABLE
+                .withDescription("no coordinator of nodes %s evaluated the truck; the last failure was %s"
+                        .formatted(route.nodeIds(), lastFailure.getCode()))
+                .asRuntimeException();
+    }
+
+    private static void requireEquipment(Truck truck, String equipment) {
+        if (!equipment.isEmpty() && !equipment.equals(truck.getEquipment())) {
+            throw Status.FAILED_PRECONDITION
+                    .withDescription("truck_id \"%s\" has equipment \"%s\", so it is in no answer for equipment \"%s\""
+                            .formatted(truck.getTruckId(), truck.getEquipment(), equipment))
+                    .asRuntimeException();
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.PackedAnswer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The content of one write to one client: errors, then answers grouped by cut. A query appears at most once. */
+public final class FrameBatch {
+    private static final int ANSWER_OVERHEAD_BYTES = 16;
+
+    record Frame(Cut cut, List<PackedAnswer> answers) {}
+
+    private final FreshnessMonitor freshness;
+    private final Map<Cut, Frame> frames = new LinkedHashMap<>();
+    private final List<Error> errors = new ArrayList<>();
+    private int answerCount;
+    private long byteCount;
+
+    FrameBatch(FreshnessMonitor freshness) {
+        this.freshness = freshness;
+    }
+
+    void addAnswer(Cut cut, PackedAnswer answer) {
+        Frame frame = frames.computeIfAbsent(cut, _ -> new Frame(cut, new ArrayList<>(2)));
+        if (frame.answers().isEmpty()) {
+            byteCount += cut.getPartitionCount();
+        }
+        frame.answers().add(answer);
+        answerCount++;
+        byteCount += answer.getChanges().size() + answer.getQueryId().length() + ANSWER_OVERHEAD_BYTES;
+    }
+
+    void addError(Error error) {
+        errors.add(error);
+        byteCount += error.getSerializedSize();
+    }
+
+    /** Encoders ask for staleness as late as they can. */
+    FreshnessMonitor getFreshness() {
+        return freshness;
+    }
+
+    Collection<Frame> getFrames() {
+        return frames.values();
+    }
+
+    List<Error> getErrors() {
+        return errors;
+    }
+
+    int getAnswerCount() {
+        return answerCount;
+    }
+
+    /** Returns an estimate of the packed size. */
+    long getByteCount() {
+        return byteCount;
+    }
+
+    boolean isEmpty() {
+        return byteCount == 0;
+    }
+}

@@ -1,0 +1,90 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.SkylineResponse;
+import com.dellwyn.skyline.api.Subscribe;
+import io.grpc.Status;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** A query that is opened, answered once and closed. It aims for a cut that was confirmed after the call began. */
+final class OneShotQuery implements FrameSink {
+    private static final long TIMEOUT_SECONDS = 30;
+    private static final Comparator<Member> MOST_PROBABLE_FIRST =
+            Comparator.comparingDouble(Member::getProbability).reversed().thenComparing(Member::getTruckId);
+
+    private final WatchServices services;
+    private final QueryDefinition definition;
+    private final Cut minCut;
+    private final CompletableFuture<FrameBatch.Frame> firstFrame = new CompletableFuture<>();
+
+    /** Throws INVALID_ARGUMENT for a bad {@code request}. */
+    OneShotQuery(SkylineRequest request, WatchServices services) {
+        this.services = services;
+        this.definition = QueryDefinition.parse(convertToSubscribe(request));
+        this.minCut =
+                Cut.parseMinCut(request.getMinCutList(), services.views().get().getPartitionCount());
+    }
+
+    /** Runs the query on {@code loop}, whose thread is {@code eventLoop}, and expands its answer on {@code workers}. */
+    CompletableFuture<SkylineResponse> execute(WatchLoop loop, Executor eventLoop, Executor workers) {
+        CompletableFuture<SkylineResponse> response = services.freshness()
+                .confirmCut()
+                .thenComposeAsync(
+                        confirmed -> {
+                            minCut.requireReachedBy(confirmed);
+                            WatchSession session = loop.openSession(this);
+                            var _ = firstFrame.whenCompleteAsync((_, _) -> session.close(), eventLoop);
+                            session.addQuery(
+                                    new Query(session, "one-shot", definition, minCut, confirmed),
+                                    OpeningWindow.Priority.INTERACTIVE);
+                            return firstFrame.thenApplyAsync(frame -> createResponse(frame, confirmed), workers);
+                        },
+                        eventLoop)
+                .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        var _ = response.whenComplete((_, _) -> firstFrame.cancel(false));
+        return response;
+    }
+
+    @Override
+    public boolean isReady() {
+        return true;
+    }
+
+    @Override
+    public void write(FrameBatch batch) {
+        batch.getErrors()
+                .forEach(error ->
+                        abort(Status.Code.valueOf(error.getCode()).toStatus().withDescription(error.getMessage())));
+        batch.getFrames().forEach(firstFrame::complete);
+    }
+
+    @Override
+    public void abort(Status status) {
+        firstFrame.completeExceptionally(status.asRuntimeException());
+    }
+
+    private SkylineResponse createResponse(FrameBatch.Frame frame, Cut confirmed) {
+        Cut cut = frame.cut();
+        return SkylineResponse.newBuilder()
+                .addAllCut(cut.toList())
+                .addAllTrucks(PlainEncoder.expandAnswer(frame.answers().getFirst()).getUpsertsList().stream()
+                        .sorted(MOST_PROBABLE_FIRST)
+                        .toList())
+                .setStale(!confirmed.isFullyConfirmed()
+                        || !cut.covers(confirmed)
+                        || services.freshness().isStale(cut))
+                .build();
+    }
+
+    private static Subscribe convertToSubscribe(SkylineRequest request) {
+        Subscribe.Builder subscribe = Subscribe.newBuilder();
+        request.getAllFields()
+                .forEach((field, value) ->
+                        subscribe.setField(Subscribe.getDescriptor().findFieldByName(field.getName()), value));
+        return subscribe.build();
+    }
+}

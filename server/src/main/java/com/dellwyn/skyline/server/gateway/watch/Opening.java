@@ -1,0 +1,27 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import org.jspecify.annotations.Nullable;
+
+/** A query's registration with one zone on one coordinator stream. */
+final class Opening {
+    final long key;
+    final Query query;
+    final CoordinatorLink link;
+    final OpeningWindow window;
+
+    /** Null until the first reset. */
+    @Nullable
+    ZoneProgress progress;
+
+    /** The latest revision sent to the coordinator, or 0 while this opening waits in its window. */
+    int requestedRevision;
+
+    int answeredRevision;
+
+    Opening(long key, Query query, CoordinatorLink link, OpeningWindow window) {
+        this.key = key;
+        this.query = query;
+        this.link = link;
+        this.window = window;
+    }
+}

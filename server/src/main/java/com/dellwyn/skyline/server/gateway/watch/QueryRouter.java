@@ -1,0 +1,137 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the zone and the coordinator of each query of one event loop. Confined to that event loop. */
+final class QueryRouter {
+    private static final long IDLE_LINK_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    private final WatchServices services;
+    private final Executor eventLoop;
+    private final Map<Integer, CoordinatorLink> links = new HashMap<>();
+    private long viewVersion;
+
+    /** Rises whenever a route may have changed. Sessions compare it with their queries' epochs as they flush. */
+    private int epoch;
+
+    QueryRouter(WatchServices services, Executor eventLoop) {
+        this.services = services;
+        this.eventLoop = eventLoop;
+    }
+
+    void rerouteIfOutdated(Query query) {
+        if (query.routingEpoch != epoch) {
+            routeQuery(query, OpeningWindow.Priority.BULK);
+        }
+    }
+
+    /**
+     * Makes the query's openings match its route. An opening that still answers the current pickup stays until its
+     * replacement has answered, so a change of placement never interrupts a query, even if the new zone must load.
+     */
+    void routeQuery(Query query, OpeningWindow.Priority priority) {
+        query.routingEpoch = epoch;
+        if (query.isSuspended()) {
+            return;
+        }
+        QueryDefinition definition = query.getDefinition();
+        ClusterView.ZoneRoute route =
+                services.views().get().findZone(definition.pickup(), definition.equipment(), query.shardHash);
+        CoordinatorLink link = selectLink(route.nodeIds());
+        ZoneKey zone = route.zone();
+
+        if (query.replacement != null && !isOpenedAt(query.replacement, link, zone)) {
+            query.closeOpening(query.replacement);
+        }
+        Opening source = query.source;
+        if (source != null && !isOpenedAt(source, link, zone) && !canServeMeanwhile(source, zone)) {
+            query.closeOpening(source);
+        }
+        if (link != null && query.source == null) {
+            query.source = link.addOpening(query, zone, priority);
+        } else if (link != null && query.replacement == null && !isOpenedAt(query.source, link, zone)) {
+            query.replacement = link.addOpening(query, zone, OpeningWindow.Priority.RELOCATION);
+        }
+        sendMoveIfDue(query.source);
+        sendMoveIfDue(query.replacement);
+    }
+
+    void invalidateRoutes() {
+        epoch++;
+    }
+
+    void onOpeningsLost(List<Opening> openings) {
+        for (Opening opening : openings) {
+            Query query = opening.query;
+            // A replacement waits at the lowest priority, which does not suit a query without a source.
+            if (query.replacement != null) {
+                query.closeOpening(query.replacement);
+            }
+            if (query.source == opening) {
+                query.closeOpening(opening);
+            }
+        }
+        openings.forEach(opening -> routeQuery(opening.query, OpeningWindow.Priority.BULK));
+    }
+
+    void maintainLinks(long elapsedNanos) {
+        long latestVersion = services.views().get().getVersion();
+        if (latestVersion != viewVersion) {
+            viewVersion = latestVersion;
+            invalidateRoutes();
+        }
+        for (Map.Entry<Integer, CoordinatorLink> entry : Map.copyOf(links).entrySet()) {
+            CoordinatorLink link = entry.getValue();
+            link.maintain(elapsedNanos);
+            if (link.getIdleNanos() > IDLE_LINK_TIMEOUT_NANOS) {
+                link.disconnect();
+                links.remove(entry.getKey());
+                // Queries that prefer this node create the link again.
+                invalidateRoutes();
+            }
+        }
+    }
+
+    void close() {
+        links.values().forEach(CoordinatorLink::disconnect);
+        links.clear();
+    }
+
+    /** Returns the first link without a recent failure, else the first that has reconnected, else null. */
+    private @Nullable CoordinatorLink selectLink(List<Integer> nodeIds) {
+        CoordinatorLink recovering = null;
+        for (int nodeId : nodeIds) {
+            CoordinatorLink link =
+                    links.computeIfAbsent(nodeId, id -> new CoordinatorLink(id, this, services, eventLoop));
+            if (link.getState() == LinkHealth.State.INITIAL || link.getState() == LinkHealth.State.HEALTHY) {
+                return link;
+            }
+            if (recovering == null && link.getState() == LinkHealth.State.RECOVERING) {
+                recovering = link;
+            }
+        }
+        return recovering;
+    }
+
+    private static boolean isOpenedAt(@Nullable Opening opening, @Nullable CoordinatorLink link, ZoneKey zone) {
+        return opening != null && opening.link == link && opening.window.zone.equals(zone);
+    }
+
+    private static boolean canServeMeanwhile(Opening source, ZoneKey zone) {
+        return source.progress != null
+                && (source.requestedRevision == source.query.getRevision() || source.window.zone.equals(zone));
+    }
+
+    private static void sendMoveIfDue(@Nullable Opening opening) {
+        if (opening != null) {
+            opening.link.sendMoveIfDue(opening);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import com.dellwyn.skyline.api.ExplainRequest;
+import com.dellwyn.skyline.api.ExplainResponse;
+import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.SkylineResponse;
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Answers queries for all transports of a gateway: standing queries, one-shot queries and explanations. */
+public final class QueryService implements AutoCloseable {
+    private final EventLoopGroup eventLoops;
+    private final Executor workers;
+    private final WatchServices services;
+    private final Explainer explainer;
+    private final Map<EventExecutor, WatchLoop> loops = new HashMap<>();
+    private final Future<?> prober;
+
+    /** {@code eventLoops} serve the client connections. Tasks on {@code workers} may block. */
+    public QueryService(
+            Fleet fleet,
+            PeerChannels channels,
+            Supplier<ClusterView> views,
+            EventLoopGroup eventLoops,
+            Executor workers,
+            MeterRegistry registry,
+            int maxQueriesPerStream) {
+        this.eventLoops = eventLoops;
+        this.workers = workers;
+        FreshnessMonitor freshness = new FreshnessMonitor(fleet, System::nanoTime);
+        this.services = new WatchServices(
+                channels, views, freshness, new WatchMetrics(registry, freshness), maxQueriesPerStream);
+        this.explainer = new Explainer(fleet, services);
+        eventLoops.forEach(eventLoop -> loops.put(eventLoop, new WatchLoop(eventLoop, services)));
+        this.prober = eventLoops.scheduleWithFixedDelay(
+                () -> workers.execute(freshness::sendProbe),
+                0,
+                FreshnessMonitor.PROBE_INTERVAL_MS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    /** Must be called on {@code eventLoop}, as must every method of the session. */
+    public WatchSession openSession(EventLoop eventLoop, FrameSink sink) {
+        return getLoop(eventLoop).openSession(sink);
+    }
+
+    /** Cancelling the result closes the query. */
+    public CompletableFuture<SkylineResponse> querySkyline(SkylineRequest request) {
+        EventLoop eventLoop = eventLoops.next();
+        return new OneShotQuery(request, services).execute(getLoop(eventLoop), eventLoop, workers);
+    }
+
+    public CompletableFuture<ExplainResponse> explainTruck(ExplainRequest request) {
+        return CompletableFuture.supplyAsync(() -> explainer.explainTruck(request), workers);
+    }
+
+    /** Returns whether every partition has confirmed a sequence within the freshness limit. */
+    public boolean isReady() {
+        return services.freshness().isEveryPartitionConfirmed();
+    }
+
+    /** Ends every stream with UNAVAILABLE. */
+    @Override
+    public void close() {
+        prober.cancel(false);
+        loops.forEach((eventLoop, loop) -> eventLoop.submit(loop::close).awaitUninterruptibly());
+    }
+
+    private WatchLoop getLoop(EventLoop eventLoop) {
+        return Objects.requireNonNull(loops.get(eventLoop), "eventLoop does not belong to this gateway");
+    }
+}

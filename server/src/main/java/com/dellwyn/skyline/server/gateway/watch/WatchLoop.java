@@ -1,0 +1,125 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The watch sessions and coordinator streams of one event loop. That thread reads the deltas, owns the queries and
+ * writes to the sockets, so the data path has no locks. Sessions are spread over the ticks of the flush interval.
+ */
+final class WatchLoop {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WatchLoop.class);
+    private static final long TICK_MS = 10;
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(TICK_MS);
+
+    /** Trades freshness for CPU time: see journal/gateway-fan-out.md. */
+    private static final long FLUSH_INTERVAL_MS =
+            Math.clamp(Long.getLong("skyline.flushIntervalMs", 120), TICK_MS, 900);
+
+    /** Leaves time for two flushes before a query has gone unlisted for a second. */
+    static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(Math.max(0, 900 - 2 * FLUSH_INTERVAL_MS));
+
+    private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final ScheduledExecutorService eventLoop;
+    private final WatchServices services;
+    private final QueryRouter router;
+    private final List<Set<WatchSession>> slots = new ArrayList<>();
+    private final Set<WatchSession> writableSessions = new LinkedHashSet<>();
+    private final Set<WatchSession> retriedSessions = new LinkedHashSet<>();
+    private final Future<?> ticker;
+
+    private int flushSlotIndex;
+    private int assignedSlotIndex;
+    private long lastTickNanos = System.nanoTime();
+    private long lastMaintenanceNanos = System.nanoTime();
+
+    WatchLoop(ScheduledExecutorService eventLoop, WatchServices services) {
+        this.eventLoop = eventLoop;
+        this.services = services;
+        this.router = new QueryRouter(services, eventLoop);
+        for (long slot = 0; slot < FLUSH_INTERVAL_MS / TICK_MS; slot++) {
+            slots.add(new LinkedHashSet<>());
+        }
+        this.ticker = eventLoop.scheduleAtFixedRate(this::onTick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+    }
+
+    WatchSession openSession(FrameSink sink) {
+        WatchSession session = new WatchSession(this, services, router, sink);
+        assignedSlotIndex = (assignedSlotIndex + 1) % slots.size();
+        slots.get(assignedSlotIndex).add(session);
+        return session;
+    }
+
+    void removeSession(WatchSession session) {
+        slots.forEach(slot -> slot.remove(session));
+    }
+
+    /** Lets {@code session} write after the current task, which may still be applying a zone's frame. */
+    void scheduleWrite(WatchSession session) {
+        if (writableSessions.isEmpty()) {
+            eventLoop.execute(() -> writeBatches(writableSessions));
+        }
+        writableSessions.add(session);
+    }
+
+    void retryWriteAtNextTick(WatchSession session) {
+        retriedSessions.add(session);
+    }
+
+    void close() {
+        ticker.cancel(false);
+        Status status = Status.UNAVAILABLE.withDescription("the gateway is shutting down");
+        slots.forEach(slot -> List.copyOf(slot).forEach(session -> session.abort(status)));
+        router.close();
+    }
+
+    private void onTick() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastTickNanos < TICK_NANOS / 4) {
+            // The scheduler is replaying ticks that a stall made it miss.
+            return;
+        }
+        lastTickNanos = nowNanos;
+        flushSlotIndex = (flushSlotIndex + 1) % slots.size();
+        visitSessions(List.copyOf(slots.get(flushSlotIndex)), WatchSession::flush);
+        writeBatches(retriedSessions);
+        long elapsedNanos = nowNanos - lastMaintenanceNanos;
+        if (elapsedNanos >= MAINTENANCE_INTERVAL_NANOS) {
+            lastMaintenanceNanos = nowNanos;
+            try {
+                // A stall of this thread does not count as silence of the coordinators.
+                router.maintainLinks(Math.min(elapsedNanos, 2 * MAINTENANCE_INTERVAL_NANOS));
+            } catch (RuntimeException e) {
+                LOGGER.error("Failed to maintain the coordinator streams", e);
+            }
+        }
+    }
+
+    private static void writeBatches(Set<WatchSession> sessions) {
+        List<WatchSession> batch = List.copyOf(sessions);
+        sessions.clear();
+        visitSessions(batch, WatchSession::writeBatch);
+    }
+
+    /** A session that fails is closed: it may have lost changes, and must not stop the others. */
+    private static void visitSessions(List<WatchSession> sessions, Consumer<WatchSession> action) {
+        for (WatchSession session : sessions) {
+            try {
+                action.accept(session);
+            } catch (RuntimeException e) {
+                LOGGER.error("Failed to write to a watch stream", e);
+                session.abort(Status.INTERNAL.withDescription("the gateway failed to write a frame"));
+            }
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import java.util.function.Supplier;
+
+/** The thread-safe collaborators that all event loops of a gateway share. */
+record WatchServices(
+        PeerChannels channels,
+        Supplier<ClusterView> views,
+        FreshnessMonitor freshness,
+        WatchMetrics metrics,
+        int maxQueriesPerStream) {}

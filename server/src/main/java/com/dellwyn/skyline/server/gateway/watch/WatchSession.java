@@ -1,0 +1,293 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.Move;
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.api.WatchCommand;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The queries of one client stream, whatever its transport. Confined to the connection's event loop.
+ *
+ * <p>A session writes only while its sink is ready, so a slow client's changes accumulate here. Past a limit, a query is
+ * suspended: it drops its changes and leaves its coordinator, and reopens with a reset once the client reads again.
+ */
+public final class WatchSession {
+    private static final int MAX_QUERY_ID_BYTES = 128;
+    private static final int BATCH_SPLIT_BYTES = 1 << 20;
+    private static final int BACKLOG_BYTES = 4 << 20;
+    private static final int MAX_PENDING_BYTES = 16 << 20;
+    private static final int MAX_ERROR_BYTES = 4 << 20;
+    private static final long KEEPALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(850);
+
+    private final WatchLoop loop;
+    private final WatchServices services;
+    private final QueryRouter router;
+    private final FrameSink sink;
+    private final Map<String, Query> queriesById = new HashMap<>();
+    private final List<Query> queries = new ArrayList<>();
+    private final Set<Query> urgentQueries = new LinkedHashSet<>();
+    private final Queue<Error> errors = new ArrayDeque<>(1);
+
+    private long writeNanos = System.nanoTime();
+    private long pendingByteCount;
+    private int errorByteCount;
+
+    /** The periodic flush visits the queries in a cycle, so each gets its turn even if the client cannot keep up. */
+    private int flushIndex;
+
+    private int unflushedQueryCount;
+    private boolean isClosed;
+
+    WatchSession(WatchLoop loop, WatchServices services, QueryRouter router, FrameSink sink) {
+        this.loop = loop;
+        this.services = services;
+        this.router = router;
+        this.sink = sink;
+        services.metrics().streamCount.incrementAndGet();
+    }
+
+    /** Returns the query id that {@code command} names, or the empty string. */
+    public static String getQueryId(WatchCommand command) {
+        return switch (command.getCommandCase()) {
+            case SUBSCRIBE -> command.getSubscribe().getQueryId();
+            case MOVE -> command.getMove().getQueryId();
+            case UNSUBSCRIBE -> command.getUnsubscribe().getQueryId();
+            case COMMAND_NOT_SET -> "";
+        };
+    }
+
+    /** Applies {@code command}, or answers it with an error frame and changes nothing. */
+    public void onCommand(WatchCommand command) {
+        if (isClosed) {
+            return;
+        }
+        try {
+            switch (command.getCommandCase()) {
+                case SUBSCRIBE -> subscribe(command.getSubscribe());
+                case MOVE -> moveQuery(command.getMove());
+                case UNSUBSCRIBE -> removeQuery(getQuery(getQueryId(command)));
+                case COMMAND_NOT_SET ->
+                    throw Status.INVALID_ARGUMENT
+                            .withDescription("a command must have one of the fields subscribe, move and unsubscribe")
+                            .asRuntimeException();
+            }
+        } catch (StatusRuntimeException e) {
+            sendError(getQueryId(command), e.getStatus());
+        }
+    }
+
+    public void sendError(String queryId, Status status) {
+        Error error = Error.newBuilder()
+                .setQueryId(queryId)
+                .setCode(status.getCode().name())
+                .setMessage(Objects.requireNonNullElse(status.getDescription(), ""))
+                .build();
+        errors.add(error);
+        errorByteCount += error.getSerializedSize();
+        if (errorByteCount > MAX_ERROR_BYTES) {
+            abort(Status.RESOURCE_EXHAUSTED.withDescription(
+                    "the stream has more than %d bytes of unread error frames".formatted(MAX_ERROR_BYTES)));
+        }
+        loop.scheduleWrite(this);
+    }
+
+    /** Continues a flush that the sink interrupted. */
+    public void onReady() {
+        if (hasUnwrittenOutput()) {
+            loop.scheduleWrite(this);
+        }
+    }
+
+    /** Returns whether this session has neither a query nor an unsent error. */
+    public boolean isIdle() {
+        return queries.isEmpty() && errors.isEmpty();
+    }
+
+    /** Ends all queries. Idempotent. */
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            List.copyOf(queries).forEach(this::removeQuery);
+            loop.removeSession(this);
+            services.metrics().streamCount.decrementAndGet();
+        }
+    }
+
+    void abort(Status status) {
+        if (!isClosed) {
+            close();
+            sink.abort(status);
+        }
+    }
+
+    void addQuery(Query query, OpeningWindow.Priority priority) {
+        query.sessionIndex = queries.size();
+        queries.add(query);
+        queriesById.put(query.id, query);
+        services.metrics().queryCount.incrementAndGet();
+        router.routeQuery(query, priority);
+    }
+
+    /** Starts the periodic flush. */
+    void flush() {
+        unflushedQueryCount = queries.size();
+        writeBatch();
+    }
+
+    /** Writes errors, first answers, and the rest of the periodic flush, up to the size of one batch. */
+    void writeBatch() {
+        if (isClosed || !sink.isReady()) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        FrameBatch batch = new FrameBatch(services.freshness());
+        while (!errors.isEmpty() && batch.getByteCount() < BATCH_SPLIT_BYTES) {
+            errorByteCount -= errors.element().getSerializedSize();
+            batch.addError(errors.remove());
+        }
+        addUrgentQueries(batch, nowNanos);
+        while (unflushedQueryCount > 0 && batch.getByteCount() < BATCH_SPLIT_BYTES) {
+            unflushedQueryCount--;
+            flushIndex = (flushIndex + 1) % queries.size();
+            flushQuery(queries.get(flushIndex), batch, nowNanos);
+        }
+        if (!batch.isEmpty() || nowNanos - writeNanos >= KEEPALIVE_NANOS) {
+            writeNanos = nowNanos;
+            sink.write(batch);
+            services.metrics().writes.increment();
+            services.metrics().answers.increment(batch.getAnswerCount());
+            services.metrics().packedBytes.increment((double) batch.getByteCount());
+        }
+        if (hasUnwrittenOutput()) {
+            if (batch.getByteCount() >= BATCH_SPLIT_BYTES) {
+                loop.scheduleWrite(this);
+            } else {
+                loop.retryWriteAtNextTick(this);
+            }
+        }
+    }
+
+    void requestImmediateWrite(Query query) {
+        urgentQueries.add(query);
+        loop.scheduleWrite(this);
+    }
+
+    void addPendingBytes(int byteCount) {
+        pendingByteCount += byteCount;
+    }
+
+    void onSuspended() {
+        services.metrics().suspensions.increment();
+    }
+
+    boolean isBlocked() {
+        return !sink.isReady();
+    }
+
+    boolean isBacklogged() {
+        return pendingByteCount > BACKLOG_BYTES;
+    }
+
+    boolean isOverLimit() {
+        return pendingByteCount > MAX_PENDING_BYTES;
+    }
+
+    private boolean hasUnwrittenOutput() {
+        return unflushedQueryCount > 0 || !urgentQueries.isEmpty() || !errors.isEmpty();
+    }
+
+    private void addUrgentQueries(FrameBatch batch, long nowNanos) {
+        Iterator<Query> iterator = urgentQueries.iterator();
+        while (iterator.hasNext() && batch.getByteCount() < BATCH_SPLIT_BYTES) {
+            Query query = iterator.next();
+            query.addToBatch(batch, nowNanos, Long.MAX_VALUE);
+            if (!query.hasUnsentFirstAnswer()) {
+                iterator.remove();
+            }
+        }
+    }
+
+    private void flushQuery(Query query, FrameBatch batch, long nowNanos) {
+        try {
+            query.verifyMinCut(services.freshness().getLatestProbe());
+        } catch (StatusRuntimeException e) {
+            removeQuery(query);
+            sendError(query.id, e.getStatus());
+            return;
+        }
+        query.addToBatch(batch, nowNanos, WatchLoop.HEARTBEAT_NANOS);
+        if (query.isSuspended() && !isBacklogged()) {
+            query.resume();
+            router.routeQuery(query, OpeningWindow.Priority.BULK);
+        }
+        router.rerouteIfOutdated(query);
+    }
+
+    private void subscribe(Subscribe request) {
+        String queryId = request.getQueryId();
+        int idByteCount = queryId.getBytes(StandardCharsets.UTF_8).length;
+        if (idByteCount == 0 || idByteCount > MAX_QUERY_ID_BYTES) {
+            throw Status.INVALID_ARGUMENT
+                    .withDescription("query_id has %d bytes of UTF-8, but must have 1 to %d"
+                            .formatted(idByteCount, MAX_QUERY_ID_BYTES))
+                    .asRuntimeException();
+        }
+        if (queriesById.containsKey(queryId)) {
+            throw Status.ALREADY_EXISTS
+                    .withDescription("query_id \"%s\" is already subscribed on this stream".formatted(queryId))
+                    .asRuntimeException();
+        }
+        if (queries.size() >= services.maxQueriesPerStream()) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription("the stream already has the maximum of %d queries".formatted(queries.size()))
+                    .asRuntimeException();
+        }
+        QueryDefinition definition = QueryDefinition.parse(request);
+        Cut minCut =
+                Cut.parseMinCut(request.getMinCutList(), services.views().get().getPartitionCount());
+        addQuery(new Query(this, queryId, definition, minCut, Cut.EMPTY), OpeningWindow.Priority.BULK);
+    }
+
+    private void moveQuery(Move move) {
+        Query query = getQuery(move.getQueryId());
+        query.applyMove(move);
+        router.routeQuery(query, OpeningWindow.Priority.INTERACTIVE);
+    }
+
+    private Query getQuery(String queryId) {
+        Query query = queriesById.get(queryId);
+        if (query == null) {
+            throw Status.NOT_FOUND
+                    .withDescription("query_id \"%s\" is not subscribed on this stream".formatted(queryId))
+                    .asRuntimeException();
+        }
+        return query;
+    }
+
+    private void removeQuery(Query query) {
+        query.closeOpenings();
+        queriesById.remove(query.id);
+        urgentQueries.remove(query);
+        Query last = queries.removeLast();
+        if (last != query) {
+            last.sessionIndex = query.sessionIndex;
+            queries.set(last.sessionIndex, last);
+        }
+        unflushedQueryCount = Math.min(unflushedQueryCount, queries.size());
+        services.metrics().queryCount.decrementAndGet();
+    }
+}

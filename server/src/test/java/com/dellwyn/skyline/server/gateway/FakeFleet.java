@@ -1,0 +1,129 @@
+package com.dellwyn.skyline.server.gateway;
+
+import com.dellwyn.skyline.api.Change;
+import com.dellwyn.skyline.api.ChangesRequest;
+import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.api.ExportPage;
+import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.Truck;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.server.partition.Fleet;
+import io.grpc.Status;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+
+/** Two partitions. The sequence of partition 0 indexes a history of answers, and partition 1 stays at 7. */
+final class FakeFleet implements Fleet {
+    static final long IDLE_SEQUENCE = 7;
+
+    final List<Update> appliedUpdates = new CopyOnWriteArrayList<>();
+    final AtomicInteger openExportCount = new AtomicInteger();
+    volatile boolean isPartitionOneReachable = true;
+    volatile int exportPageCount = 3;
+    volatile int failingExportPageIndex = -1;
+    volatile LongSupplier truckVersions = () -> 1;
+
+    private final Map<Long, Map<String, Double>> history = new ConcurrentHashMap<>(Map.of(0L, Map.of()));
+    private volatile long sequence;
+
+    /** Commits one change of the answer, in which probability 0 is a removal. Returns its sequence. */
+    synchronized long commitChanges(Map<String, Double> changes) {
+        Map<String, Double> members = new HashMap<>(history.get(sequence));
+        members.putAll(changes);
+        members.values().removeIf(probability -> probability == 0);
+        long next = sequence + 1;
+        history.put(next, members);
+        sequence = next;
+        return next;
+    }
+
+    long getSequence() {
+        return sequence;
+    }
+
+    /** Every answer also has one member that names its pickup. */
+    Map<String, Double> computeAnswer(long atSequence, int latE7) {
+        Map<String, Double> answer = new HashMap<>(history.get(atSequence));
+        answer.put("lat:" + latE7, 1.0);
+        return answer;
+    }
+
+    @Override
+    public CompletableFuture<long[]> confirmSequences() {
+        return CompletableFuture.completedFuture(new long[] {sequence, isPartitionOneReachable ? IDLE_SEQUENCE : -1});
+    }
+
+    @Override
+    public CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request) {
+        appliedUpdates.addAll(request.getUpdatesList());
+        UpdateResponse.Builder response = UpdateResponse.newBuilder();
+        request.getUpdatesList()
+                .forEach(update -> response.addResults(UpdateResult.newBuilder()
+                        .setTruckId(update.getTruckId())
+                        .setPartition(0)
+                        .setSequence(sequence)
+                        .setApplied(false)));
+        return CompletableFuture.completedFuture(response.build());
+    }
+
+    @Override
+    public CompletableFuture<GetTruckResponse> getTruck(String truckId) {
+        if (truckId.equals("absent")) {
+            return CompletableFuture.failedFuture(
+                    Status.NOT_FOUND.withDescription("no such truck").asRuntimeException());
+        }
+        long version = truckVersions.getAsLong();
+        return CompletableFuture.completedFuture(GetTruckResponse.newBuilder()
+                .setTruck(Truck.newBuilder().setTruckId(truckId).setRating((double) version))
+                .setSequence(sequence)
+                .setVersion(version)
+                .build());
+    }
+
+    @Override
+    public CompletableFuture<ChangesResponse> getChanges(ChangesRequest request) {
+        return CompletableFuture.completedFuture(ChangesResponse.newBuilder()
+                .addChanges(Change.newBuilder()
+                        .setSequence(request.getAfter() + 1)
+                        .setTruckId("p" + request.getPartition()))
+                .setThrough(request.getAfter() + 1)
+                .build());
+    }
+
+    @Override
+    public CompletableFuture<Export> openExport() {
+        openExportCount.incrementAndGet();
+        return CompletableFuture.completedFuture(new Export() {
+            private int pageIndex;
+
+            @Override
+            public CompletableFuture<Optional<ExportPage>> readPage() {
+                int index = pageIndex++;
+                if (index == failingExportPageIndex) {
+                    return CompletableFuture.failedFuture(Status.UNAVAILABLE.asRuntimeException());
+                }
+                ExportPage page = ExportPage.newBuilder()
+                        .addAllCut(List.of(sequence, IDLE_SEQUENCE))
+                        .addTrucks(Update.newBuilder().setTruckId("T" + index))
+                        .setTotalTruckCount(exportPageCount)
+                        .build();
+                return CompletableFuture.completedFuture(Optional.of(page).filter(_ -> index < exportPageCount));
+            }
+
+            @Override
+            public void close() {
+                openExportCount.decrementAndGet();
+            }
+        });
+    }
+}

@@ -1,0 +1,192 @@
+package com.dellwyn.skyline.server.gateway;
+
+import java.net.InetAddress;
+import com.dellwyn.skyline.api.NodeStatus;
+import com.dellwyn.skyline.api.SkylineGrpc;
+import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.ClusterAdmin;
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.model.Messages;
+import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ThrowingRunnable;
+
+/** A gateway on a loopback port, with a fake fleet and two fake coordinators on ports of their own. */
+final class GatewayFixture implements AutoCloseable, ClusterAdmin {
+    static final String HOST = "127.0.0.1";
+
+    /** Splits each cube face at v = {@code splitV}. On face 0, v is about 0 at latitude 39. */
+    record View(long version, double splitV, List<Integer> nodeIds) implements ClusterView {
+        @Override
+        public long getVersion() {
+            return version;
+        }
+
+        @Override
+        public int getPartitionCount() {
+            return 2;
+        }
+
+        @Override
+        public List<Integer> getReplicaNodeIds(int partition) {
+            return nodeIds;
+        }
+
+        @Override
+        public int findRegion(FacePoint position) {
+            return 0;
+        }
+
+        @Override
+        public ZoneRoute findZone(FacePoint pickup, String equipment, int queryHash) {
+            boolean isNorth = pickup.v() >= splitV;
+            Tile tile = new Tile(pickup.face(), -1, 1, isNorth ? splitV : -1, isNorth ? 1 : splitV);
+            return new ZoneRoute(
+                    ZoneKey.newBuilder()
+                            .setTile(Messages.toBounds(tile))
+                            .setEquipment(equipment)
+                            .build(),
+                    nodeIds);
+        }
+
+        @Override
+        public boolean isZoneAssigned(ZoneKey zone, int nodeId) {
+            return true;
+        }
+
+        @Override
+        public List<ZoneKey> getWarmingZones(int nodeId) {
+            return List.of();
+        }
+    }
+
+    final FakeFleet fleet = new FakeFleet();
+    final List<FakeCoordinator> coordinators = List.of(new FakeCoordinator(fleet), new FakeCoordinator(fleet));
+    final List<Integer> drainedNodeIds = new CopyOnWriteArrayList<>();
+    final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    final HttpClient httpClient =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    final GatewayRole gateway;
+    volatile View view = new View(1, 0, List.of(0, 1));
+
+    private final ScheduledExecutorService publisher = Executors.newSingleThreadScheduledExecutor();
+    private final List<Server> servers = new ArrayList<>();
+    private final List<ManagedChannel> channels = new CopyOnWriteArrayList<>();
+
+    GatewayFixture() {
+        this(GatewayOptions.createPlaintext(HOST, 0));
+    }
+
+    GatewayFixture(GatewayOptions options) {
+        for (FakeCoordinator coordinator : coordinators) {
+            servers.add(startServer(coordinator));
+            openChannel(servers.getLast().getPort());
+            var _ = publisher.scheduleWithFixedDelay(coordinator::publishFrames, 0, 10, TimeUnit.MILLISECONDS);
+        }
+        gateway = new GatewayRole(options, fleet, (nodeId, _) -> channels.get(nodeId), () -> view, this, registry);
+    }
+
+    static void waitUntilAsserted(ThrowingRunnable assertion) {
+        Awaitility.await()
+                .pollInterval(Duration.ofMillis(10))
+                .atMost(Duration.ofSeconds(90))
+                .untilAsserted(assertion);
+    }
+
+    static boolean containsPickup(ZoneKey zone, QuerySpec spec) {
+        return Messages.toTile(zone.getTile()).contains(FacePoint.fromE7(spec.getLatE7(), spec.getLonE7()));
+    }
+
+    SkylineGrpc.SkylineStub createAsyncStub() {
+        return SkylineGrpc.newStub(openChannel(gateway.getPort()));
+    }
+
+    SkylineGrpc.SkylineBlockingStub createBlockingStub() {
+        return SkylineGrpc.newBlockingStub(openChannel(gateway.getPort()));
+    }
+
+    URI createUri(String scheme, String path) {
+        return URI.create("%s://%s:%d%s".formatted(scheme, HOST, gateway.getPort(), path));
+    }
+
+    /** Sends a GET if {@code body} is null, else a POST. {@code headers} alternates names and values. */
+    HttpResponse<String> sendRequest(String path, String body, String... headers) throws Exception {
+        HttpRequest.Builder request = HttpRequest.newBuilder(createUri("http", path));
+        if (body != null) {
+            request.POST(HttpRequest.BodyPublishers.ofString(body));
+        }
+        if (headers.length > 0) {
+            request.headers(headers);
+        }
+        return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    @Override
+    public CompletableFuture<StatusResponse> getStatus() {
+        return CompletableFuture.completedFuture(StatusResponse.newBuilder()
+                .addNodes(NodeStatus.newBuilder().putMetrics("load", 0.5))
+                .build());
+    }
+
+    @Override
+    public CompletableFuture<Void> drainNode(int nodeId) {
+        drainedNodeIds.add(nodeId);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+        gateway.close();
+        publisher.shutdownNow();
+        channels.forEach(ManagedChannel::shutdownNow);
+        servers.forEach(Server::shutdownNow);
+    }
+
+    /** The fixed flow-control window lets a client that stops reading block the gateway soon. */
+    private ManagedChannel openChannel(int port) {
+        ManagedChannel channel = NettyChannelBuilder.forAddress(HOST, port)
+                .usePlaintext()
+                .flowControlWindow(1 << 18)
+                .maxInboundMessageSize(channels.size() < coordinators.size() ? 1 << 28 : 4 << 20)
+                .build();
+        channels.add(channel);
+        return channel;
+    }
+
+    private static Server startServer(FakeCoordinator coordinator) {
+        try {
+            return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), InsecureServerCredentials.create())
+                    .addService(coordinator)
+                    .build()
+                    .start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,307 @@
+package com.dellwyn.skyline.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.api.Answer;
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.Move;
+import com.dellwyn.skyline.api.PackedAnswer;
+import com.dellwyn.skyline.api.PackedChanges;
+import com.dellwyn.skyline.api.PackedFrame;
+import com.dellwyn.skyline.api.PackedFrames;
+import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.api.WatchCommand;
+import com.dellwyn.skyline.api.WatchFrame;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.util.JsonFormat;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientResponseObserver;
+import io.grpc.stub.StreamObserver;
+import java.net.http.WebSocket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** A watch stream over any transport. It checks every listed answer for exactness and monotonic cuts and revisions. */
+final class WatchClient {
+    enum Transport {
+        WEB_SOCKET,
+        GRPC,
+        GRPC_PACKED
+    }
+
+    /** What the client holds for one query. */
+    static final class HeldAnswer {
+        final Map<String, Double> members = new HashMap<>();
+        final List<Integer> latitudesByRevision = new CopyOnWriteArrayList<>();
+        volatile long sequence;
+        volatile int revision;
+        volatile int listingCount;
+        volatile int resetCount;
+        volatile int staleCount;
+        volatile boolean isStale;
+    }
+
+    final List<Error> errors = new CopyOnWriteArrayList<>();
+    final List<String> texts = new CopyOnWriteArrayList<>();
+    volatile boolean isEnded;
+
+    private final FakeFleet fleet;
+    private final Map<String, HeldAnswer> answers = new ConcurrentHashMap<>();
+    private final List<Throwable> violations = new CopyOnWriteArrayList<>();
+    private final long[] packedCut = new long[2];
+    private WebSocket webSocket;
+    private ClientCallStreamObserver<WatchCommand> commands;
+    private volatile boolean isPaused;
+
+    WatchClient(GatewayFixture fixture, Transport transport) {
+        fleet = fixture.fleet;
+        switch (transport) {
+            case WEB_SOCKET ->
+                webSocket = fixture.httpClient
+                        .newWebSocketBuilder()
+                        .buildAsync(fixture.createUri("ws", "/v1/watch"), new TextListener())
+                        .join();
+            case GRPC -> fixture.createAsyncStub().watch(createObserver(this::onFrame));
+            case GRPC_PACKED -> fixture.createAsyncStub().watchPacked(createObserver(this::onPackedFrames));
+        }
+    }
+
+    static Pickup createPickup(int latitude) {
+        return Pickup.newBuilder().setLat(latitude).setLon(-96).build();
+    }
+
+    static Subscribe.Builder createSubscribe(String queryId, int latitude) {
+        return Subscribe.newBuilder()
+                .setQueryId(queryId)
+                .setPickup(createPickup(latitude))
+                .setThreshold(0.3);
+    }
+
+    HeldAnswer subscribe(String queryId, int latitude, Long... minCut) {
+        HeldAnswer held = new HeldAnswer();
+        held.latitudesByRevision.add(latitude);
+        held.sequence = minCut.length == 0 ? 0 : minCut[0];
+        answers.put(queryId, held);
+        sendCommand(WatchCommand.newBuilder()
+                .setSubscribe(createSubscribe(queryId, latitude).addAllMinCut(List.of(minCut))));
+        return held;
+    }
+
+    void moveQuery(String queryId, int latitude) {
+        answers.get(queryId).latitudesByRevision.add(latitude);
+        sendCommand(WatchCommand.newBuilder()
+                .setMove(Move.newBuilder().setQueryId(queryId).setPickup(createPickup(latitude))));
+    }
+
+    void sendCommand(WatchCommand.Builder command) {
+        if (webSocket == null) {
+            commands.onNext(command.build());
+            return;
+        }
+        try {
+            sendText(JsonFormat.printer().preservingProtoFieldNames().print(command));
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    void sendText(String text) {
+        webSocket.sendText(text, true).join();
+    }
+
+    void setPaused(boolean isPausedNow) {
+        isPaused = isPausedNow;
+        requestMessage();
+    }
+
+    void disconnect() {
+        if (webSocket == null) {
+            commands.cancel("the test disconnects", null);
+        } else {
+            webSocket.abort();
+        }
+    }
+
+    /** Waits until every query holds its latest revision at the fleet's sequence. */
+    void waitUntilCurrent() {
+        GatewayFixture.waitUntilAsserted(() -> assertThat(!violations.isEmpty()
+                        || answers.values().stream()
+                                .allMatch(held -> held.sequence == fleet.getSequence()
+                                        && held.revision == held.latitudesByRevision.size()))
+                .isTrue());
+        assertThat(violations).isEmpty();
+    }
+
+    private void requestMessage() {
+        if (!isPaused && webSocket != null) {
+            webSocket.request(1);
+        } else if (!isPaused && commands != null) {
+            commands.request(1);
+        }
+    }
+
+    private void onFrame(WatchFrame frame) {
+        if (frame.hasError()) {
+            errors.add(frame.getError());
+        }
+        for (Answer answer : frame.getAnswersList()) {
+            List<String> removals = answer.getRemovalsList();
+            assertThat(answer.getUpsertsList()).noneMatch(member -> removals.contains(member.getTruckId()));
+            applyAnswer(
+                    answer.getQueryId(),
+                    answer.getRevision(),
+                    answer.getReset(),
+                    frame.getCut(0),
+                    frame.getStale(),
+                    members -> {
+                        removals.forEach(members::remove);
+                        answer.getUpsertsList()
+                                .forEach(member -> members.put(member.getTruckId(), member.getProbability()));
+                    });
+        }
+    }
+
+    private void onPackedFrames(PackedFrames message) {
+        errors.addAll(message.getErrorsList());
+        for (PackedFrame frame : message.getFramesList()) {
+            for (int partition = 0; partition < frame.getCutDeltaCount(); partition++) {
+                packedCut[partition] += frame.getCutDelta(partition);
+            }
+            assertThat(packedCut[1]).isEqualTo(FakeFleet.IDLE_SEQUENCE);
+            for (PackedAnswer answer : frame.getAnswersList()) {
+                applyAnswer(
+                        answer.getQueryId(),
+                        answer.getRevision(),
+                        answer.getReset(),
+                        packedCut[0],
+                        frame.getStale(),
+                        members -> PackedChanges.decode(answer.getChanges(), new MapVisitor(members)));
+            }
+        }
+    }
+
+    private void applyAnswer(
+            String queryId,
+            int revision,
+            boolean isReset,
+            long sequence,
+            boolean isStale,
+            Consumer<Map<String, Double>> changes) {
+        HeldAnswer held = answers.get(queryId);
+        assertThat(sequence).isGreaterThanOrEqualTo(held.sequence);
+        assertThat(revision).isGreaterThanOrEqualTo(held.revision);
+        if (isReset) {
+            held.members.clear();
+        }
+        changes.accept(held.members);
+        int latE7 = held.latitudesByRevision.get(revision - 1) * 10_000_000;
+        assertThat(held.members.equals(fleet.computeAnswer(sequence, latE7)))
+                .as("query %s is exact at sequence %d", queryId, sequence)
+                .isTrue();
+        synchronized (held) {
+            held.resetCount += isReset ? 1 : 0;
+            held.staleCount += isStale ? 1 : 0;
+            held.listingCount++;
+        }
+        held.isStale = isStale;
+        held.sequence = sequence;
+        held.revision = revision;
+    }
+
+    private <T> void checkMessage(T message, Consumer<T> handler) {
+        try {
+            handler.accept(message);
+        } catch (AssertionError | RuntimeException e) {
+            violations.add(e);
+        }
+    }
+
+    private <T> StreamObserver<T> createObserver(Consumer<T> handler) {
+        return new ClientResponseObserver<WatchCommand, T>() {
+            @Override
+            public void beforeStart(ClientCallStreamObserver<WatchCommand> requests) {
+                requests.disableAutoRequestWithInitial(1);
+                commands = requests;
+            }
+
+            @Override
+            public void onNext(T message) {
+                checkMessage(message, handler);
+                requestMessage();
+            }
+
+            @Override
+            public void onError(Throwable failure) {
+                isEnded = true;
+            }
+
+            @Override
+            public void onCompleted() {
+                isEnded = true;
+            }
+        };
+    }
+
+    private final class TextListener implements WebSocket.Listener {
+        private final List<String> parts = new ArrayList<>();
+
+        @Override
+        public CompletionStage<?> onText(WebSocket socket, CharSequence part, boolean isLast) {
+            parts.add(part.toString());
+            if (isLast) {
+                String text = String.join("", parts);
+                parts.clear();
+                if (texts.size() < 10) {
+                    texts.add(text);
+                }
+                checkMessage(text, this::onJson);
+            }
+            if (!isPaused) {
+                socket.request(1);
+            }
+            return null;
+        }
+
+        @Override
+        public CompletionStage<?> onClose(WebSocket socket, int statusCode, String reason) {
+            isEnded = true;
+            return null;
+        }
+
+        private void onJson(String text) {
+            WatchFrame.Builder frame = WatchFrame.newBuilder();
+            try {
+                JsonFormat.parser().merge(text, frame);
+            } catch (InvalidProtocolBufferException e) {
+                throw new AssertionError(e);
+            }
+            onFrame(frame.build());
+        }
+    }
+
+    private record MapVisitor(Map<String, Double> members) implements PackedChanges.Visitor {
+        @Override
+        public void onRemoval(byte[] bytes, int idOffset, int idLength) {
+            members.remove(new String(bytes, idOffset, idLength, StandardCharsets.UTF_8));
+        }
+
+        @Override
+        public void onUpsert(byte[] bytes, int idOffset, int idLength, double probability) {
+            members.put(new String(bytes, idOffset, idLength, StandardCharsets.UTF_8), probability);
+        }
+
+        @Override
+        public void onDetailedUpsert(Member member) {
+            members.put(member.getTruckId(), member.getProbability());
+        }
+    }
+}

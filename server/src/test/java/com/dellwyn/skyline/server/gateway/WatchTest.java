@@ -1,0 +1,179 @@
+package com.dellwyn.skyline.server.gateway;
+
+import static com.dellwyn.skyline.server.gateway.GatewayFixture.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.Move;
+import com.dellwyn.skyline.api.Unsubscribe;
+import com.dellwyn.skyline.api.WatchCommand;
+import com.dellwyn.skyline.server.gateway.WatchClient.HeldAnswer;
+import com.dellwyn.skyline.server.gateway.WatchClient.Transport;
+import com.dellwyn.skyline.server.proto.OpenQuery;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class WatchTest {
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final FakeFleet fleet = fixture.fleet;
+    private final FakeCoordinator coordinator = fixture.coordinators.getFirst();
+
+    @AfterEach
+    void closeFixture() {
+        fixture.close();
+        assertThat(coordinator.violations).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void followsChangesAndMovesUntilDisconnected(Transport transport) {
+        fleet.commitChanges(Map.of("A", 1.0, "B", 0.5));
+        WatchClient client = new WatchClient(fixture, transport);
+        HeldAnswer held = client.subscribe("q", 45);
+        client.waitUntilCurrent();
+
+        fleet.commitChanges(Map.of("A", 0.0, "B", 0.75, "C", 1.0));
+        client.moveQuery("q", 46);
+        client.waitUntilCurrent();
+        assertThat(held.resetCount).isEqualTo(1);
+
+        client.moveQuery("q", 30);
+        client.waitUntilCurrent();
+        assertThat(held.revision).isEqualTo(3);
+        int listingCount = held.listingCount;
+        waitUntilAsserted(() -> assertThat(held.listingCount).isGreaterThan(listingCount));
+
+        client.disconnect();
+        waitUntilAsserted(() -> assertThat(coordinator.getQueryCount()).isZero());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void answersBadCommandsWithErrorFrames(Transport transport) {
+        WatchClient client = new WatchClient(fixture, transport);
+        HeldAnswer held = client.subscribe("q", 45);
+        client.sendCommand(WatchCommand.newBuilder().setSubscribe(WatchClient.createSubscribe("q", 46)));
+        client.sendCommand(WatchCommand.newBuilder().setMove(Move.newBuilder().setQueryId("other")));
+        client.sendCommand(WatchCommand.newBuilder()
+                .setUnsubscribe(Unsubscribe.newBuilder().setQueryId("other")));
+        client.sendCommand(WatchCommand.newBuilder()
+                .setMove(Move.newBuilder().setQueryId("q").setPickup(WatchClient.createPickup(91))));
+        client.sendCommand(WatchCommand.newBuilder().setSubscribe(WatchClient.createSubscribe("", 45)));
+        client.sendCommand(WatchCommand.newBuilder()
+                .setSubscribe(WatchClient.createSubscribe("short", 45).addMinCut(0)));
+        client.sendCommand(WatchCommand.newBuilder());
+        client.sendCommand(WatchCommand.newBuilder()
+                .setSubscribe(
+                        WatchClient.createSubscribe("future", 45).addMinCut(99).addMinCut(0)));
+
+        waitUntilAsserted(() -> assertThat(client.errors)
+                .extracting(Error::getQueryId, Error::getCode)
+                .containsExactly(
+                        tuple("q", "ALREADY_EXISTS"),
+                        tuple("other", "NOT_FOUND"),
+                        tuple("other", "NOT_FOUND"),
+                        tuple("q", "INVALID_ARGUMENT"),
+                        tuple("", "INVALID_ARGUMENT"),
+                        tuple("short", "INVALID_ARGUMENT"),
+                        tuple("", "INVALID_ARGUMENT"),
+                        tuple("future", "OUT_OF_RANGE")));
+        fleet.commitChanges(Map.of("A", 1.0));
+        client.waitUntilCurrent();
+        assertThat(held.revision).isEqualTo(1);
+
+        client.sendCommand(WatchCommand.newBuilder()
+                .setUnsubscribe(Unsubscribe.newBuilder().setQueryId("q")));
+        waitUntilAsserted(() -> assertThat(coordinator.getQueryCount()).isZero());
+    }
+
+    @Test
+    void writesTheDocumentedJsonFrames() {
+        WatchClient client = new WatchClient(fixture, Transport.WEB_SOCKET);
+        client.sendText("{\"subscribe\": {\"query_id\": \"x\", \"radius\": 3}}");
+        client.sendText("{\"move\": {}, \"unsubscribe\": {}}");
+        client.sendText("{\"subscribe\"");
+        client.subscribe("q", 45);
+        client.waitUntilCurrent();
+
+        assertThat(client.errors)
+                .extracting(Error::getMessage)
+                .satisfiesExactly(
+                        message -> assertThat(message).startsWith("subscribe.radius is an unknown field"),
+                        message -> assertThat(message).startsWith("move and unsubscribe are both set"),
+                        message -> assertThat(message).startsWith("malformed JSON at line 1, column 13"));
+        assertThat(client.texts.getFirst())
+                .matches("\\{\"error\":\\{\"code\":\"INVALID_ARGUMENT\",\"message\":\"[^\"]*\",\"query_id\":\"x\"}}");
+        assertThat(client.texts.get(3)).isEqualTo("""
+                        {"cut":[0,7],"stale":false,"answers":[{"query_id":"q","revision":1,"reset":true,\
+                        "upserts":[{"truck_id":"lat:450000000","probability":1.0}],"removals":[]}]}""");
+    }
+
+    @Test
+    void forwardsLimitsInStoredUnits() {
+        coordinator.coldZones = _ -> true;
+        new WatchClient(fixture, Transport.GRPC)
+                .sendCommand(WatchCommand.newBuilder()
+                        .setSubscribe(WatchClient.createSubscribe("q", 45)
+                                .setIncludeDetails(true)
+                                .setMaxDistanceMiles(250)
+                                .setMaxPricePerMile(2.0005)
+                                .setMinRating(4.5)
+                                .setMinHoursLeft(8)
+                                .setEquipment("Dry Van")));
+
+        waitUntilAsserted(() -> assertThat(coordinator.receivedOpenings).isNotEmpty());
+        OpenQuery open = coordinator.receivedOpenings.getFirst();
+        assertThat(open.getZone().getEquipment()).isEqualTo("dry_van");
+        assertThat(open.getSpec().toString()).isEqualToIgnoringWhitespace("""
+                        lat_e7: 450000000 lon_e7: -960000000 threshold: 0.3 include_details: true
+                        max_distance_miles: 250.0 max_price: 2000 min_rating: 450 min_hours: 800""");
+    }
+
+    @Test
+    void holdsTheFirstAnswerBelowMinCut() {
+        coordinator.lagSequenceCount = 1;
+        long sequence = fleet.commitChanges(Map.of("A", 1.0));
+        WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
+        client.subscribe("q", 45, sequence, 0L);
+        waitUntilAsserted(() -> assertThat(coordinator.getQueryCount()).isEqualTo(1));
+
+        coordinator.lagSequenceCount = 0;
+        client.waitUntilCurrent();
+        assertThat(client.errors).isEmpty();
+    }
+
+    @Test
+    void marksFramesStaleWhileAPartitionOrTheCutLags() {
+        WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
+        HeldAnswer held = client.subscribe("q", 45);
+        client.waitUntilCurrent();
+
+        fleet.isPartitionOneReachable = false;
+        waitUntilAsserted(() -> assertThat(held.isStale).isTrue());
+        fleet.commitChanges(Map.of("A", 1.0));
+        client.waitUntilCurrent();
+        fleet.isPartitionOneReachable = true;
+        waitUntilAsserted(() -> assertThat(held.isStale).isFalse());
+
+        fixture.coordinators.forEach(lagging -> lagging.lagSequenceCount = 1);
+        fleet.commitChanges(Map.of("B", 1.0));
+        waitUntilAsserted(() -> assertThat(held.isStale).isTrue());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void endsStreamsOnShutdown(Transport transport) {
+        WatchClient client = new WatchClient(fixture, transport);
+        client.subscribe("q", 45);
+        client.waitUntilCurrent();
+
+        fixture.gateway.close();
+
+        waitUntilAsserted(() -> assertThat(client.isEnded).isTrue());
+        
+    }
+}
