@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.gateway;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.ClusterView;
@@ -36,13 +35,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** Serves the public port: gRPC, HTTP with JSON, WebSocket, probes, metrics and the console. */
 public final class GatewayRole implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
-    private static final long HEALTH_INTERVAL_MS = 100; private static final long CLOSE_TIMEOUT_MS = 200;
+    private static final long HEALTH_INTERVAL_MS = 100;
+    private static final long CLOSE_TIMEOUT_MS = 200;
     private static final MediaType PROMETHEUS_TEXT = MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
             + "img-src 'self' data:; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -54,7 +55,8 @@ public final class GatewayRole implements AutoCloseable {
     private final Executor workers =
             task -> Thread.ofVirtual().name("gateway-worker").start(task);
     private final QueryService queries;
-    private final Server server; private final AtomicBoolean isClosed = new AtomicBoolean();
+    private final Server server;
+    private final AtomicBoolean isClosed = new AtomicBoolean();
 
     /** Binds the port and starts serving. */
     public GatewayRole(
@@ -105,10 +107,16 @@ public final class GatewayRole implements AutoCloseable {
     /** Ends the watch streams with UNAVAILABLE, so that their clients reconnect elsewhere, and closes the port. */
     @Override
     public void close() {
-if (isClosed.getAndSet(true)) { return; }
-queries.close();
-// Armeria closes the port and the connections at once, then idles for 2 s before its acceptor thread ends.
-server.stop().whenCompleteAsync((_, _) -> stopEventLoops(), workers).copy().completeOnTimeout(null, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
+        if (isClosed.getAndSet(true)) {
+            return;
+        }
+        queries.close();
+        // Armeria closes the port and the connections at once, then idles for 2 s before its acceptor thread ends.
+        server.stop()
+                .whenCompleteAsync((_, _) -> stopEventLoops(), workers)
+                .copy()
+                .completeOnTimeout(null, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private ServerBuilder configureServer(GatewayOptions options, InetSocketAddress address) {

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.gateway;
 
-import java.net.InetAddress;
 import com.dellwyn.skyline.api.NodeStatus;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.StatusResponse;
@@ -20,6 +19,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -92,6 +92,7 @@ final class GatewayFixture implements AutoCloseable, ClusterAdmin {
     final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     final GatewayRole gateway;
+    volatile boolean hasRejoined = true;
     volatile View view = new View(1, 0, List.of(0, 1));
 
     private final ScheduledExecutorService publisher = Executors.newSingleThreadScheduledExecutor();
@@ -160,6 +161,11 @@ final class GatewayFixture implements AutoCloseable, ClusterAdmin {
     }
 
     @Override
+    public boolean hasRejoined() {
+        return hasRejoined;
+    }
+
+    @Override
     public void close() {
         httpClient.shutdownNow();
         gateway.close();
@@ -181,7 +187,8 @@ final class GatewayFixture implements AutoCloseable, ClusterAdmin {
 
     private static Server startServer(FakeCoordinator coordinator) {
         try {
-            return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), InsecureServerCredentials.create())
+            return NettyServerBuilder.forAddress(
+                            new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), InsecureServerCredentials.create())
                     .addService(coordinator)
                     .build()
                     .start();

@@ -174,6 +174,5 @@ class WatchTest {
         fixture.gateway.close();
 
         waitUntilAsserted(() -> assertThat(client.isEnded).isTrue());
-        
     }
 }
