@@ -258,5 +258,12 @@
         </plugins>
       </build>
     </profile>
+    <!-- The comparison with Apache Ratis, which bench/replication/run builds. -->
+    <profile>
+      <id>replication-bench</id>
+      <modules>
+        <module>bench/replication</module>
+      </modules>
+    </profile>
   </profiles>
 </project>
