@@ -21,7 +21,7 @@ public final class FleetGenerator {
     private static final int RATE_GROUP_SIZE = 20;
 
     private static final int DOMINANT_TRUCK_COUNT = 5;
-    private static final float DOMINANT_COST = 0.2f;
+    private static final float DOMINANT_COST = 0.1f;
     private static final double DOMINANT_INTERVAL_SECONDS = 5;
 
     private static final double STRESS_PERIOD_SECONDS = 60;
