@@ -75,14 +75,15 @@ record CsvHeader(
     }
 
     private static String describeMissingHeader(String firstLine) {
+        if (firstLine.isEmpty()) {
+            return "the file is empty; expected a CSV header or JSON Lines";
+        }
         if (firstLine.indexOf('\0') >= 0 || firstLine.startsWith("PK\3\4")) {
             return "the file is not text in the expected encoding; save it as CSV in UTF-8, or pass --encoding";
         }
         return "no header was found in the first " + MAX_LINE_NUMBER + " lines; expected truck_id and other columns of "
-                + Column.listNames() + ", separated by comma, semicolon, tab or |; "
-                + (firstLine.isEmpty()
-                        ? "the file has no text"
-                        : "the file starts with " + BadValueException.quoteValue(firstLine));
+                + Column.listNames() + ", separated by comma, semicolon, tab or |; the file starts with "
+                + BadValueException.quoteValue(firstLine);
     }
 
     private static List<String> splitLine(String line, CSVFormat format) throws IOException {

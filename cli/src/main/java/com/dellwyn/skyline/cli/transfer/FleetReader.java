@@ -48,7 +48,6 @@ public final class FleetReader {
         return new BufferedReader(new LineLimitReader(new InputStreamReader(bytes, decoder)), BUFFER_LENGTH);
     }
 
-    /** An empty file counts as JSON Lines: it is the export of an empty fleet. */
     private static FileFormat detectFormat(BufferedReader reader) throws IOException {
         reader.mark(LOOKAHEAD_LENGTH);
         int character = reader.read();
@@ -58,6 +57,6 @@ public final class FleetReader {
             character = reader.read();
         }
         reader.reset();
-        return character == '{' || character < 0 ? FileFormat.JSONL : FileFormat.CSV;
+        return character == '{' ? FileFormat.JSONL : FileFormat.CSV;
     }
 }

@@ -49,7 +49,8 @@ final class JsonLinesReader {
                 sink.onError(
                         lineNumber,
                         "malformed JSON" + position + ": "
-                                + e.getOriginalMessage().replaceFirst("(?s) \\((start marker|for ).*", ""));
+                                + e.getOriginalMessage()
+                                        .replaceFirst("(?s)( \\((start marker|for )|: enable `).*", ""));
             }
         }
     }

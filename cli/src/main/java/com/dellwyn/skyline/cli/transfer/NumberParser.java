@@ -3,18 +3,18 @@ package com.dellwyn.skyline.cli.transfer;
 import com.fasterxml.jackson.core.io.NumberInput;
 import java.util.regex.Pattern;
 
-/** Parses numbers as people and spreadsheets write them. The gateway checks their ranges. */
+/** Parses one file's numbers as people and spreadsheets write them. The gateway checks their ranges. Not thread-safe. */
 final class NumberParser {
     private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d++[.,]?\\d*+|[.,]\\d++)([eE][+-]?\\d{1,3})?");
-    private static final Pattern ONE_THOUSANDS_GROUP = Pattern.compile("[1-9]\\d{0,2},\\d{3}");
+    private static final Pattern ONE_THOUSANDS_GROUP = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
     private static final Pattern GROUPED_DECIMAL = Pattern.compile("[1-9]\\d{0,2}(,\\d{3}){1,4}\\.\\d+");
     private static final Pattern CURRENCY = Pattern.compile("^(US\\$|USD|\\$)\\h*|\\h*(USD|\\$)$");
 
-    private NumberParser() {}
+    private boolean hasSeenDecimalComma;
 
     /** Parses trimmed, non-empty {@code text}. A comma is a decimal separator unless it can be a thousands separator. */
-    static double parseNumber(Column column, String text) throws BadValueException {
-        if (isPlainDecimal(text)) {
+    double parseNumber(Column column, String text) throws BadValueException {
+        if (!hasSeenDecimalComma && isPlainDecimal(text)) {
             return NumberInput.parseDouble(text, true);
         }
         String number = text.replace('\u2212', '-');
@@ -27,16 +27,23 @@ final class NumberParser {
         if (!DECIMAL.matcher(number).matches()) {
             throw new BadValueException(column.fieldName, text, "expected a decimal number");
         }
-        // Only a weight, or a price of exactly 1,000, is in range under both readings.
-        if (column == Column.WEIGHT
-                ? ONE_THOUSANDS_GROUP.matcher(number).matches()
-                : column == Column.PRICE_PER_MILE && number.equals("1,000")) {
+        boolean hasComma = number.indexOf(',') >= 0;
+        if (hasComma != hasSeenDecimalComma && canBeGrouped(column, number)) {
             throw new BadValueException(
                     column.fieldName,
                     text,
-                    "the comma is ambiguous: write " + number.replace(",", "") + " or " + number.replace(',', '.'));
+                    "its separator is ambiguous: write " + number.replaceAll("[.,]", "") + " or "
+                            + number.replace(',', '.') + "0");
         }
-        return Double.parseDouble(number.replace(',', '.'));
+        hasSeenDecimalComma |= hasComma;
+        return NumberInput.parseDouble(number.replace(',', '.'), true);
+    }
+
+    /** Only a weight, or a price of exactly 1,000, is in range if its separator is read as a thousands separator. */
+    private static boolean canBeGrouped(Column column, String number) {
+        return column == Column.WEIGHT
+                ? ONE_THOUSANDS_GROUP.matcher(number).matches()
+                : column == Column.PRICE_PER_MILE && number.replace('.', ',').equals("1,000");
     }
 
     /** The fast path: an optional minus sign, then digits with at most one point. */

@@ -6,6 +6,7 @@ import java.util.Locale;
 
 /** Builds the update of one row or one JSON line from its values, in any order. Not thread-safe. */
 final class RowParser {
+    private final NumberParser numberParser = new NumberParser();
     private final TimeParser timeParser;
     private final Update.Builder update = Update.newBuilder();
     private final Fix.Builder fix = Fix.newBuilder();
@@ -24,12 +25,12 @@ final class RowParser {
         switch (column) {
             case TRUCK_ID -> update.setTruckId(requireValidText(column, text));
             case EQUIPMENT -> update.setEquipment(requireValidText(column, text));
-            case PRICE_PER_MILE -> update.setPricePerMile(NumberParser.parseNumber(column, text));
-            case RATING -> update.setRating(NumberParser.parseNumber(column, text));
-            case HOURS_LEFT -> update.setHoursLeft(NumberParser.parseNumber(column, text));
-            case LAT -> fix.setLat(NumberParser.parseNumber(column, text));
-            case LON -> fix.setLon(NumberParser.parseNumber(column, text));
-            case WEIGHT -> fix.setWeight(NumberParser.parseNumber(column, text));
+            case PRICE_PER_MILE -> update.setPricePerMile(numberParser.parseNumber(column, text));
+            case RATING -> update.setRating(numberParser.parseNumber(column, text));
+            case HOURS_LEFT -> update.setHoursLeft(numberParser.parseNumber(column, text));
+            case LAT -> fix.setLat(numberParser.parseNumber(column, text));
+            case LON -> fix.setLon(numberParser.parseNumber(column, text));
+            case WEIGHT -> fix.setWeight(numberParser.parseNumber(column, text));
             case OBSERVED_AT, OBSERVED_AT_MS -> update.setObservedAtMs(timeParser.parseTimeMs(column, text));
             case REMOVE -> update.setRemove(parseBoolean(column, text));
         }

@@ -89,7 +89,8 @@ final class FleetReaderTest {
             A,cheap,4,8,41,-88,1     | price_per_mile is "cheap"; expected a decimal number
             A,NaN,4,8,41,-88,1       | price_per_mile is "NaN"
             A,2d,4,8,41,-88,1        | price_per_mile is "2d"
-            A,2,4,8,41,-88,"1,500"   | the comma is ambiguous: write 1500 or 1.500
+            A,2,4,8,41,-88,"1,500"   | its separator is ambiguous: write 1500 or 1.5000
+            A,2,4,8,"41,5",-88,1.500 | weight is "1.500"; its separator is ambiguous
             A,2,4,8,41,,1            | lon is missing
             A,2,4,8,41,-88,1,9       | cell 8 is "9"
             A,3,4,8,41,-88,1         | price_per_mile is "3.0"; an earlier row of this truck, from line 2 on, has "2.0"
@@ -132,6 +133,7 @@ final class FleetReaderTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            \\n                                  | the file is empty
             A,2,4                                | no header was found
             truck_id,ratng,lat                   | line 1: column "ratng" is unknown
             truck_id,lat,Latitude                | sets the same field as column "lat"

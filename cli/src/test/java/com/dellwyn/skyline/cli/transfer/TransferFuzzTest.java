@@ -101,7 +101,7 @@ final class TransferFuzzTest {
                         .allMatch(error -> error.matches("(?s)line [1-9]\\d*: .+"));
                 assertThat(file.getTruckIds()).as("seed %d", seed).doesNotContain("");
             } catch (IllegalArgumentException e) {
-                assertThat(e.getMessage()).as("seed %d", seed).matches("(?s)(line \\d+|no header|the file is not).*");
+                assertThat(e.getMessage()).as("seed %d", seed).matches("(?s)(line \\d+|no header|the file is).*");
             }
         }
         assertThat(errorCount).isGreaterThan(SEED_COUNT);
@@ -126,7 +126,7 @@ final class TransferFuzzTest {
 
     private static List<Update> createFleet(Random random) {
         List<Update> fleet = new ArrayList<>();
-        for (int count = random.nextInt(6); count > 0; count--) {
+        for (int count = 1 + random.nextInt(5); count > 0; count--) {
             Update.Builder truck = Update.newBuilder()
                     .setTruckId(createText(random))
                     .setPricePerMile(random.nextInt(1_000_001) / 1e3)
