@@ -1,0 +1,139 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import static com.dellwyn.skyline.server.control.plan.SimulatedCluster.createMember;
+import static com.dellwyn.skyline.server.control.plan.SimulatedCluster.createMembers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.Member;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ReplicaPlanningTest {
+    @Test
+    void spreadsReplicasOverSitesAndMachines() {
+        List<Member> members = IntStream.range(0, 12)
+                .mapToObj(id -> createMember(id, "machine-" + id / 2, "site-" + id / 4))
+                .toList();
+        SimulatedCluster cluster = new SimulatedCluster(1, members, 40);
+        cluster.runSeconds(60);
+
+        for (GroupPlacement group : cluster.getGroups()) {
+            assertThat(group.getTargetNodeIdsList().stream()
+                            .map(id -> members.get(id).getSite()))
+                    .containsExactlyInAnyOrder("site-0", "site-1", "site-2");
+        }
+        assertThat(cluster.countReplicasByNode().values()).hasSize(12).containsOnly(10L);
+    }
+
+    @Test
+    void growsFromOneReplicaToThreeAndThenRebalances() {
+        SimulatedCluster cluster = new SimulatedCluster(2, createMembers(1), 40);
+        cluster.runSeconds(5);
+        assertThat(cluster.voterIds.values()).containsOnly(List.of(1));
+
+        createMembers(6).forEach(cluster::startNode);
+        cluster.runSeconds(200);
+
+        assertThat(cluster.voterIds.values())
+                .allSatisfy(voters -> assertThat(voters).hasSize(3));
+        assertThat(cluster.countReplicasByNode().values()).hasSize(6).containsOnly(20L);
+    }
+
+    @Test
+    void replacesALostNodeOnlyAfterTheDelay() {
+        SimulatedCluster cluster = new SimulatedCluster(3, createMembers(4), 40);
+        cluster.runSeconds(15);
+        cluster.liveIds.remove(2);
+
+        cluster.runSeconds(25);
+        assertThat(cluster.state.getMembers(1).getDown()).isTrue();
+        assertThat(cluster.countReplicasByNode()).containsEntry(2, 30L);
+
+        cluster.runSeconds(60);
+        assertThat(cluster.voterIds.values())
+                .allSatisfy(voters -> assertThat(voters).containsExactlyInAnyOrder(1, 3, 4));
+        assertThat(cluster.state.getMembersList()).extracting(Member::getNodeId).containsExactly(1, 3, 4);
+    }
+
+    @Test
+    void keepsALostNodeWithoutASpare() {
+        SimulatedCluster cluster = new SimulatedCluster(4, createMembers(3), 40);
+        cluster.runSeconds(5);
+        cluster.liveIds.remove(3);
+        cluster.runSeconds(120);
+
+        assertThat(cluster.countReplicasByNode()).containsEntry(3, 40L);
+    }
+
+    @Test
+    void drainMovesEverythingOffANode() {
+        SimulatedCluster cluster = new SimulatedCluster(5, createMembers(4), 40);
+        cluster.state = Planner.planDrain(cluster.state, 1);
+        cluster.runSeconds(60);
+
+        assertThat(cluster.voterIds.values())
+                .allSatisfy(voters -> assertThat(voters).containsExactlyInAnyOrder(2, 3, 4));
+        assertThat(cluster.getZones()).noneMatch(zone -> zone.getNodeId() == 1);
+    }
+
+    @Test
+    void refusesADrainThatWouldLowerTheReplicaCount() {
+        ClusterState state = new SimulatedCluster(6, createMembers(3), 4).state;
+
+        assertThatThrownBy(() -> Planner.planDrain(state, 3))
+                .hasMessageContaining("FAILED_PRECONDITION")
+                .hasMessageContaining("Add a node first");
+        assertThatThrownBy(() -> Planner.planDrain(state, 9)).hasMessageContaining("NOT_FOUND: node_id is 9");
+    }
+
+    @Test
+    void returnsLeadersToARestartedNodeOneAtATime() {
+        SimulatedCluster cluster = new SimulatedCluster(7, createMembers(3), 40);
+        cluster.truckCount = 100_000;
+        cluster.samplesPerPartition = 32;
+        cluster.liveIds.remove(3);
+        cluster.runSeconds(30);
+        cluster.startNode(cluster.members.get(3));
+
+        cluster.runSeconds(9);
+        assertThat(cluster.countLeadersByNode()).doesNotContainKey(3);
+
+        cluster.runSeconds(60);
+        assertThat(cluster.countLeadersByNode().values()).containsExactlyInAnyOrder(13L, 13L, 14L);
+        assertThat(cluster.transferRounds)
+                .allSatisfy(transfers -> assertThat(transfers).hasSizeLessThan(2));
+    }
+
+    /** The simulation checks after every round that no voter loses its replica and no machine has two. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void convergesAfterRandomFailuresAndThenStaysUnchanged(long seed) {
+        Random random = new Random(seed);
+        List<Member> members = IntStream.range(0, 10)
+                .mapToObj(id -> createMember(id, "machine-" + id % 7, "site-" + id % 7 % 2))
+                .toList();
+        SimulatedCluster cluster = new SimulatedCluster(seed, members.subList(0, 5), 16);
+        for (int step = 0; step < 40; step++) {
+            Member member = members.get(random.nextInt(members.size()));
+            if (!cluster.liveIds.remove(member.getNodeId())) {
+                cluster.startNode(member);
+            }
+            cluster.runSeconds(random.nextInt(1, 25));
+        }
+        members.forEach(cluster::startNode);
+        cluster.runSeconds(200);
+        ClusterState settledState = cluster.state;
+        cluster.runSeconds(100);
+
+        assertThat(cluster.state).isEqualTo(settledState);
+        assertThat(cluster.getGroups()).noneMatch(ReplicaPlanner::isMoving);
+        assertThat(cluster.countReplicasByNode()).hasSize(members.size());
+    }
+}

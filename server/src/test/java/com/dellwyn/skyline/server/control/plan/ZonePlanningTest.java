@@ -1,0 +1,219 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import static com.dellwyn.skyline.server.control.plan.SimulatedCluster.createMembers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.ClusterView.ZoneRoute;
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.control.plan.SimulatedCluster.Position;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.ZoneAssignment;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ZonePlanningTest {
+    private static final Position DOCK = new Position(33.75, -118.2);
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void splitsColdZonesInOneRoundAndThenStaysUnchanged(long seed) {
+        SimulatedCluster cluster = new SimulatedCluster(seed, createMembers(3), 40);
+        cluster.truckCount = 2_000_000;
+        cluster.runRound();
+
+        assertThat(getUsZones(cluster)).hasSizeBetween(25, 50);
+        assertThat(countUsZonesByNode(cluster).values()).hasSize(3).allMatch(count -> count >= 8);
+
+        cluster.zonesAreWarm = true;
+        cluster.runSeconds(12);
+        List<ZoneAssignment> settledZones = cluster.getZones();
+        cluster.runSeconds(20);
+        assertThat(cluster.getZones()).isEqualTo(settledZones);
+    }
+
+    @Test
+    void switchesWarmZonesOnlyAfterTheirSuccessorsAreReady() {
+        SimulatedCluster cluster = createWarmCluster();
+        List<ZoneAssignment> initialZones = cluster.getZones();
+        cluster.warmingCompletes = false;
+        cluster.truckCount = 800_000;
+        cluster.runSeconds(10);
+
+        StateView view = new StateView(cluster.state);
+        List<ZoneAssignment> successors = cluster.state.getWarmingZonesList();
+        assertThat(cluster.getZones()).isEqualTo(initialZones);
+        assertThat(successors).isNotEmpty().allSatisfy(zone -> {
+            assertThat(view.getWarmingZones(zone.getNodeId())).contains(zone.getZone());
+            assertThat(view.isZoneAssigned(zone.getZone(), zone.getNodeId())).isTrue();
+        });
+
+        cluster.warmingCompletes = true;
+        cluster.runRound();
+        assertThat(cluster.getZones()).containsAll(successors);
+    }
+
+    @Test
+    void mergesTinyZonesDownToTheInitialCount() {
+        SimulatedCluster cluster = new SimulatedCluster(4, createMembers(3), 4);
+        cluster.truckCount = 1_000_000;
+        cluster.runRound();
+        assertThat(getUsZones(cluster)).hasSizeGreaterThan(10);
+
+        cluster.truckCount = 100;
+        cluster.runSeconds(400);
+        assertThat(getUsZones(cluster)).hasSize(4);
+    }
+
+    @Test
+    void doesNotSplitTrucksThatShareOneYard() {
+        SimulatedCluster cluster = new SimulatedCluster(5, createMembers(3), 4);
+        cluster.truckCount = 1_000_000;
+        cluster.truckDistribution = _ -> DOCK;
+        cluster.runSeconds(10);
+
+        assertThat(getUsZones(cluster)).hasSize(4);
+    }
+
+    @Test
+    void givesAFailedNodesZonesToTheirFirstFallbacks() {
+        SimulatedCluster cluster = new SimulatedCluster(6, createMembers(4), 8);
+        cluster.truckCount = 2_000_000;
+        cluster.runRound();
+        cluster.zonesAreWarm = true;
+        cluster.liveIds.remove(4);
+        ClusterState previousState;
+        do {
+            previousState = cluster.state;
+            cluster.runRound();
+        } while (!cluster.state.getMembers(3).getDown());
+        StateView before = new StateView(previousState);
+
+        List<ZoneRoute> failedRoutes = before.getZoneMap().getLeaves().stream()
+                .map(leaf -> before.getRoutes(leaf).getFirst())
+                .filter(route -> route.nodeIds().getFirst() == 4)
+                .toList();
+        assertThat(failedRoutes)
+                .allSatisfy(route -> assertThat(cluster.getZones())
+                        .contains(StateView.createAssignment(
+                                route.zone(), route.nodeIds().get(1))));
+        assertThat(failedRoutes.stream().map(route -> route.nodeIds().get(1)).distinct())
+                .hasSizeGreaterThan(1);
+    }
+
+    @Test
+    void movesWarmZonesToANewNode() {
+        SimulatedCluster cluster = new SimulatedCluster(7, createMembers(3), 8);
+        cluster.truckCount = 2_000_000;
+        cluster.runRound();
+        cluster.zonesAreWarm = true;
+        cluster.startNode(createMembers(4).getLast());
+        cluster.runSeconds(30);
+
+        assertThat(countUsZonesByNode(cluster).get(4)).isGreaterThanOrEqualTo(6);
+    }
+
+    @Test
+    void shardsAHotDockUntilItIsBelowTheLimit() {
+        assertThat(countShardsOfHotDock(shardCount -> 1.8 / shardCount)).isEqualTo(4);
+    }
+
+    @Test
+    void stopsShardingWhenItDoesNotHelp() {
+        assertThat(countShardsOfHotDock(_ -> 0.8)).isEqualTo(2);
+    }
+
+    @Test
+    void limitsTheShardCount() {
+        assertThat(countShardsOfHotDock(shardCount -> 10.0 / shardCount)).isEqualTo(ZoneResizer.MAX_SHARD_COUNT);
+    }
+
+    @Test
+    void splitsAHotZoneBetweenItsPickups() {
+        Position otherDock = new Position(DOCK.lat(), DOCK.lon() + 0.5);
+        SimulatedCluster cluster = createWarmCluster();
+        cluster.zoneModel = load -> {
+            Tile tile = ZoneKeys.getTile(load.getZone());
+            if (tile.contains(DOCK.project())
+                    && tile.contains(new Position(otherDock.lat(), otherDock.lon() + 0.1).project())) {
+                List.of(DOCK, DOCK, otherDock, otherDock)
+                        .forEach(
+                                pickup -> load.addPickupLatE7(pickup.getLatE7()).addPickupLonE7(pickup.getLonE7()));
+                return load.setQueryCount(1000).setUtilization(0.8);
+            }
+            return load.setUtilization(0.4);
+        };
+        cluster.runSeconds(40);
+
+        StateView view = new StateView(cluster.state);
+        assertThat(view.findZone(DOCK.project(), "", 0).zone().getTile())
+                .isNotEqualTo(view.findZone(otherDock.project(), "", 0).zone().getTile());
+    }
+
+    @Test
+    void routesEveryPickupToAZoneThatContainsIt() {
+        SimulatedCluster cluster = new SimulatedCluster(8, createMembers(5), 40);
+        cluster.truckCount = 2_000_000;
+        cluster.runRound();
+        ClusterState state = cluster.state;
+        StateView view = new StateView(state);
+        Random random = new Random(8);
+        for (int index = 0; index < 10_000; index++) {
+            FacePoint pickup = new Position(random.nextDouble(-90, 90), random.nextDouble(-180, 180)).project();
+            ZoneRoute route = view.findZone(pickup, "reefer", random.nextInt());
+
+            assertThat(ZoneKeys.getTile(route.zone()).contains(pickup)).isTrue();
+            assertThat(route.zone().getEquipment()).isEqualTo("reefer");
+            assertThat(route.nodeIds())
+                    .hasSize(5)
+                    .isEqualTo(view.findZone(pickup, "", 0).nodeIds());
+            assertThat(view.findRegion(pickup)).isBetween(0, 39);
+        }
+    }
+
+    private static SimulatedCluster createWarmCluster() {
+        SimulatedCluster cluster = new SimulatedCluster(0, createMembers(3), 4);
+        cluster.zonesAreWarm = true;
+        return cluster;
+    }
+
+    private static long countShardsOfHotDock(IntToDoubleFunction utilizationByShardCount) {
+        SimulatedCluster cluster = createWarmCluster();
+        cluster.zoneModel = load -> ZoneKeys.getTile(load.getZone()).contains(DOCK.project())
+                ? load.setQueryCount(1000)
+                        .addPickupLatE7(DOCK.getLatE7())
+                        .addPickupLonE7(DOCK.getLonE7())
+                        .setUtilization(utilizationByShardCount.applyAsDouble(countShards(cluster)))
+                : load;
+        cluster.runSeconds(200);
+        return countShards(cluster);
+    }
+
+    private static int countShards(SimulatedCluster cluster) {
+        StateView view = new StateView(cluster.state);
+        return (int) IntStream.range(-20, 20)
+                .mapToObj(hash -> view.findZone(DOCK.project(), "", hash).zone())
+                .distinct()
+                .count();
+    }
+
+    private static List<ZoneAssignment> getUsZones(SimulatedCluster cluster) {
+        return cluster.getZones().stream()
+                .filter(zone -> ZoneResizer.isInUs(ZoneKeys.getTile(zone.getZone())))
+                .toList();
+    }
+
+    private static Map<Integer, Long> countUsZonesByNode(SimulatedCluster cluster) {
+        return getUsZones(cluster).stream()
+                .collect(Collectors.groupingBy(ZoneAssignment::getNodeId, Collectors.counting()));
+    }
+}

@@ -1,0 +1,46 @@
+package com.dellwyn.skyline.server.launch;
+
+import static org.awaitility.Awaitility.await;
+
+import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.client.ClientOptions;
+import com.dellwyn.skyline.client.SkylineClient;
+import com.dellwyn.skyline.server.proto.ControlPolicy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** A configured local cluster with small heaps and a short replacement delay, whose processes end with the test. */
+final class ClusterFixture implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
+    static final int PARTITION_COUNT = 4;
+
+    final LocalCluster cluster;
+
+    ClusterFixture(Path directory, int nodeCount) {
+        cluster = LocalCluster.create(new LocalCluster.Options(directory, nodeCount, PARTITION_COUNT, 0));
+        cluster.getNodes().forEach(node -> cluster.updateSettings(node.id(), settings -> settings.setHeapMb(384)
+                .setPolicy(ControlPolicy.newBuilder().setReplacementDelaySeconds(1))));
+    }
+
+    static void waitForStatus(SkylineClient client, Consumer<StatusResponse> assertion) {
+        await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(250)).untilAsserted(() -> assertion.accept(client.getStatus()));
+    }
+
+    /** Returns a client of the nodes that are configured now. */
+    SkylineClient openClient() {
+        return new SkylineClient(new ClientOptions(cluster.getNodes().stream().map(NodeProcess::url).toList()).setTimeout(TIMEOUT));
+    }
+
+    void killNode(int nodeId) {
+        cluster.getNode(nodeId).findProcess().ifPresent(process -> {
+            process.destroyForcibly();
+            process.onExit().join();
+        });
+    }
+
+    @Override
+    public void close() {
+        cluster.getNodes().forEach(node -> killNode(node.id()));
+    }
+}

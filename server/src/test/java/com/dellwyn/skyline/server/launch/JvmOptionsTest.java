@@ -1,0 +1,32 @@
+package com.dellwyn.skyline.server.launch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.server.proto.NodeSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class JvmOptionsTest {
+    @Test
+    void sizesTheHeapForTheMachine() {
+        assertThat(createFlags(1, 4000, "")).contains("-Xmx2600m");
+        assertThat(createFlags(3, 6000, "")).contains("-Xmx1300m");
+        assertThat(createFlags(3, 128_000, "")).contains("-Xmx4608m");
+    }
+
+    @Test
+    void extraFlagsReplaceTheCollectorAndTheHeapSize() {
+        List<String> flags = createFlags(1, 4000, " -XX:+UseParallelGC  -Xmx1g");
+
+        assertThat(flags).endsWith("-XX:+UseParallelGC", "-Xmx1g");
+        assertThat(flags)
+                .filteredOn(flag -> flag.matches(".*(GC|Xmx|HeapSize).*"))
+                .hasSize(2);
+    }
+
+    private static List<String> createFlags(int nodesPerMachine, long memoryMb, String extraOptions) {
+        NodeSettings settings =
+                NodeSettings.newBuilder().setNodesPerMachine(nodesPerMachine).build();
+        return JvmOptions.createFlags(settings, memoryMb, extraOptions);
+    }
+}

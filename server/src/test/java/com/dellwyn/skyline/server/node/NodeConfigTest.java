@@ -1,0 +1,69 @@
+package com.dellwyn.skyline.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dellwyn.skyline.server.cluster.Roles;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class NodeConfigTest {
+    private static final String WILDCARD =
+            "'peer_address': '0.0.0.0:7401', 'advertised_peer_address': '192.0.2.1:7401'";
+
+    @Test
+    void defaultsToOneLoopbackNodeWithEveryRole() {
+        NodeConfig config = parseConfig("'site': 'east'");
+
+        assertThat(config.toMember().getRolesList()).isEqualTo(Roles.ALL);
+        assertThat(config.toMember().getUrl()).isEqualTo("http://127.0.0.1:7400");
+        assertThat(config.getSettings().getSeedsMap()).isEqualTo(Map.of(7, "127.0.0.1:7401"));
+        assertThat(config.getDataDirectory()).isEqualTo(Path.of("/etc/skyline/data"));
+        assertThatCode(config::checkExposure).doesNotThrowAnyException();
+    }
+
+    @Test
+    void keepsTheOtherPolicyDefaults() {
+        var policy =
+                parseConfig("'policy': {'zone_truck_limit': 500}").getSettings().getPolicy();
+
+        assertThat(policy.getZoneTruckLimit()).isEqualTo(500);
+        assertThat(policy.getReplacementDelaySeconds()).isEqualTo(120);
+    }
+
+    @Test
+    void requiresSecurityOrConsentBeyondLoopback() {
+        assertThat(parseConfig(WILDCARD).toMember().getMachine()).isEqualTo("192.0.2.1");
+        assertThatThrownBy(parseConfig(WILDCARD)::checkExposure)
+                .hasMessageContaining("peer_address is 0.0.0.0:7401, which is beyond loopback");
+        assertThatCode(parseConfig(WILDCARD + ", 'insecure': true")::checkExposure)
+                .doesNotThrowAnyException();
+        assertThatCode(parseConfig(WILDCARD + ", 'security_dir': 'tls'")::checkExposure)
+                .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        'partitions': 3                 | Cannot find field: partitions
+        'partition_count': 0            | partition_count is 0, but must be from 1 to 4096
+        'roles': ['router']             | roles contains 'router'
+        'peer_address': '127.0.0.1'     | peer_address: address '127.0.0.1' must have the form host:port
+        'seeds': {'1': '127.0.0.1:0'}   | seeds.1: address
+        'public_address': '0.0.0.0:80'  | advertised_public_address is required
+        'cluster_name': 'a b'           | cluster_name is 'a b'
+        """)
+    void namesTheInvalidField(String fields, String expectedMessage) {
+        assertThatThrownBy(() -> parseConfig(fields))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    private static NodeConfig parseConfig(String fields) {
+        String json = ("{'node_id': 7, 'data_dir': 'data', " + fields + "}").replace('\'', '"');
+        return new NodeConfig(NodeConfig.parseSettings(json, "node.json"), Path.of("/etc/skyline"));
+    }
+}

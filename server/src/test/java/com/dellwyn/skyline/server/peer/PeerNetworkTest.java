@@ -1,0 +1,118 @@
+package com.dellwyn.skyline.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.dellwyn.skyline.server.launch.LoopbackPorts;
+import com.dellwyn.skyline.server.security.Credentials;
+import com.dellwyn.skyline.server.security.TlsFiles;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.protobuf.services.HealthStatusManager;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class PeerNetworkTest {
+    private static final int SERVER_ID = 1;
+    private static final int UNKNOWN_ID = 9;
+
+    private final String address = LoopbackPorts.formatAddress(LoopbackPorts.findFreeRange(1));
+    private final List<PeerNetwork> networks = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void closeNetworks() {
+        networks.forEach(PeerNetwork::close);
+    }
+
+    @Test
+    void reconnectsAfterARestart() throws IOException {
+        PeerNetwork server = startServer(null);
+        PeerNetwork client = createNetwork("test", null);
+        assertThat(callNode(client, SERVER_ID)).isEqualTo(ServingStatus.SERVING);
+
+        server.close();
+        assertThatThrownBy(() -> callNode(client, SERVER_ID)).hasMessageMatching("(?s)(UNAVAILABLE|CANCELLED).*");
+
+        startServer(null);
+        await().atMost(Duration.ofSeconds(30))
+                .ignoreExceptions()
+                .until(() -> callNode(client, SERVER_ID) == ServingStatus.SERVING);
+    }
+
+    @Test
+    void refusesCallsForAnotherNodeOrCluster() throws IOException {
+        startServer(null);
+
+        assertThatThrownBy(() -> callNode(createNetwork("other", null), SERVER_ID))
+                .hasMessageContaining("cluster other");
+        assertThatThrownBy(() -> callNode(createNetwork("test", null), 2)).hasMessageContaining("for node 2");
+        assertThatThrownBy(() -> callNode(createNetwork("test", null), UNKNOWN_ID))
+                .hasMessage("UNAVAILABLE: Node 9 has no known address");
+    }
+
+    @Test
+    void acceptsOnlyNodeCertificatesOfItsAuthority() throws IOException {
+        Path own = directory.resolve("own");
+        Path foreign = directory.resolve("foreign");
+        Credentials.create(own, List.of("gateway.example.com", "192.0.2.1"));
+        Credentials.create(foreign, List.of());
+        TlsFiles nodeFiles = Credentials.getNodeTlsFiles(own);
+        startServer(nodeFiles);
+        Path authority = nodeFiles.authorityCertificate();
+        TlsFiles clientFiles = new TlsFiles(authority, own.resolve("client.pem"), own.resolve("client-key.pem"));
+        TlsFiles foreignFiles = new TlsFiles(authority, foreign.resolve("node.pem"), foreign.resolve("node-key.pem"));
+
+        assertThat(callNode(createNetwork("test", nodeFiles), SERVER_ID)).isEqualTo(ServingStatus.SERVING);
+        assertThatThrownBy(() -> callNode(createNetwork("test", clientFiles), SERVER_ID))
+                .hasMessageContaining("PERMISSION_DENIED");
+        assertThatThrownBy(() -> callNode(createNetwork("test", foreignFiles), SERVER_ID))
+                .hasMessageContaining("UNAVAILABLE");
+        assertThatThrownBy(() -> callNode(createNetwork("test", null), SERVER_ID))
+                .hasMessageContaining("UNAVAILABLE");
+    }
+
+    @Test
+    void credentialsGrantOneLevelPerTokenAndAreNeverOverwritten() throws IOException {
+        Credentials.create(directory, List.of());
+
+        for (String level : List.of("read", "write", "admin")) {
+            String token = Files.readString(directory.resolve(level + ".token")).strip();
+            assertThat(Credentials.loadTokens(directory).findAccessLevel(token)).contains(level);
+            assertThat(Credentials.loadTokens(directory).findAccessLevel(token + "x"))
+                    .isEmpty();
+        }
+        assertThatThrownBy(() -> Credentials.create(directory, List.of())).hasMessageContaining("is not empty");
+    }
+
+    private PeerNetwork startServer(TlsFiles tls) throws IOException {
+        PeerNetwork server = createNetwork("test", tls);
+        server.startServer(
+                HostPort.parse(address).toSocketAddress(), List.of(new HealthStatusManager().getHealthService()));
+        return server;
+    }
+
+    private PeerNetwork createNetwork(String clusterName, TlsFiles tls) {
+        networks.add(new PeerNetwork(clusterName, SERVER_ID, nodeId -> nodeId == UNKNOWN_ID ? null : address, tls));
+        return networks.getLast();
+    }
+
+    private static ServingStatus callNode(PeerNetwork network, int nodeId) {
+        return HealthGrpc.newBlockingStub(network.getChannel(nodeId, PeerChannels.Lane.REQUESTS))
+                .withDeadlineAfter(30, TimeUnit.SECONDS)
+                .check(HealthCheckRequest.getDefaultInstance())
+                .getStatus();
+    }
+}
