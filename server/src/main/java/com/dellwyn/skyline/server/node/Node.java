@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.control.ControlAgent;
 import com.dellwyn.skyline.server.control.ControlOptions;
 import com.dellwyn.skyline.server.control.ViewStore;
 import com.dellwyn.skyline.server.gateway.GatewayOptions;
+import com.dellwyn.skyline.server.gateway.GatewayRole;
 import com.dellwyn.skyline.server.partition.FleetClient;
 import com.dellwyn.skyline.server.peer.HostPort;
 import com.dellwyn.skyline.server.peer.PeerNetwork;
@@ -77,7 +78,8 @@ final class Node implements AutoCloseable {
         CompletableFuture.anyOf(agent.getJoined(), agent.getFailure()).join();
         if (config.hasRole(Roles.GATEWAY)) {
             FleetClient fleet = gatewayResources.addResource(new FleetClient(network, views, metrics.getRegistry()));
-            LOG.warn("This build has no gateway for {} on port {}", fleet, gatewayOptions.port());
+            gatewayResources.addResource(
+                    new GatewayRole(gatewayOptions, fleet, network, views, agent.getAdmin(), metrics.getRegistry()));
         }
         LOG.info(
                 "Node {} has joined the cluster at {}",

@@ -42,7 +42,8 @@ final class ClusterChangeTest {
                 // Only the two copies that were made during the test remain.
                 fixture.killNode(3);
                 load.verifyAnswer();
-                waitForStatus(client, status -> assertThat(status.getControlLeader()).isIn(1, addedId));
+                waitForStatus(
+                        client, status -> assertThat(status.getControlLeader()).isIn(1, addedId));
             }
         }
     }

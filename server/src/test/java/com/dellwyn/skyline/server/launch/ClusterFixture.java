@@ -19,17 +19,24 @@ final class ClusterFixture implements AutoCloseable {
 
     ClusterFixture(Path directory, int nodeCount) {
         cluster = LocalCluster.create(new LocalCluster.Options(directory, nodeCount, PARTITION_COUNT, 0));
-        cluster.getNodes().forEach(node -> cluster.updateSettings(node.id(), settings -> settings.setHeapMb(384)
-                .setPolicy(ControlPolicy.newBuilder().setReplacementDelaySeconds(1))));
+        cluster.getNodes()
+                .forEach(node -> cluster.updateSettings(
+                        node.id(),
+                        settings -> settings.setHeapMb(384)
+                                .setPolicy(ControlPolicy.newBuilder().setReplacementDelaySeconds(1))));
     }
 
     static void waitForStatus(SkylineClient client, Consumer<StatusResponse> assertion) {
-        await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(250)).untilAsserted(() -> assertion.accept(client.getStatus()));
+        await().atMost(TIMEOUT)
+                .pollInterval(Duration.ofMillis(250))
+                .untilAsserted(() -> assertion.accept(client.getStatus()));
     }
 
     /** Returns a client of the nodes that are configured now. */
     SkylineClient openClient() {
-        return new SkylineClient(new ClientOptions(cluster.getNodes().stream().map(NodeProcess::url).toList()).setTimeout(TIMEOUT));
+        return new SkylineClient(new ClientOptions(
+                        cluster.getNodes().stream().map(NodeProcess::url).toList())
+                .setTimeout(TIMEOUT));
     }
 
     void killNode(int nodeId) {

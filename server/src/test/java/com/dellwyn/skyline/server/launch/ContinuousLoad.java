@@ -52,7 +52,8 @@ final class ContinuousLoad implements AutoCloseable {
                     .filter(answer -> !answer.stale())
                     .map(AnswerSnapshot::members)
                     .orElse(Map.of())
-                    .forEach((truckId, member) -> answeredHours.put(truckId, member.getTruck().getHoursLeft()));
+                    .forEach((truckId, member) ->
+                            answeredHours.put(truckId, member.getTruck().getHoursLeft()));
             assertThat(answeredHours).isEqualTo(acknowledgedHours);
         });
     }
@@ -83,7 +84,8 @@ final class ContinuousLoad implements AutoCloseable {
                 .setHoursLeft(round % 97)
                 .addFixes(Fix.newBuilder().setLat(30 + round * 7 % 17).setLon(-120 + round * 11 % 43))
                 .build();
-        assertThat(client.applyUpdates(List.of(update)).getFirst().getError().getMessage()).isEmpty();
+        assertThat(client.applyUpdates(List.of(update)).getFirst().getError().getMessage())
+                .isEmpty();
         acknowledgedHours.put(update.getTruckId(), update.getHoursLeft());
     }
 }

@@ -28,10 +28,13 @@ final class LocalClusterTest {
                     ContinuousLoad load = new ContinuousLoad(client)) {
                 List<NodeProcess> before = fixture.cluster.getNodes();
                 fixture.cluster.stopNode(1);
-                MoreFiles.deleteDirectoryContents(before.getFirst().dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+                MoreFiles.deleteDirectoryContents(
+                        before.getFirst().dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
 
-                List<NodeProcess> after = LocalCluster.start(new LocalCluster.Options(directory, 3, 40, 0)).getNodes();
-                assertThat(after.getFirst().pid()).isNotEqualTo(before.getFirst().pid());
+                List<NodeProcess> after = LocalCluster.start(new LocalCluster.Options(directory, 3, 40, 0))
+                        .getNodes();
+                assertThat(after.getFirst().pid())
+                        .isNotEqualTo(before.getFirst().pid());
                 assertThat(after.subList(1, 3)).isEqualTo(before.subList(1, 3));
 
                 fixture.killNode(2);
@@ -47,8 +50,10 @@ final class LocalClusterTest {
         try (ClusterFixture fixture = new ClusterFixture(directory, 2)) {
             LocalCluster cluster = fixture.cluster;
             cluster.updateSettings(1, settings -> settings.removeSeeds(2).addRoles(Roles.CONTROL));
-            cluster.updateSettings(2, settings -> settings.removeSeeds(2)
-                    .addAllRoles(List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY)));
+            cluster.updateSettings(
+                    2,
+                    settings -> settings.removeSeeds(2)
+                            .addAllRoles(List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY)));
             cluster.startStoppedNodes();
             fixture.killNode(1);
             try (SkylineClient client = new SkylineClient(cluster.getNode(2).url());
