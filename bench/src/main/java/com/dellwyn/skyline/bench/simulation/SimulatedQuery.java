@@ -1,0 +1,89 @@
+package com.dellwyn.skyline.bench.simulation;
+
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.bench.oracle.Oracle;
+import com.dellwyn.skyline.engine.geometry.Point;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.zone.AnswerSink;
+import com.dellwyn.skyline.engine.zone.Query;
+import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.model.Messages;
+import com.dellwyn.skyline.server.model.Quantity;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A client's view of one query: the answer that it built from deltas. */
+public final class SimulatedQuery implements AnswerSink {
+    private final Zone zone;
+    private final Map<String, Member> members = new HashMap<>();
+    private final Query query;
+    private Subscribe request;
+    private QueryParameters parameters;
+
+    /** Opens {@code request} in {@code zone}. */
+    public SimulatedQuery(Zone zone, Subscribe request) {
+        this.zone = zone;
+        this.request = request;
+        parameters = toParameters(request);
+        query = zone.openQuery(parameters, this);
+    }
+
+    public static QueryParameters toParameters(Subscribe request) {
+        Point pickup = Point.fromE7(
+                Quantity.LATITUDE.toStored("lat", request.getPickup().getLat()),
+                Quantity.LONGITUDE.toStored("lon", request.getPickup().getLon()));
+        long worstCriteria = request.hasMaxPricePerMile()
+                ? Criteria.pack(
+                        Quantity.PRICE.toStored("max_price_per_mile", request.getMaxPricePerMile()),
+                        Quantity.RATING.toStored("min_rating", request.getMinRating()),
+                        Quantity.HOURS.toStored("min_hours_left", request.getMinHoursLeft()))
+                : Criteria.WORST;
+        long maxSquaredChord =
+                request.hasMaxDistanceMiles() ? Point.convertToSquaredChord(request.getMaxDistanceMiles()) : Long.MAX_VALUE;
+        return new QueryParameters(pickup, request.getThreshold(), worstCriteria, maxSquaredChord, request.getIncludeDetails());
+    }
+
+    Subscribe getRequest() {
+        return request;
+    }
+
+    void move(Subscribe newRequest) {
+        request = newRequest;
+        parameters = toParameters(newRequest);
+        zone.moveQuery(query, parameters);
+    }
+
+    void close() {
+        zone.closeQuery(query);
+    }
+
+    /** Throws an AssertionError unless the answer is the oracle's. */
+    public void verifyAnswer(Oracle oracle) {
+        List<String> differences = oracle.computeAnswer(request).findDifferences(members.values(), request.getIncludeDetails());
+        if (!differences.isEmpty()) {
+            throw new AssertionError("wrong answer: " + differences.getFirst());
+        }
+    }
+
+    @Override
+    public void onUpsert(byte[] truck, double probability) {
+        Member.Builder member = Member.newBuilder().setProbability(probability).setTruckId(TruckRecord.getId(truck));
+        if (parameters.includesDetails()) {
+            member.setTruck(Messages.toTruck(truck))
+                    .setExpectedDistanceMiles(Candidate.computeExpectedMiles(truck, parameters.pickup()));
+        }
+        members.put(member.getTruckId(), member.build());
+    }
+
+    @Override
+    public void onRemoval(byte[] truck) {
+        if (members.remove(TruckRecord.getId(truck)) == null) {
+            throw new AssertionError("wrong answer: removal of " + TruckRecord.getId(truck) + ", which is no member");
+        }
+    }
+}

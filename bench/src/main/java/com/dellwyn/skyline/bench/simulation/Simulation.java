@@ -1,0 +1,178 @@
+package com.dellwyn.skyline.bench.simulation;
+
+import com.dellwyn.skyline.bench.simulation.SimulatedLeader.Link;
+import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.zone.Zone;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+
+/**
+ * Drives the engines of partitions and zones through a seeded order of updates, handoffs, deliveries, leader changes,
+ * broken streams and zone replacements. Invariants: every answer is exact at its cut, cuts never decrease, and once
+ * the updates stop every zone reaches the end of every log.
+ */
+public final class Simulation implements Zone.Upstream {
+    private static final int STEP_COUNT = 500;
+    private static final int MAX_DRAIN_ROUND_COUNT = 10;
+
+    /** What a run covered. */
+    public record Coverage(long verifiedCount, long filterCount, long refetchCount) {
+        Coverage add(Coverage other) {
+            return new Coverage(
+                    verifiedCount + other.verifiedCount, filterCount + other.filterCount, refetchCount + other.refetchCount);
+        }
+    }
+
+    private final SplittableRandom random;
+    private final Scenario scenario;
+    private final SimulatedLogs logs;
+    private final int idCount;
+    private final List<SimulatedLeader> currentLeaders = new ArrayList<>();
+    private final List<SimulatedLeader> allLeaders = new ArrayList<>();
+    private final List<SimulatedZone> zones = new ArrayList<>();
+    private final List<Link> links = new ArrayList<>();
+    private Coverage coverage = new Coverage(0, 0, 0);
+    private long lastSubscription;
+
+    private Simulation(long seed) {
+        random = new SplittableRandom(seed).split();
+        scenario = new Scenario(random);
+        idCount = random.nextInt(25) == 0 ? 1_500 : random.nextInt(4, 160);
+        logs = new SimulatedLogs(random, scenario, random.nextInt(1, 6), idCount);
+    }
+
+    /** Runs the seeds from the first argument to before the second, on all cores. */
+    public static void main(String[] arguments) {
+        System.out.println(runSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
+    }
+
+    /** Runs each seed in [firstSeed, endSeed), and throws an AssertionError that names a seed which fails. */
+    public static Coverage runSeeds(long firstSeed, long endSeed) {
+        return LongStream.range(firstSeed, endSeed)
+                .parallel()
+                .mapToObj(seed -> {
+                    try {
+                        return new Simulation(seed).run();
+                    } catch (RuntimeException | AssertionError e) {
+                        throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+                    }
+                })
+                .reduce(new Coverage(0, 0, 0), Coverage::add);
+    }
+
+    @Override
+    public void sendFeedback(StreamId stream, byte[] feedback) {
+        links.stream().filter(link -> link.stream().equals(stream)).forEach(link -> link.feedback().add(feedback));
+    }
+
+    @Override
+    public void resubscribe(StreamId stream) {
+        links.stream().filter(link -> link.stream().equals(stream)).findAny().ifPresent(this::reconnectLink);
+    }
+
+    private Coverage run() {
+        logs.commitUpdates(random.nextInt(2 * idCount));
+        for (int partition = 0; partition < logs.getPartitionCount(); partition++) {
+            currentLeaders.add(electLeader(partition, 1));
+        }
+        for (int count = random.nextInt(1, 4); count > 0; count--) {
+            startZone();
+        }
+        for (int step = 0; step < STEP_COUNT; step++) {
+            runStep();
+        }
+        for (int round = 0; !zones.stream().allMatch(SimulatedZone::isCurrent); round++) {
+            if (round == MAX_DRAIN_ROUND_COUNT) {
+                throw new AssertionError("a zone did not reach the end of the logs in " + round + " rounds");
+            }
+            runRound();
+        }
+        List.copyOf(zones).forEach(this::stopZone);
+        return coverage;
+    }
+
+    private void runStep() {
+        int choice = random.nextInt(200);
+        if (choice < 36) {
+            logs.commitUpdates(1 + random.nextInt(choice < 2 ? idCount : 3 + idCount / 50));
+        } else if (choice < 42) {
+            logs.startHandoff();
+        } else if (choice < 58) {
+            logs.advanceHandoff();
+        } else if (choice < 95) {
+            SimulatedLeader leader = pick(random.nextInt(4) == 0 ? allLeaders : currentLeaders);
+            leader.applyEntries(random.nextInt(1, 6));
+            if (random.nextInt(4) > 0) {
+                leader.source.sealBatches();
+            }
+        } else if (choice < 150) {
+            deliverMessages(pick(links), random.nextInt(4), random.nextInt(3));
+        } else if (choice < 172) {
+            pick(zones).advanceCut();
+        } else if (choice < 188) {
+            pick(zones).changeQueries();
+        } else if (choice < 197) {
+            runRound();
+        } else if (choice == 197) {
+            SimulatedLeader deposed = pick(currentLeaders);
+            deposed.depose();
+            currentLeaders.set(deposed.partition, electLeader(deposed.partition, deposed.term + 1));
+        } else if (choice == 198) {
+            reconnectLink(pick(links));
+        } else if (random.nextBoolean()) {
+            stopZone(pick(zones));
+            startZone();
+        }
+    }
+
+    /** Lets every current leader, link and zone catch up once. */
+    private void runRound() {
+        for (SimulatedLeader leader : currentLeaders) {
+            leader.applyEntries(Integer.MAX_VALUE);
+            leader.source.sealBatches();
+        }
+        List.copyOf(links).forEach(link -> deliverMessages(link, Integer.MAX_VALUE, Integer.MAX_VALUE));
+        zones.forEach(SimulatedZone::advanceCut);
+    }
+
+    private static void deliverMessages(Link link, int batchCount, int feedbackCount) {
+        for (int count = 0; count < batchCount && !link.batches().isEmpty(); count++) {
+            link.zone().engine.receiveBatch(link.batches().remove());
+        }
+        for (int count = 0; count < feedbackCount && !link.feedback().isEmpty(); count++) {
+            link.leader().source.applyFeedback(link, link.feedback().remove());
+        }
+    }
+
+    private SimulatedLeader electLeader(int partition, long term) {
+        SimulatedLeader leader = new SimulatedLeader(partition, term, logs.getLog(partition));
+        allLeaders.add(leader);
+        zones.forEach(zone -> links.add(leader.openLink(zone, ++lastSubscription)));
+        return leader;
+    }
+
+    /** Replaces a subscription. What the old one already sent may still arrive, and what it was sent is lost. */
+    private void reconnectLink(Link link) {
+        link.leader().source.unsubscribe(link);
+        links.add(link.leader().openLink(link.zone(), ++lastSubscription));
+    }
+
+    private void startZone() {
+        SimulatedZone zone = new SimulatedZone(random, scenario, logs, this);
+        zones.add(zone);
+        allLeaders.forEach(leader -> links.add(leader.openLink(zone, ++lastSubscription)));
+    }
+
+    private void stopZone(SimulatedZone zone) {
+        coverage = coverage.add(new Coverage(zone.getVerifiedCount(), zone.engine.getFilterCount(), zone.engine.getRefetchCount()));
+        zones.remove(zone);
+        links.stream().filter(link -> link.zone().equals(zone)).forEach(link -> link.leader().source.unsubscribe(link));
+        links.removeIf(link -> link.zone().equals(zone));
+    }
+
+    private <T> T pick(List<T> values) {
+        return values.get(random.nextInt(values.size()));
+    }
+}
