@@ -21,6 +21,7 @@ public final class PackedChanges {
     private static final int DETAILED = 3;
     private static final int KIND_SHIFT = 6;
     private static final int INITIAL_CAPACITY = 256;
+    private static final int RETAINED_CAPACITY = 4096;
 
     /** Receives decoded changes. The id is {@code bytes[idOffset, idOffset + idLength)}, valid during the call. */
     public interface Visitor {
@@ -70,7 +71,7 @@ public final class PackedChanges {
     /** Returns the encoding and empties this buffer. A buffer that grew for a whole answer is released. */
     public ByteString drain() {
         ByteString changes = ByteString.copyFrom(bytes, 0, size);
-        if (bytes.length > 4 * INITIAL_CAPACITY) {
+        if (bytes.length > RETAINED_CAPACITY) {
             bytes = new byte[INITIAL_CAPACITY];
         }
         size = 0;

@@ -81,6 +81,9 @@ public final class SimulatedQuery implements AnswerSink {
     }
 
     @Override
+    public void onChangesComplete() {}
+
+    @Override
     public void onRemoval(byte[] truck) {
         if (members.remove(TruckRecord.getId(truck)) == null) {
             throw new AssertionError("wrong answer: removal of " + TruckRecord.getId(truck) + ", which is no member");

@@ -20,6 +20,9 @@ final class CandidateStream {
     private final Int2ObjectOpenHashMap<Filter> filters = new Int2ObjectOpenHashMap<>();
     private boolean isSnapshotPending = true;
 
+    /** Whether a truck was ever shipped from beyond its reach, because its certificate does not cover its antipode. */
+    boolean hasAntipodalTrucks;
+
     CandidateStream(Area area, ShippingCounters counters) {
         this.area = area;
         this.counters = counters;

@@ -91,7 +91,10 @@ final class LocalPruner implements CertifiedFleet.Listener {
         int zoneCount = 0;
         for (CandidateStream stream : streams) {
             boolean reaches = mayReach(after, ball, stream);
-            stream.updateSlot(slot, reaches ? truck : null, isTruckChanged);
+            // The cheap test spares most trucks a cache miss per stream.
+            if (reaches || (before != null && (before.mayLieWithinReach(stream.area) || stream.hasAntipodalTrucks))) {
+                stream.updateSlot(slot, reaches ? truck : null, isTruckChanged);
+            }
             zoneCount += reaches ? 1 : 0;
         }
         reachesSeveralZones.set(slot, zoneCount > 1 || after.getReach() >= 1);
@@ -105,6 +108,10 @@ final class LocalPruner implements CertifiedFleet.Listener {
     }
 
     private boolean mayReach(Certificate certificate, Ball ball, CandidateStream stream) {
-        return certificate.mayReach(stream.area) || (!key.includesAntipode() && stream.area.isNearAntipode(ball));
+        if (!key.includesAntipode() && stream.area.isNearAntipode(ball)) {
+            stream.hasAntipodalTrucks = true;
+            return true;
+        }
+        return certificate.mayReach(stream.area);
     }
 }

@@ -1,4 +1,5 @@
 package com.dellwyn.skyline.engine.certificate;
+import com.dellwyn.skyline.engine.model.Criteria;
 
 import static com.dellwyn.skyline.engine.certificate.Sectors.FLOATS;
 
@@ -30,10 +31,12 @@ public final class Certificate {
     private static final int INITIAL_RIVAL_COUNT = Sectors.COUNT + 2;
     private static final int REACH = Sectors.COUNT + 3;
     private static final int INFLUENCE = Sectors.COUNT + 4;
-    private static final int TRAILER_SIZE = Sectors.COUNT + 5;
+    private static final int COSTS = Sectors.COUNT + 5;
+    private static final int TRAILER_SIZE = COSTS + Criteria.COUNT;
     private static final int COLUMN_COUNT = 4;
 
     final Frame frame = new Frame();
+    private final TileBlock tiles = new TileBlock();
     private final float[] exits = new float[Sectors.COUNT];
     private final float[] negatedEntries = new float[Sectors.COUNT];
     private float[] data = new float[HEADER_SIZE + TRAILER_SIZE];
@@ -41,11 +44,11 @@ public final class Certificate {
     private int trailer = HEADER_SIZE;
     private int rivalCount;
 
-    // The tile that was last classified, in the frame's coordinates.
-    private float tileX;
-    private float tileY;
-    private float tileZ;
-    private float tileSine;
+    // The pickup that was last projected, in the frame's coordinates.
+    private float pickupX;
+    private float pickupY;
+    private float pickupZ;
+    private float pickupSine;
 
     void load(float[] newData) {
         data = newData;
@@ -78,18 +81,14 @@ public final class Certificate {
         return getOpenSectors() == 0;
     }
 
-    /** Returns whether the ball of pickups around the unit vector (x, y, z) lies beyond the reach. */
-    public boolean isOutOfReach(double x, double y, double z, double tileRadius) {
-        double dx = x - frame.centreX;
-        double dy = y - frame.centreY;
-        double dz = z - frame.centreZ;
-        double limit = getReach() + tileRadius;
-        return dx * dx + dy * dy + dz * dz > limit * limit;
+    /** A cheap necessary condition for {@link #mayReach}. */
+    public boolean mayLieWithinReach(Area area) {
+        return area.mayLieWithin(getReach(), frame.centreX, frame.centreY, frame.centreZ);
     }
 
     /** Returns whether {@code area} may have a pickup within the bounds. */
     public boolean mayReach(Area area) {
-        if (!area.mayLieWithin(getReach(), frame.centreX, frame.centreY, frame.centreZ)) {
+        if (!mayLieWithinReach(area)) {
             return false;
         }
         System.arraycopy(data, trailer, exits, 0, Sectors.COUNT);
@@ -98,63 +97,81 @@ public final class Certificate {
         return Sectors.matchNegativeSum(exits, negatedEntries) != 0;
     }
 
-    /** Classifies the truck for the pickups within the chord {@code tileRadius} of the unit vector (x, y, z). */
-    public Verdict classify(double x, double y, double z, float tileRadius) {
-        if (rivalCount == 0) {
-            return Verdict.CERTAIN;
-        }
-        projectTile(x, y, z, tileRadius);
+    /** Classifies the truck for the pickup at the unit vector (x, y, z). */
+    public Verdict classify(double x, double y, double z) {
+        projectPickup(x, y, z);
+        long witnesses = 0;
         long undecided = 0;
-        for (int first = 0; first < rivalCount; first += FLOATS.length()) {
-            FloatVector a = FloatVector.fromArray(FLOATS, data, HEADER_SIZE + first);
-            FloatVector b = FloatVector.fromArray(FLOATS, data, HEADER_SIZE + capacity + first);
-            FloatVector side = a.mul(tileX).add(b.mul(tileY)).sub(tileZ);
-            FloatVector tolerance = FloatVector.fromArray(FLOATS, data, HEADER_SIZE + 2 * capacity + first)
-                    .mul(tileSine);
-            if (tileRadius > 0) {
-                tolerance = tolerance.add(a.mul(a).add(b.mul(b)).add(1).sqrt().mul(tileRadius));
-            }
-            long listed = maskListed(first);
-            if ((side.compare(VectorOperators.GT, tolerance).toLong() & listed) != 0) {
-                return Verdict.PRUNED;
-            }
-            undecided |= side.add(tolerance).compare(VectorOperators.GE, 0).toLong() & listed;
+        for (int first = 0; first < rivalCount && witnesses == 0; first += FLOATS.length()) {
+            FloatVector side = computeSides(first);
+            FloatVector tolerance = computeTolerances(first);
+            witnesses = side.compare(VectorOperators.GT, tolerance).toLong() & maskListed(first);
+            undecided |= side.compare(VectorOperators.GE, tolerance.neg()).toLong() & maskListed(first);
         }
-        return undecided == 0 ? Verdict.CERTAIN : Verdict.UNDECIDED;
+        return witnesses != 0 ? Verdict.PRUNED : undecided != 0 ? Verdict.UNDECIDED : Verdict.CERTAIN;
     }
 
     /** Adds the slots of the rivals that may dominate a fix for the pickup at the unit vector (x, y, z). */
     public void collectUndecided(double x, double y, double z, IntArrayList slots) {
-        projectTile(x, y, z, 0);
+        projectPickup(x, y, z);
         for (int first = 0; first < rivalCount; first += FLOATS.length()) {
-            FloatVector nearest = FloatVector.fromArray(FLOATS, data, HEADER_SIZE + first)
-                    .mul(tileX)
-                    .add(FloatVector.fromArray(FLOATS, data, HEADER_SIZE + capacity + first)
-                            .mul(tileY))
-                    .add(FloatVector.fromArray(FLOATS, data, HEADER_SIZE + 2 * capacity + first)
-                            .mul(tileSine));
-            long mask = nearest.compare(VectorOperators.GE, tileZ).toLong() & maskListed(first);
+            long mask = computeSides(first).compare(VectorOperators.GE, computeTolerances(first).neg()).toLong() & maskListed(first);
             for (; mask != 0; mask &= mask - 1) {
                 slots.add((int) data[HEADER_SIZE + 3 * capacity + first + Long.numberOfTrailingZeros(mask)]);
             }
         }
     }
 
-    /** Returns whether each of {@code events} leaves its rival a witness, or harmless, throughout the tile. */
-    public boolean isUnaffected(Events events, double x, double y, double z, float tileRadius) {
-        projectTile(x, y, z, tileRadius);
-        return events.areDecidedAlike(tileX, tileY, tileZ, tileSine, tileRadius);
+    /** Loads a {@link TileBlock} for the next two methods, and returns its tiles that may be within the reach. */
+    public int projectTiles(float[] blocks, int offset) {
+        return tiles.project(frame, getReach(), blocks, offset);
     }
 
-    private void projectTile(double x, double y, double z, float tileRadius) {
-        double dx = x - frame.centreX;
-        double dy = y - frame.centreY;
-        double dz = z - frame.centreZ;
-        tileX = (float) frame.projectOnFirstAxis(dx, dy, dz);
-        tileY = (float) frame.projectOnSecondAxis(dx, dy, dz);
-        tileZ = (float) (1 - (dx * dx + dy * dy + dz * dz) / 2);
+    /** Returns the tiles in which {@code events} of this truck may change its probability. */
+    public int matchAffectedTiles(Events events) {
+        return events.matchAffected(tiles);
+    }
+
+    /** Returns the tiles where the truck is pruned, and shifted by the block's width those where it is certain. */
+    public int classifyTiles(int neededTiles) {
+        int witnessed = 0;
+        int harmless = -1;
+        for (int offset = HEADER_SIZE; offset < HEADER_SIZE + rivalCount && (neededTiles & ~witnessed) != 0; offset++) {
+            int decided = tiles.decideCurve(data[offset], data[offset + capacity], data[offset + 2 * capacity]);
+            witnessed |= decided;
+            harmless &= decided;
+        }
+        return (witnessed & TileBlock.ALL) | (harmless & ~TileBlock.ALL);
+    }
+
+    /** Reads one of the needed tiles from the result of {@link #classifyTiles}. */
+    public static Verdict getVerdict(int verdicts, int lane) {
+        if ((verdicts & 1 << lane) != 0) {
+            return Verdict.PRUNED;
+        }
+        return (verdicts & 1 << (TileBlock.WIDTH + lane)) != 0 ? Verdict.CERTAIN : Verdict.UNDECIDED;
+    }
+
+    private void projectPickup(double x, double y, double z) {
+        float dx = (float) (x - frame.centreX);
+        float dy = (float) (y - frame.centreY);
+        float dz = (float) (z - frame.centreZ);
+        pickupX = frame.firstX * dx + frame.firstY * dy + frame.firstZ * dz;
+        pickupY = frame.firstY * dx + frame.secondY * dy + frame.secondZ * dz;
+        pickupZ = 1 - (dx * dx + dy * dy + dz * dz) / 2;
         // The constant keeps an overlapping rival undecided at the truck's very centre.
-        tileSine = (float) Math.sqrt(tileX * tileX + tileY * tileY) + tileRadius + 1e-12f;
+        pickupSine = (float) Math.sqrt(pickupX * pickupX + pickupY * pickupY) + 1e-12f;
+    }
+
+    private FloatVector computeSides(int first) {
+        return FloatVector.fromArray(FLOATS, data, HEADER_SIZE + first)
+                .mul(pickupX)
+                .add(FloatVector.fromArray(FLOATS, data, HEADER_SIZE + capacity + first).mul(pickupY))
+                .sub(pickupZ);
+    }
+
+    private FloatVector computeTolerances(int first) {
+        return FloatVector.fromArray(FLOATS, data, HEADER_SIZE + 2 * capacity + first).mul(pickupSine);
     }
 
     private long maskListed(int first) {
@@ -162,7 +179,7 @@ public final class Certificate {
     }
 
     /** Starts an empty certificate, in {@code reusable} if its size suits {@code expectedRivalCount}. */
-    void reset(float[] reusable, Ball ball, float margin, int expectedRivalCount) {
+    void reset(float[] reusable, long criteria, Ball ball, float margin, int expectedRivalCount) {
         int size = computeSize(expectedRivalCount);
         float[] newData = reusable.length >= size && reusable.length <= size + size / 2
                 ? reusable
@@ -174,6 +191,9 @@ public final class Certificate {
         newData[RIVAL_COUNT] = 0;
         load(newData);
         data[trailer + INITIAL_RIVAL_COUNT] = (float) expectedRivalCount;
+        for (int index = 0; index < Criteria.COUNT; index++) {
+            data[trailer + COSTS + index] = (float) Criteria.getCost(criteria, index);
+        }
     }
 
     void setBounds(float[] bounds, int openSectors, int guardedSectors, float reach, float influence) {
@@ -182,6 +202,10 @@ public final class Certificate {
         data[trailer + GUARDED_SECTORS] = (float) guardedSectors;
         data[trailer + REACH] = reach;
         data[trailer + INFLUENCE] = influence;
+    }
+
+    long getCriteria() {
+        return Criteria.packCosts((int) data[trailer + COSTS], (int) data[trailer + COSTS + 1], (int) data[trailer + COSTS + 2]);
     }
 
     /** Returns the backing array, which {@link #addRival} may replace. */

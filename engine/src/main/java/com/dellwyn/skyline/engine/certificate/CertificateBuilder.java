@@ -8,7 +8,7 @@ import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import java.util.Arrays;
 
-/** Builds a {@link Certificate} with one search of the index, whose radius shrinks as witnesses close the sectors. */
+/** Builds a {@link Certificate} by searching the index in growing rings, until the witnesses found leave no rival outside. */
 final class CertificateBuilder implements TruckIndex.Visitor {
     /** A chord beyond the whole sphere. */
     static final float UNBOUNDED = 4;
@@ -20,6 +20,8 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     private static final float SLACK_SHARE = Float.parseFloat(System.getProperty("share", "0.15"));
 
     private static final float MAX_SLACK = (float) (Integer.getInteger("slack", 2_000) * Direction.METRE);
+    private static final float MIN_SEARCH_RADIUS = (float) (300 * Direction.METRE);
+    private static final float RADIUS_GROWTH = Integer.getInteger("growth", 3);
     private static final int RIVAL_SIZE = 5;
 
     private final Scope scope;
@@ -41,7 +43,7 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     private int guardedSectors;
     private float reach;
     private boolean isReachOutdated;
-    private float radiusLimit;
+    
 
     CertificateBuilder(Scope scope) {
         this.scope = scope;
@@ -54,17 +56,16 @@ final class CertificateBuilder implements TruckIndex.Visitor {
         ownSlot = slot;
         ownRadius = ball.radius() + margin;
         frame.centreOn(ball.x(), ball.y(), ball.z());
-        radiusLimit = expectedRadius;
-        while (true) {
-            resetSectors();
-            index.searchDominators(TruckRecord.getCriteria(truck), ball, this);
-            float neededRadius = computeNeededRadius();
-            if (neededRadius <= radiusLimit) {
-                break;
-            }
-            radiusLimit = neededRadius;
+        resetSectors();
+        long criteria = TruckRecord.getCriteria(truck);
+        float searchedRadius = -1;
+        float radius = Math.max(expectedRadius, MIN_SEARCH_RADIUS);
+        for (; searchedRadius < computeNeededRadius(); radius *= RADIUS_GROWTH) {
+            radius = Math.min(radius, computeNeededRadius());
+            index.searchDominators(criteria, ball.withRadius(radius), searchedRadius, this);
+            searchedRadius = radius;
         }
-        result.reset(reusable, ball, margin, markKeptRivals());
+        result.reset(reusable, criteria, ball, margin, markKeptRivals());
         for (int closed = guardedSectors & ~openSectors; closed != 0; closed &= closed - 1) {
             int sector = Integer.numberOfTrailingZeros(closed);
             bounds[sector] = -negatedEntries[sector];
@@ -89,12 +90,12 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     }
 
     @Override
-    public float getSearchRadius() {
-        return Math.min(radiusLimit, computeNeededRadius());
+    public boolean visitDominator(int slot, long criteria, float x, float y, float z, float radius) {
+        addDominator(slot, x, y, z, radius);
+        return openSectors != 0;
     }
 
-    @Override
-    public void visitDominator(int slot, long criteria, float x, float y, float z, float radius) {
+    private void addDominator(int slot, float x, float y, float z, float radius) {
         if (slot == ownSlot) {
             return;
         }

@@ -22,7 +22,8 @@ public final class CertifiedFleet {
     /** Certificates hold slots as floats. */
     private static final int MAX_SLOT_COUNT = 1 << 24;
 
-    private static final float[] NO_CERTIFICATE = {};
+    private static final float[] NO_CERTIFICATE = {0};
+    private static final int PREFETCH_COUNT = 32;
 
     /** Observes a batch. The certificates are valid only during the call, and null where the truck is absent. */
     public interface Listener {
@@ -31,6 +32,9 @@ public final class CertifiedFleet {
 
         /** Only rivals of the truck in {@code slot} changed. Its bounds are the same unless {@code isRebuilt}. */
         void onRivalsChanged(int slot, Certificate before, Certificate after, Events events, boolean isRebuilt);
+
+        /** Called last, while the previous trucks are still known. */
+        default void onBatchComplete() {}
     }
 
     private final boolean listsAllRivals;
@@ -54,6 +58,10 @@ public final class CertifiedFleet {
     private int[] firstEventLinks = new int[0];
     private TruckIndex index = new TruckIndex(trucks, 0, null);
     private int truckCount;
+
+    /** Keeps the compiler from removing the prefetching reads. */
+    int prefetchedSum;
+
     public long nBuild, nHits, nEvents, nChanges, nIndex;
 
     public CertifiedFleet(Scope scope) {
@@ -82,6 +90,42 @@ public final class CertifiedFleet {
     /** Loads the certificate of a present truck. Valid between batches. */
     public void loadCertificate(int slot, Certificate result) {
         result.load(certificates[slot]);
+    }
+
+    /**
+     * Call this for each position of a loop over {@code slots}. Every so often it reads the next certificates in a tight
+     * loop, so that their cache misses overlap: on a large heap, one miss costs as much as 20 overlapping ones.
+     */
+    public void prefetchCertificates(IntArrayList slots, int position) {
+        if (position % PREFETCH_COUNT == 0) {
+            int[] elements = slots.elements();
+            int end = Math.min(slots.size(), position + PREFETCH_COUNT);
+            int sum = 0;
+            for (int next = position; next < end; next++) {
+                sum += certificates[elements[next]].length;
+            }
+            for (int next = position; next < end; next++) {
+                float[] data = certificates[elements[next]];
+                int last = data.length - 1;
+                for (int offset = 15; offset < 96; offset += 16) {
+                    sum += Float.floatToRawIntBits(data[Math.min(offset, last)]);
+                }
+            }
+            prefetchedSum = sum;
+        }
+    }
+
+    /** Like {@link #prefetchCertificates}, for the trucks. */
+    public void prefetchTrucks(IntArrayList slots, int position) {
+        if (position % PREFETCH_COUNT == 0) {
+            int[] elements = slots.elements();
+            int sum = 0;
+            for (int next = position; next < Math.min(slots.size(), position + PREFETCH_COUNT); next++) {
+                byte[] truck = trucks[elements[next]];
+                sum += truck == null ? 0 : truck[TruckRecord.ID_OFFSET + 8] + truck[truck.length / 2] + truck[truck.length - 1];
+            }
+            prefetchedSum = sum;
+        }
     }
 
     /** Sets the {@link Candidate} in {@code slot}, or removes it if {@code truck} is null. */
@@ -131,14 +175,18 @@ public final class CertifiedFleet {
             hits.forEach(slot -> replaceCertificate(slot, listener));
         } else {
             for (int position = 0; position < changedSlots.size(); position++) {
+                prefetchCertificates(changedSlots, position);
+                prefetchTrucks(changedSlots, position);
                 int slot = changedSlots.getInt(position);
                 fireEvents(slot);
                 replaceCertificate(slot, listener);
             }
             for (int position = 0; position < affectedSlots.size(); position++) {
+                prefetchCertificates(affectedSlots, position);
                 applyEvents(affectedSlots.getInt(position), listener);
             }
         }
+        listener.onBatchComplete();
         nChanges += changedSlots.size();
         for (int position = 0; position < changedSlots.size(); position++) {
             previousTrucks[changedSlots.getInt(position)] = null;
@@ -151,7 +199,7 @@ public final class CertifiedFleet {
 
     /** Builds the certificate of {@code slot} again, which tightens its bounds. Also valid between batches. */
     public void replaceCertificate(int slot, Listener listener) {
-        boolean wasPresent = certificates[slot].length > 0;
+        boolean wasPresent = certificates[slot] != NO_CERTIFICATE;
         if (wasPresent) {
             before.loadCopy(certificates[slot]);
         }
@@ -159,16 +207,18 @@ public final class CertifiedFleet {
         if (truck == null) {
             certificates[slot] = NO_CERTIFICATE;
         } else {
-            buildCertificate(slot, truck, wasPresent ? before.getInfluence() : CertificateBuilder.UNBOUNDED);
+            buildCertificate(slot, truck, wasPresent ? before.getInfluence() : 0);
         }
         listener.onReplaced(slot, wasPresent ? before : null, truck == null ? null : after);
     }
 
     private void buildCertificate(int slot, byte[] truck, float previousInfluence) {
         nBuild++;
-        builder.build(index, slot, truck, GUESS * previousInfluence, certificates[slot], after);
+        builder.build(index, slot, truck, GUESS * (previousInfluence > 0 ? previousInfluence : lastInfluence / 2), certificates[slot], after);
         storeCertificate(slot);
+        lastInfluence = Math.min(after.getInfluence(), 2 * lastInfluence + Ball.MARGIN);
     }
+    float lastInfluence;
 
     static final float GUESS = Float.parseFloat(System.getProperty("guess", "1.5"));
 
@@ -195,6 +245,7 @@ public final class CertifiedFleet {
         index.collectInfluenced(criteria, lastBall.withRadius(radius + Ball.MARGIN), hits);
         nHits += hits.size();
         for (int position = 0; position < hits.size(); position++) {
+            prefetchCertificates(hits, position);
             int slot = hits.getInt(position);
             if (!isChanged.get(slot) && isAffected(slot, rivalSlot, rival != null && listsAllRivals, lastBall)) {
                 if (firstEventLinks[slot] == 0) {
@@ -221,10 +272,10 @@ public final class CertifiedFleet {
     }
 
     private void applyEvents(int slot, Listener listener) {
-        byte[] truck = Objects.requireNonNull(trucks[slot]);
-        long criteria = index.getCriteria(slot);
+        
         before.loadCopy(certificates[slot]);
         after.load(certificates[slot]);
+        long criteria = after.getCriteria();
         events.clear();
         int lostSectors = 0;
         for (int link = firstEventLinks[slot]; link != 0; link = eventLinks.getInt(link - 1)) {
@@ -246,7 +297,7 @@ public final class CertifiedFleet {
         firstEventLinks[slot] = 0;
         boolean isRebuilt = !after.isGuarded(lostSectors) || after.isOvergrown();
         if (isRebuilt) {
-            buildCertificate(slot, truck, before.getInfluence());
+            buildCertificate(slot, Objects.requireNonNull(trucks[slot]), before.getInfluence());
         } else if (after.getData() != certificates[slot] || after.getInfluence() > before.getInfluence()) {
             storeCertificate(slot);
         }

@@ -23,9 +23,9 @@ final class Curve {
 
     /** {@code radiusSum} includes the margin for rounding. */
     void fit(Frame frame, float x, float y, float z, float radiusSum) {
-        double dx = x - frame.centreX;
-        double dy = y - frame.centreY;
-        double dz = z - frame.centreZ;
+        double dx = (double) x - frame.centreX;
+        double dy = (double) y - frame.centreY;
+        double dz = (double) z - frame.centreZ;
         double squaredChord = dx * dx + dy * dy + dz * dz;
         double squaredRadiusSum = (double) radiusSum * radiusSum;
         chord = (float) Math.sqrt(squaredChord);

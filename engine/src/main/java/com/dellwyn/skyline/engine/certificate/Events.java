@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** The curves, before and after one batch, of the rivals of one truck that changed in it. Mutable and reused. */
 public final class Events {
-    private static final int CURVE_SIZE = 4;
+    private static final int CURVE_SIZE = 3;
 
     private float[] curves = new float[8 * CURVE_SIZE];
     private int size;
@@ -23,24 +23,20 @@ public final class Events {
         addCoefficients(0, 0, Float.NEGATIVE_INFINITY);
     }
 
-    boolean areDecidedAlike(float x, float y, float z, float sine, float tileRadius) {
+    /** Returns the tiles of {@code block} but those in which each rival stays a witness or stays harmless. */
+    int matchAffected(TileBlock block) {
+        int unaffected = TileBlock.ALL;
         for (int offset = 0; offset < size; offset += 2 * CURVE_SIZE) {
-            int before = decideSide(offset, x, y, z, sine, tileRadius);
-            if (before == 0 || before != decideSide(offset + CURVE_SIZE, x, y, z, sine, tileRadius)) {
-                return false;
-            }
+            int alike = decideSide(block, offset) & decideSide(block, offset + CURVE_SIZE);
+            unaffected &= alike | alike >>> TileBlock.WIDTH;
         }
-        return true;
+        return ~unaffected;
     }
 
-    /** Returns -1 for harmless, 1 for a witness and 0 for undecided. */
-    private int decideSide(int offset, float x, float y, float z, float sine, float tileRadius) {
-        float side = curves[offset] * x + curves[offset + 1] * y - z;
-        float tolerance = curves[offset + 2] * sine + curves[offset + 3] * tileRadius;
-        if (side < -tolerance) {
-            return -1;
-        }
-        return side > tolerance ? 1 : 0;
+    private int decideSide(TileBlock block, int offset) {
+        return curves[offset + 2] < 0
+                ? TileBlock.ALL << TileBlock.WIDTH
+                : block.decideCurve(curves[offset], curves[offset + 1], curves[offset + 2]);
     }
 
     private void addCoefficients(float a, float b, float margin) {
@@ -50,6 +46,5 @@ public final class Events {
         curves[size++] = a;
         curves[size++] = b;
         curves[size++] = margin;
-        curves[size++] = (float) Math.sqrt(a * a + b * b + 1);
     }
 }

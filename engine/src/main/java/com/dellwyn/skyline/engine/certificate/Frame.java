@@ -5,32 +5,36 @@ import com.dellwyn.skyline.engine.geometry.Direction;
 
 /** Orthonormal axes at the centre of a truck. Mutable, so that one instance serves many trucks. */
 final class Frame {
-    double centreX;
-    double centreY;
-    double centreZ;
-    private double sign;
-    private double xx;
-    private double xy;
-    private double yy;
+    float centreX;
+    float centreY;
+    float centreZ;
+
+    // The two tangent axes. The second's x equals the first's y.
+    float firstX;
+    float firstY;
+    float firstZ;
+    float secondY;
+    float secondZ;
 
     /** The axes are those of the rotation that takes the nearer pole to the centre. */
-    void centreOn(double x, double y, double z) {
+    void centreOn(float x, float y, float z) {
         centreX = x;
         centreY = y;
         centreZ = z;
-        sign = z < 0 ? -1 : 1;
-        double scale = 1 / (1 + Math.abs(z));
-        xx = 1 - x * x * scale;
-        xy = -x * y * scale;
-        yy = 1 - y * y * scale;
+        float scale = 1 / (1 + Math.abs(z));
+        firstX = 1 - x * x * scale;
+        firstY = -x * y * scale;
+        firstZ = z < 0 ? x : -x;
+        secondY = 1 - y * y * scale;
+        secondZ = z < 0 ? y : -y;
     }
 
     double projectOnFirstAxis(double x, double y, double z) {
-        return xx * x + xy * y - sign * centreX * z;
+        return firstX * x + firstY * y + firstZ * z;
     }
 
     double projectOnSecondAxis(double x, double y, double z) {
-        return xy * x + yy * y - sign * centreY * z;
+        return firstY * x + secondY * y + secondZ * z;
     }
 
     /**

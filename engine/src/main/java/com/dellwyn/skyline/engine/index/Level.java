@@ -1,4 +1,5 @@
 package com.dellwyn.skyline.engine.index;
+import com.dellwyn.skyline.engine.geometry.Ball;
 
 import com.dellwyn.skyline.engine.model.Criteria;
 import jdk.incubator.vector.FloatVector;
@@ -75,15 +76,15 @@ final class Level {
     }
 
     /** Returns the lanes whose ball in {@code radiusColumn} meets the given ball. Unoccupied lanes are arbitrary. */
-    int matchOverlap(int block, int radiusColumn, float x, float y, float z, float radius) {
+    int matchOverlap(int block, int radiusColumn, Ball ball) {
         long mask = 0;
         for (int lane = 0; lane < WIDTH; lane += FLOATS.length()) {
             int offset = block * BLOCK_FLOATS + lane;
-            FloatVector dx = FloatVector.fromArray(FLOATS, floats, offset + X).sub(x);
-            FloatVector dy = FloatVector.fromArray(FLOATS, floats, offset + Y).sub(y);
-            FloatVector dz = FloatVector.fromArray(FLOATS, floats, offset + Z).sub(z);
+            FloatVector dx = FloatVector.fromArray(FLOATS, floats, offset + X).sub(ball.x());
+            FloatVector dy = FloatVector.fromArray(FLOATS, floats, offset + Y).sub(ball.y());
+            FloatVector dz = FloatVector.fromArray(FLOATS, floats, offset + Z).sub(ball.z());
             FloatVector limit =
-                    FloatVector.fromArray(FLOATS, floats, offset + radiusColumn).add(radius);
+                    FloatVector.fromArray(FLOATS, floats, offset + radiusColumn).add(ball.radius());
             mask |= dx.mul(dx)
                             .add(dy.mul(dy))
                             .add(dz.mul(dz))

@@ -27,14 +27,14 @@ public final class TruckIndex {
     private static final int TRUCKS_PER_LEAF = 24;
     private static final float ROUNDING_FACTOR = 1.00001f;
 
-    /** Steers a search for dominators. */
+    /** Receives the trucks that a search finds. */
     public interface Visitor {
-        /** Returns the chord within which clouds are still needed, or a negative value to end. It never grows. */
-        float getSearchRadius();
-
-        void visitDominator(int slot, long criteria, float x, float y, float z, float radius);
+        /** Returns whether the search should go on. */
+        boolean visitDominator(int slot, long criteria, float x, float y, float z, float radius);
     }
 
+    private final Frontier frontier = new Frontier();
+    public static long nBlocks, nLeaves, nItems, nSearch;
     private final Level[] levels;
     private final Level leaves;
     private final Router router;
@@ -112,10 +112,6 @@ public final class TruckIndex {
         }
     }
 
-    public long getCriteria(int slot) {
-        return leaves.best[items[slot] - 1];
-    }
-
     /** Adds all slots, in an order in which neighbours have similar searches. */
     public void collectAll(IntArrayList result) {
         for (int item = 0; item < slots.length; item++) {
@@ -135,96 +131,60 @@ public final class TruckIndex {
         }
     }
 
-    /** Visits the trucks no worse than {@code criteria} within the visitor's radius of {@code centre}, near ones early. */
-    public void searchDominators(long criteria, Ball centre, Visitor visitor) {
-        searchDominators(levels.length - 1, 0, criteria, centre, visitor);
-    }
-
-    /** Adds the slots of the trucks no better than {@code criteria} whose influence meets {@code ball}. */
-    public void collectInfluenced(long criteria, Ball ball, IntArrayList result) {
-        collectInfluenced(levels.length - 1, 0, criteria, ball, result);
-    }
-
-    /** Adds the slots of the trucks whose reach meets one of two balls. */
-    public void collectReaching(Ball first, Ball second, IntArrayList result) {
-        collectReaching(levels.length - 1, 0, first, second, result);
-    }
-
-    private void searchDominators(int depth, int block, long criteria, Ball centre, Visitor visitor) {
-        Level level = levels[depth];
-        int mask = level.matchNoWorse(block, criteria);
-        float radius = Float.MAX_VALUE;
-        while (mask != 0) {
-            float newRadius = visitor.getSearchRadius();
-            if (newRadius < 0) {
-                return;
+    /**
+     * Visits the trucks no worse than {@code criteria} whose clouds meet {@code ball}, but not those that a search with
+     * the smaller {@code skippedRadius} visits. A negative {@code skippedRadius} skips none.
+     */
+    public void searchDominators(long criteria, Ball ball, float skippedRadius, Visitor visitor) {
+        frontier.reset();
+        nSearch++;
+        for (int depth = levels.length - 1; depth >= 0; depth--) {
+            if (depth == 0) nLeaves += frontier.size; else nBlocks += frontier.size;
+            frontier.keepNoWorse(levels[depth], criteria);
+            frontier.keepOverlapping(levels[depth], CLOUD, ball, false);
+            if (depth == 0 && skippedRadius >= 0) {
+                frontier.keepOverlapping(leaves, CLOUD, ball.withRadius(skippedRadius), true);
             }
-            int lane = Integer.numberOfTrailingZeros(mask);
-            if (newRadius < 0.75f * radius) {
-                radius = newRadius;
-                mask &= level.matchOverlap(block, CLOUD, centre.x(), centre.y(), centre.z(), radius);
-                if (depth == 0 || mask == 0) {
-                    visitLeaf(block, mask, visitor);
-                    return;
-                }
-                lane = findNearestLane(level, block, mask, centre);
-            }
-            mask &= ~(1 << lane);
-            searchDominators(depth - 1, block * WIDTH + lane, criteria, centre, visitor);
+            frontier.descend();
         }
-    }
-
-    private void visitLeaf(int leaf, int mask, Visitor visitor) {
-        for (int lanes = mask; lanes != 0; lanes &= lanes - 1) {
-            int item = leaf * WIDTH + Integer.numberOfTrailingZeros(lanes);
-            visitor.visitDominator(
-                    slots[item],
+        nItems += frontier.size;
+        int[] foundSlots = frontier.mapItems(slots);
+        for (int position = 0; position < frontier.size; position++) {
+            int item = frontier.blocks[position];
+            if (!visitor.visitDominator(
+                    foundSlots[position],
                     leaves.best[item],
                     leaves.get(item, X),
                     leaves.get(item, Y),
                     leaves.get(item, Z),
-                    leaves.get(item, CLOUD));
-        }
-    }
-
-    private static int findNearestLane(Level level, int block, int mask, Ball centre) {
-        int nearestKey = Integer.MAX_VALUE;
-        for (int lanes = mask; lanes != 0; lanes &= lanes - 1) {
-            int lane = Integer.numberOfTrailingZeros(lanes);
-            float chord = level.computeChord(block * WIDTH + lane, centre.x(), centre.y(), centre.z());
-            nearestKey = Math.min(nearestKey, (Float.floatToRawIntBits(chord) & -WIDTH) | lane);
-        }
-        return nearestKey & (WIDTH - 1);
-    }
-
-    private void collectInfluenced(int depth, int block, long criteria, Ball ball, IntArrayList result) {
-        Level level = levels[depth];
-        int mask = level.matchNoBetter(block, criteria);
-        if (mask != 0) {
-            mask &= level.matchOverlap(block, INFLUENCE, ball.x(), ball.y(), ball.z(), ball.radius());
-        }
-        for (; mask != 0; mask &= mask - 1) {
-            int item = block * WIDTH + Integer.numberOfTrailingZeros(mask);
-            if (depth == 0) {
-                result.add(slots[item]);
-            } else {
-                collectInfluenced(depth - 1, item, criteria, ball, result);
+                    leaves.get(item, CLOUD))) {
+                return;
             }
         }
     }
 
-    private void collectReaching(int depth, int block, Ball first, Ball second, IntArrayList result) {
-        Level level = levels[depth];
-        int mask = level.matchOverlap(block, REACH, first.x(), first.y(), first.z(), first.radius())
-                | level.matchOverlap(block, REACH, second.x(), second.y(), second.z(), second.radius());
-        for (mask &= level.occupied[block]; mask != 0; mask &= mask - 1) {
-            int item = block * WIDTH + Integer.numberOfTrailingZeros(mask);
-            if (depth == 0) {
-                result.add(slots[item]);
-            } else {
-                collectReaching(depth - 1, item, first, second, result);
-            }
+    /** Adds the slots of the trucks no better than {@code criteria} whose influence meets {@code ball}. */
+    public void collectInfluenced(long criteria, Ball ball, IntArrayList result) {
+        frontier.reset();
+        for (int depth = levels.length - 1; depth >= 0; depth--) {
+            if (depth == 0) nRev += frontier.size;
+            frontier.keepNoBetter(levels[depth], criteria);
+            frontier.keepOverlapping(levels[depth], INFLUENCE, ball, false);
+            frontier.descend();
         }
+        nRevS++;
+        result.addElements(result.size(), frontier.mapItems(slots), 0, frontier.size);
+    }
+    public static long nRev, nRevS;
+
+    /** Adds the slots of the trucks whose reach meets one of two balls. */
+    public void collectReaching(Ball first, Ball second, IntArrayList result) {
+        frontier.reset();
+        for (int depth = levels.length - 1; depth >= 0; depth--) {
+            frontier.keepReaching(levels[depth], first, second);
+            frontier.descend();
+        }
+        result.addElements(result.size(), frontier.mapItems(slots), 0, frontier.size);
     }
 
     private boolean containsSlot(int slot) {

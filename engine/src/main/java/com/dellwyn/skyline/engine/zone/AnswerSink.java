@@ -1,8 +1,14 @@
 package com.dellwyn.skyline.engine.zone;
 
-/** Receives the changes to the answer of one query. A truck is a {@link com.dellwyn.skyline.engine.model.Candidate}. */
+/**
+ * Receives the changes to the answer of one query. A truck is a {@link com.dellwyn.skyline.engine.model.Candidate}. The
+ * changes of different queries of a zone never interleave.
+ */
 public interface AnswerSink {
     void onUpsert(byte[] truck, double probability);
 
     void onRemoval(byte[] truck);
+
+    /** Ends the changes of an opening or a move, or of a cut that had some. */
+    void onChangesComplete();
 }

@@ -6,7 +6,12 @@ import com.dellwyn.skyline.engine.geometry.Direction;
 public final class Query {
     final AnswerSink sink;
     QueryParameters parameters;
-    Direction direction;
+
+    // Derived from the parameters, and kept here to spare the tile tree a cache miss.
+    double x;
+    double y;
+    double z;
+    boolean isPlain;
 
     /** The position in the zone's list of queries. */
     int listIndex;
@@ -14,11 +19,15 @@ public final class Query {
     Query(QueryParameters parameters, AnswerSink sink) {
         this.sink = sink;
         this.parameters = parameters;
-        this.direction = parameters.pickup().toDirection();
+        setParameters(parameters);
     }
 
     void setParameters(QueryParameters newParameters) {
         parameters = newParameters;
-        direction = newParameters.pickup().toDirection();
+        Direction direction = newParameters.pickup().toDirection();
+        x = direction.x();
+        y = direction.y();
+        z = direction.z();
+        isPlain = newParameters.isPlain();
     }
 }

@@ -29,7 +29,7 @@ final class SupportFinder implements TruckIndex.Visitor {
     private final CertifiedFleet fleet;
     private final List<Supporter> supporters = new ArrayList<>();
     private Filter filter = new Filter(0, 0, 0, 0, 0);
-    private float searchRadius;
+    
 
     SupportFinder(Area area, CertifiedFleet fleet) {
         this.area = area;
@@ -43,9 +43,9 @@ final class SupportFinder implements TruckIndex.Visitor {
         for (int corner = 1; corner < Area.CORNER_COUNT; corner++) {
             nearest = filter.getChord(corner) < filter.getChord(nearest) ? corner : nearest;
         }
-        searchRadius = filter.getChord(nearest) + Ball.MARGIN;
+        Ball ball = Ball.encloseDirection(area.getCorner(nearest)).withRadius(filter.getChord(nearest) + Ball.MARGIN);
         supporters.clear();
-        fleet.getIndex().searchDominators(filter.criteria(), Ball.encloseDirection(area.getCorner(nearest)), this);
+        fleet.getIndex().searchDominators(filter.criteria(), ball, -1, this);
         supporters.sort(BY_PRICE);
         return supporters;
     }
@@ -81,15 +81,11 @@ final class SupportFinder implements TruckIndex.Visitor {
     }
 
     @Override
-    public float getSearchRadius() {
-        return supporters.size() < MAX_SUPPORTER_COUNT ? searchRadius : -1;
-    }
-
-    @Override
-    public void visitDominator(int slot, long criteria, float x, float y, float z, float radius) {
+    public boolean visitDominator(int slot, long criteria, float x, float y, float z, float radius) {
         Filter strongest = Filter.createStrongest(area, criteria, new Ball(x, y, z, radius));
         if (strongest.isNoWeakerThan(filter)) {
             supporters.add(new Supporter(slot, strongest));
         }
+        return supporters.size() < MAX_SUPPORTER_COUNT;
     }
 }

@@ -1,119 +1,146 @@
 package com.dellwyn.skyline.engine.zone;
 
+import static com.dellwyn.skyline.engine.certificate.TileBlock.FLOAT_COUNT;
+import static com.dellwyn.skyline.engine.certificate.TileBlock.WIDTH;
+
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.index.Selection;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * An immutable k-d tree of round tiles around the pickups of a zone, down to single pickups. Tiles are numbered in
- * preorder, so the first child of a tile is the next tile.
+ * An immutable 16-ary tree of round tiles around the pickups of a zone, down to single pickups. The children of a tile
+ * are one block, and block 0 is the top. Tile {@code block * WIDTH + lane} holds a range of {@link #queries}.
  */
 final class TileTree {
-    /** A tile of this many queries or fewer has one child per query. */
-    private static final int MAX_FAN_OUT = Integer.getInteger("fan", 4);
+    /** Covers the rounding of a tile's centre to floats. */
+    private static final double MIN_RADIUS = Direction.METRE;
 
     final Query[] queries;
 
-    /** By tile, the x, y and z of its centre, a unit vector, and its radius as a chord, which is 0 for one pickup. */
-    final double[] balls;
+    /** The blocks, in the layout of {@link com.dellwyn.skyline.engine.certificate.TileBlock}. */
+    float[] balls = new float[FLOAT_COUNT];
 
-    /** By tile, the next tile that is not below it. */
-    final int[] successors;
+    /** By tile, the block of its children, or 0 if all of its queries have the same pickup. */
+    int[] childBlocks = new int[WIDTH];
 
-    /** By tile, the index of its first query. Its queries end at the first query of its successor. */
-    final int[] firstQueries;
+    int[] firstQueries = new int[WIDTH];
+    int[] endQueries = new int[WIDTH];
 
-    /** By query index, the number of earlier queries that are not plain. */
-    private final int[] specialCounts;
+    /** By block, the lanes in use, and those with a query that is not plain. */
+    int[] usedLanes = new int[1];
+
+    int[] specialLanes = new int[1];
+
+    /** By query index, whether the query is plain. */
+    final boolean[] isPlain;
 
     private final double[][] coordinates;
     private final long[] keys;
-    int tileCount;
+    private final boolean[] isPlainUnordered;
+    private final double[] middle = new double[3];
+    private int blockCount = 1;
 
     TileTree(List<Query> unordered) {
         int queryCount = unordered.size();
         coordinates = new double[3][queryCount];
         keys = new long[queryCount];
+        isPlainUnordered = new boolean[queryCount];
         for (int index = 0; index < queryCount; index++) {
-            Direction direction = unordered.get(index).direction;
-            coordinates[0][index] = direction.x();
-            coordinates[1][index] = direction.y();
-            coordinates[2][index] = direction.z();
+            Query query = unordered.get(index);
+            coordinates[0][index] = query.x;
+            coordinates[1][index] = query.y;
+            coordinates[2][index] = query.z;
+            isPlainUnordered[index] = query.isPlain;
             keys[index] = index;
         }
-        balls = new double[8 * queryCount];
-        successors = new int[2 * queryCount];
-        firstQueries = new int[2 * queryCount + 1];
-        if (queryCount > 0) {
-            addTile(0, queryCount);
-        }
-        firstQueries[tileCount] = queryCount;
+        fillBlock(0, 0, queryCount);
         queries = new Query[queryCount];
-        specialCounts = new int[queryCount + 1];
+        isPlain = new boolean[queryCount];
         for (int index = 0; index < queryCount; index++) {
             queries[index] = unordered.get((int) keys[index]);
-            specialCounts[index + 1] = specialCounts[index] + (queries[index].parameters.isPlain() ? 0 : 1);
+            isPlain[index] = isPlainUnordered[(int) keys[index]];
         }
     }
 
-    boolean isPlain(int firstQuery, int endQuery) {
-        return specialCounts[firstQuery] == specialCounts[endQuery];
+    /** Uses as few tiles as keep the blocks of single pickups full, but all lanes of a block above those. */
+    private void fillBlock(int block, int from, int to) {
+        int count = to - from;
+        addTiles(block, from, to, count <= WIDTH ? count : Math.min(WIDTH, Math.ceilDiv(count, WIDTH)));
     }
 
-    private void addTile(int from, int to) {
-        int tile = tileCount++;
-        firstQueries[tile] = from;
-        int widestAxis = 0;
+    private void addTiles(int block, int from, int to, int tileCount) {
+        int axis = findWidestAxis(from, to);
+        if (tileCount == 1 || axis < 0) {
+            addTile(block, from, to, axis < 0);
+            return;
+        }
+        int split = from + (int) ((long) (to - from) * (tileCount / 2) / tileCount);
+        if (tileCount < to - from) {
+            for (int index = from; index < to; index++) {
+                int query = (int) keys[index];
+                keys[index] = (long) (coordinates[axis][query] * (1 << 29)) << 32 | query;
+            }
+            Selection.select(keys, from, to, split);
+        }
+        addTiles(block, from, split, tileCount / 2);
+        addTiles(block, split, to, tileCount - tileCount / 2);
+    }
+
+    /** Returns the axis along which the pickups spread most, or -1 if they are equal, and sets {@code middle}. */
+    private int findWidestAxis(int from, int to) {
+        int widestAxis = -1;
         double widestSpread = 0;
         for (int axis = 0; axis < 3; axis++) {
             double minimum = 1;
             double maximum = -1;
             for (int index = from; index < to; index++) {
-                double value = coordinates[axis][(int) keys[index]];
-                minimum = value < minimum ? value : minimum;
-                maximum = value > maximum ? value : maximum;
+                minimum = Math.min(minimum, coordinates[axis][(int) keys[index]]);
+                maximum = Math.max(maximum, coordinates[axis][(int) keys[index]]);
             }
-            balls[4 * tile + axis] = (minimum + maximum) / 2;
+            middle[axis] = (minimum + maximum) / 2;
             if (maximum - minimum > widestSpread) {
                 widestAxis = axis;
                 widestSpread = maximum - minimum;
             }
         }
-        if (widestSpread > 0) {
-            fitBall(tile, from, to);
-            addChildren(from, to, widestAxis);
-        }
-        successors[tile] = tileCount;
+        return widestAxis;
     }
 
-    private void fitBall(int tile, int from, int to) {
-        Direction centre = Direction.normalize(balls[4 * tile], balls[4 * tile + 1], balls[4 * tile + 2]);
+    private void addTile(int block, int from, int to, boolean isSinglePickup) {
+        int lane = Integer.bitCount(usedLanes[block]);
+        usedLanes[block] |= 1 << lane;
+        Direction centre = Direction.normalize(middle[0], middle[1], middle[2]);
         double radius = 0;
         for (int index = from; index < to; index++) {
             int query = (int) keys[index];
-            double chord = centre.computeChord(coordinates[0][query], coordinates[1][query], coordinates[2][query]);
-            radius = chord > radius ? chord : radius;
+            radius = Math.max(radius, centre.computeChord(coordinates[0][query], coordinates[1][query], coordinates[2][query]));
+            specialLanes[block] |= isPlainUnordered[query] ? 0 : 1 << lane;
         }
-        balls[4 * tile] = centre.x();
-        balls[4 * tile + 1] = centre.y();
-        balls[4 * tile + 2] = centre.z();
-        balls[4 * tile + 3] = radius * 1.0001 + 1e-12;
+        int offset = block * FLOAT_COUNT + lane;
+        balls[offset] = (float) centre.x();
+        balls[offset + WIDTH] = (float) centre.y();
+        balls[offset + 2 * WIDTH] = (float) centre.z();
+        balls[offset + 3 * WIDTH] = (float) (radius * 1.0001 + MIN_RADIUS);
+        firstQueries[block * WIDTH + lane] = from;
+        endQueries[block * WIDTH + lane] = to;
+        if (!isSinglePickup) {
+            int childBlock = allocateBlock();
+            childBlocks[block * WIDTH + lane] = childBlock;
+            fillBlock(childBlock, from, to);
+        }
     }
 
-    private void addChildren(int from, int to, int axis) {
-        if (to - from <= MAX_FAN_OUT) {
-            for (int index = from; index < to; index++) {
-                addTile(index, index + 1);
-            }
-            return;
+    private int allocateBlock() {
+        if (blockCount == usedLanes.length) {
+            int capacity = 2 * blockCount + keys.length / (WIDTH - 2);
+            balls = Arrays.copyOf(balls, capacity * FLOAT_COUNT);
+            childBlocks = Arrays.copyOf(childBlocks, capacity * WIDTH);
+            firstQueries = Arrays.copyOf(firstQueries, capacity * WIDTH);
+            endQueries = Arrays.copyOf(endQueries, capacity * WIDTH);
+            usedLanes = Arrays.copyOf(usedLanes, capacity);
+            specialLanes = Arrays.copyOf(specialLanes, capacity);
         }
-        for (int index = from; index < to; index++) {
-            int query = (int) keys[index];
-            keys[index] = (long) (coordinates[axis][query] * (1 << 29)) << 32 | query;
-        }
-        int middle = (from + to) >>> 1;
-        Selection.select(keys, from, to, middle);
-        addTile(from, middle);
-        addTile(middle, to);
+        return blockCount++;
     }
 }

@@ -50,6 +50,8 @@ public final class Zone {
     private final FilterTable filters;
     private final PartitionMirror[] mirrors;
     private final AnswerTracker tracker;
+    private final PickupScanner scanner;
+    private final Evaluator evaluator;
     private final CertifiedFleet.Listener listener = new CertificateListener();
     private final IntLinkedOpenHashSet prunedSlots = new IntLinkedOpenHashSet();
     private final BitSet advancedPartitions = new BitSet();
@@ -75,7 +77,9 @@ public final class Zone {
                 origin -> getMirror(origin).feedback.addEmpty((int) origin));
         store = new CandidateStore(fleet, filters::onTruckChanged);
         Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters));
-        tracker = new AnswerTracker(fleet);
+        evaluator = new Evaluator(fleet);
+        tracker = new AnswerTracker(fleet, evaluator);
+        scanner = new PickupScanner(fleet, evaluator);
     }
 
     /** Queues a batch for {@link #advanceCut}. The batches of one stream must arrive in order and without gaps. */
@@ -129,17 +133,23 @@ public final class Zone {
     /** Sends the whole answer to {@code sink}. The zone must be consistent, and its tile must contain the pickup. */
     public Query openQuery(QueryParameters parameters, AnswerSink sink) {
         requireConsistent();
-        return tracker.openQuery(parameters, sink);
+        Query query = new Query(parameters, sink);
+        tracker.addQuery(query);
+        scanner.sendDifference(null, parameters, sink);
+        return query;
     }
 
     /** Sends the difference to the query's sink, under the conditions of {@link #openQuery}. */
     public void moveQuery(Query query, QueryParameters parameters) {
         requireConsistent();
-        tracker.moveQuery(query, parameters);
+        scanner.sendDifference(query.parameters, parameters, query.sink);
+        tracker.removeQuery(query);
+        query.setParameters(parameters);
+        tracker.addQuery(query);
     }
 
     public void closeQuery(Query query) {
-        tracker.closeQuery(query);
+        tracker.removeQuery(query);
     }
 
     /** Evaluates any candidate against the other trucks, under the conditions of {@link #openQuery}. */
@@ -173,9 +183,7 @@ public final class Zone {
             fleet.nEvents,
             fleet.nIndex,
             tracker.nTiles,
-            tracker.nEval,
-            tracker.nRivals,
-            tracker.nReaching
+            evaluator.nEval, evaluator.nRivals, scanner.nReaching
         };
     }
 
@@ -218,6 +226,11 @@ public final class Zone {
         @Override
         public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events, boolean isRebuilt) {
             tracker.compareCertificates(slot, before, after, events);
+        }
+
+        @Override
+        public void onBatchComplete() {
+            tracker.sendChanges();
         }
     }
 }

@@ -1,4 +1,5 @@
 package com.dellwyn.skyline.server.coordinator;
+import java.util.function.Consumer;
 
 import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.PackedChanges;
@@ -12,14 +13,19 @@ import com.dellwyn.skyline.server.proto.QueryDelta;
 /** Encodes the unsent changes of one query as its client will receive them. */
 final class DeltaBuffer implements AnswerSink {
     private final long queryKey;
-    private final PackedChanges changes = new PackedChanges();
+    private final PackedChanges changes;
+    private final Consumer<QueryDelta> output;
     private QueryParameters parameters;
     private boolean includesDetails;
     private int revision;
+    private boolean isReset = true;
 
-    DeltaBuffer(long queryKey, QueryParameters parameters, int revision) {
+    /** The queries of a zone may share {@code changes}, since their changes never interleave. */
+    DeltaBuffer(long queryKey, QueryParameters parameters, int revision, PackedChanges changes, Consumer<QueryDelta> output) {
         this.queryKey = queryKey;
         this.parameters = parameters;
+        this.changes = changes;
+        this.output = output;
         startRevision(parameters, revision);
     }
 
@@ -29,17 +35,15 @@ final class DeltaBuffer implements AnswerSink {
         revision = newRevision;
     }
 
-    boolean isEmpty() {
-        return changes.getByteCount() == 0;
-    }
-
-    QueryDelta drainDelta(boolean isReset) {
-        return QueryDelta.newBuilder()
+    @Override
+    public void onChangesComplete() {
+        output.accept(QueryDelta.newBuilder()
                 .setQueryKey(queryKey)
                 .setRevision(revision)
                 .setReset(isReset)
                 .setChanges(changes.drain())
-                .build();
+                .build());
+        isReset = false;
     }
 
     @Override

@@ -1,4 +1,8 @@
 package com.dellwyn.skyline.server.coordinator;
+import java.util.function.Consumer;
+import java.util.ArrayList;
+import com.dellwyn.skyline.api.PackedChanges;
+import com.dellwyn.skyline.server.proto.QueryDelta;
 
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
@@ -22,6 +26,9 @@ final class GatewayQueries {
 
     private final Zone zone;
     private final BoundedSender<ZoneFrames> sender;
+    private final PackedChanges changes = new PackedChanges();
+    private final List<QueryDelta> deltas = new ArrayList<>();
+    private final Consumer<QueryDelta> deltaOutput = deltas::add;
     private final Map<Long, OpenEntry> openQueries = new HashMap<>();
 
     /** The latest opening or move of each query that waits for a cut. */
@@ -63,36 +70,26 @@ final class GatewayQueries {
             }
             QueryParameters parameters = toParameters(command.getSpec());
             OpenEntry entry = openQueries.get(command.getQueryKey());
-            boolean isReset = entry == null;
+            
             if (entry == null) {
-                DeltaBuffer buffer = new DeltaBuffer(command.getQueryKey(), parameters, command.getRevision());
+                DeltaBuffer buffer = new DeltaBuffer(command.getQueryKey(), parameters, command.getRevision(), changes, deltaOutput);
                 entry = new OpenEntry(zone.openQuery(parameters, buffer), buffer);
                 openQueries.put(command.getQueryKey(), entry);
             } else {
                 entry.buffer().startRevision(parameters, command.getRevision());
                 zone.moveQuery(entry.query(), parameters);
             }
-            sendFrame(header.toBuilder().addDeltas(entry.buffer().drainDelta(isReset)));
+            publishCut(header);
             return true;
         });
     }
 
     /** Sends the changes that led to the cut in {@code header}. */
     void publishCut(ZoneFrame header) {
-        if (openQueries.isEmpty()) {
-            return;
+        if (!openQueries.isEmpty()) {
+            sender.send(ZoneFrames.newBuilder().addFrames(header.toBuilder().addAllDeltas(deltas)).build());
+            deltas.clear();
         }
-        ZoneFrame.Builder frame = header.toBuilder();
-        for (OpenEntry entry : openQueries.values()) {
-            if (!entry.buffer().isEmpty()) {
-                frame.addDeltas(entry.buffer().drainDelta(false));
-            }
-        }
-        sendFrame(frame);
-    }
-
-    private void sendFrame(ZoneFrame.Builder frame) {
-        sender.send(ZoneFrames.newBuilder().addFrames(frame).build());
     }
 
     private static QueryParameters toParameters(QuerySpec spec) {

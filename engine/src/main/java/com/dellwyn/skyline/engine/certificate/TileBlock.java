@@ -1,0 +1,65 @@
+package com.dellwyn.skyline.engine.certificate;
+
+import static com.dellwyn.skyline.engine.certificate.Sectors.FLOATS;
+
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorOperators;
+
+/**
+ * A block of 16 round tiles in the frame of one truck, which tests one {@link Curve} against all of them at once. In the
+ * source array, a block is 16 values each of the centres' x, y and z and of the radii, which are chords. Sets of tiles are
+ * bit masks. Mutable and reused.
+ */
+public final class TileBlock {
+    public static final int WIDTH = Sectors.COUNT;
+    public static final int FLOAT_COUNT = 4 * WIDTH;
+    static final int ALL = (1 << WIDTH) - 1;
+
+    private static final int X = 0;
+    private static final int Y = WIDTH;
+    private static final int Z = 2 * WIDTH;
+    private static final int RADIUS = 3 * WIDTH;
+    private static final int SINE = 4 * WIDTH;
+
+    private final float[] local = new float[5 * WIDTH];
+
+    /** Loads the block at {@code offset}, and returns the tiles that may have a pickup within the chord {@code reach}. */
+    int project(Frame frame, float reach, float[] tiles, int offset) {
+        long mask = 0;
+        for (int lane = 0; lane < WIDTH; lane += FLOATS.length()) {
+            FloatVector dx = FloatVector.fromArray(FLOATS, tiles, offset + X + lane).sub(frame.centreX);
+            FloatVector dy = FloatVector.fromArray(FLOATS, tiles, offset + Y + lane).sub(frame.centreY);
+            FloatVector dz = FloatVector.fromArray(FLOATS, tiles, offset + Z + lane).sub(frame.centreZ);
+            FloatVector radius = FloatVector.fromArray(FLOATS, tiles, offset + RADIUS + lane);
+            FloatVector squaredChord = dx.mul(dx).add(dy.mul(dy)).add(dz.mul(dz));
+            FloatVector x = dx.mul(frame.firstX).add(dy.mul(frame.firstY)).add(dz.mul(frame.firstZ));
+            FloatVector y = dx.mul(frame.firstY).add(dy.mul(frame.secondY)).add(dz.mul(frame.secondZ));
+            x.intoArray(local, X + lane);
+            y.intoArray(local, Y + lane);
+            squaredChord.mul(-0.5f).add(1).intoArray(local, Z + lane);
+            radius.intoArray(local, RADIUS + lane);
+            x.mul(x).add(y.mul(y)).sqrt().add(radius).intoArray(local, SINE + lane);
+            FloatVector limit = radius.add(reach);
+            mask |= squaredChord.lt(limit.mul(limit)).toLong() << lane;
+        }
+        return (int) mask;
+    }
+
+    /** Returns the tiles in which the rival is a witness, and shifted by WIDTH those in which it is harmless. */
+    int decideCurve(float a, float b, float margin) {
+        float slope = (float) Math.sqrt(a * a + b * b + 1);
+        long mask = 0;
+        for (int lane = 0; lane < WIDTH; lane += FLOATS.length()) {
+            FloatVector side = FloatVector.fromArray(FLOATS, local, X + lane)
+                    .mul(a)
+                    .add(FloatVector.fromArray(FLOATS, local, Y + lane).mul(b))
+                    .sub(FloatVector.fromArray(FLOATS, local, Z + lane));
+            FloatVector tolerance = FloatVector.fromArray(FLOATS, local, SINE + lane)
+                    .mul(margin)
+                    .add(FloatVector.fromArray(FLOATS, local, RADIUS + lane).mul(slope));
+            mask |= side.compare(VectorOperators.GT, tolerance).toLong() << lane;
+            mask |= side.lt(tolerance.neg()).toLong() << (WIDTH + lane);
+        }
+        return (int) mask;
+    }
+}

@@ -1,0 +1,92 @@
+package com.dellwyn.skyline.engine.index;
+
+import com.dellwyn.skyline.engine.geometry.Ball;
+import java.util.Arrays;
+
+/**
+ * The blocks of one {@link Level} that a breadth-first search has reached, each with a mask of its matching lanes. Each
+ * test is one loop without branches over all blocks, so that their cache misses overlap. Mutable and reused.
+ */
+final class Frontier {
+    int[] blocks = new int[Level.WIDTH];
+    int size;
+    private int[] masks = new int[Level.WIDTH];
+    private int[] spare = new int[Level.WIDTH];
+
+    /** Starts at the top block. */
+    void reset() {
+        blocks[0] = 0;
+        size = 1;
+    }
+
+    void keepNoWorse(Level level, long criteria) {
+        for (int position = 0; position < size; position++) {
+            masks[position] = level.matchNoWorse(blocks[position], criteria);
+        }
+        dropEmptyBlocks();
+    }
+
+    void keepNoBetter(Level level, long criteria) {
+        for (int position = 0; position < size; position++) {
+            masks[position] = level.matchNoBetter(blocks[position], criteria);
+        }
+        dropEmptyBlocks();
+    }
+
+    void keepReaching(Level level, Ball first, Ball second) {
+        for (int position = 0; position < size; position++) {
+            int block = blocks[position];
+            masks[position] = level.occupied[block]
+                    & (level.matchOverlap(block, Level.REACH, first) | level.matchOverlap(block, Level.REACH, second));
+        }
+    }
+
+    /** Narrows the masks to the lanes whose ball in {@code radiusColumn} meets {@code ball}, or to the others. */
+    void keepOverlapping(Level level, int radiusColumn, Ball ball, boolean isInverted) {
+        int inversion = isInverted ? -1 : 0;
+        for (int position = 0; position < size; position++) {
+            masks[position] &= level.matchOverlap(blocks[position], radiusColumn, ball) ^ inversion;
+        }
+    }
+
+    /** Replaces the blocks with their matching items, which are the blocks of the level below. */
+    void descend() {
+        dropEmptyBlocks();
+        int itemCount = 0;
+        for (int position = 0; position < size; position++) {
+            if (itemCount + Level.WIDTH > spare.length) {
+                spare = Arrays.copyOf(spare, 2 * spare.length);
+            }
+            int firstItem = blocks[position] * Level.WIDTH;
+            for (int mask = masks[position]; mask != 0; mask &= mask - 1) {
+                spare[itemCount++] = firstItem + Integer.numberOfTrailingZeros(mask);
+            }
+        }
+        int[] items = spare;
+        spare = blocks;
+        blocks = items;
+        size = itemCount;
+        if (masks.length < size) {
+            masks = new int[blocks.length];
+        }
+    }
+
+    /** Returns a reused array that starts with the value of each item. */
+    int[] mapItems(int[] valuesByItem) {
+        for (int position = 0; position < size; position++) {
+            masks[position] = valuesByItem[blocks[position]];
+        }
+        return masks;
+    }
+
+    private void dropEmptyBlocks() {
+        int keptCount = 0;
+        for (int position = 0; position < size; position++) {
+            int mask = masks[position];
+            blocks[keptCount] = blocks[position];
+            masks[keptCount] = mask;
+            keptCount += (mask | -mask) >>> 31;
+        }
+        size = keptCount;
+    }
+}

@@ -1,0 +1,71 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.certificate.Certificate;
+import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.certificate.Verdict;
+import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Computes a first answer, or the difference after a move, from the certificates of the trucks that reach the pickup. */
+final class PickupScanner {
+    private static final Verdict[] VERDICTS = Verdict.values();
+
+    private final CertifiedFleet fleet;
+    private final Evaluator evaluator;
+    private final Certificate certificate = new Certificate();
+    private final IntArrayList slots = new IntArrayList();
+    private final IntArrayList verdictPairs = new IntArrayList();
+    public long nReaching;
+
+    PickupScanner(CertifiedFleet fleet, Evaluator evaluator) {
+        this.fleet = fleet;
+        this.evaluator = evaluator;
+    }
+
+    /** Sends the changes from the answer for {@code previous}, or from no answer, to that for {@code parameters}. */
+    void sendDifference(@Nullable QueryParameters previous, QueryParameters parameters, AnswerSink sink) {
+        selectChangingSlots(previous, parameters);
+        QueryParameters origin = previous != null ? previous : parameters;
+        boolean resends = parameters.includesDetails() && !parameters.pickup().equals(origin.pickup());
+        for (int position = 0; position < slots.size(); position++) {
+            fleet.prefetchTrucks(slots, position);
+            int slot = slots.getInt(position);
+            Verdict verdictBefore = VERDICTS[verdictPairs.getInt(position) / VERDICTS.length];
+            Verdict verdictAfter = VERDICTS[verdictPairs.getInt(position) % VERDICTS.length];
+            if (verdictBefore == Verdict.UNDECIDED || verdictAfter == Verdict.UNDECIDED) {
+                fleet.loadCertificate(slot, certificate);
+            }
+            double valueBefore = evaluator.evaluate(slot, false, certificate, verdictBefore, origin);
+            double valueAfter = evaluator.evaluate(slot, false, certificate, verdictAfter, parameters);
+            if (Evaluator.isChange(valueBefore, valueAfter, resends)) {
+                evaluator.sendChange(sink, slot, valueAfter);
+            }
+        }
+        sink.onChangesComplete();
+    }
+
+    private void selectChangingSlots(@Nullable QueryParameters previous, QueryParameters parameters) {
+        Direction to = parameters.pickup().toDirection();
+        Direction from = previous == null ? to : previous.pickup().toDirection();
+        boolean isPlain = parameters.isPlain() && previous != null && previous.isPlain();
+        slots.clear();
+        verdictPairs.clear();
+        fleet.getIndex().collectReaching(Ball.encloseDirection(from), Ball.encloseDirection(to), slots);
+        nReaching += slots.size();
+        int keptCount = 0;
+        for (int position = 0; position < slots.size(); position++) {
+            fleet.prefetchCertificates(slots, position);
+            int slot = slots.getInt(position);
+            fleet.loadCertificate(slot, certificate);
+            Verdict before = previous == null ? Verdict.PRUNED : certificate.classify(from.x(), from.y(), from.z());
+            Verdict after = certificate.classify(to.x(), to.y(), to.z());
+            if (before != after || after == Verdict.UNDECIDED || (!isPlain && after == Verdict.CERTAIN)) {
+                slots.set(keptCount++, slot);
+                verdictPairs.add(before.ordinal() * VERDICTS.length + after.ordinal());
+            }
+        }
+        slots.size(keptCount);
+    }
+}
