@@ -43,7 +43,9 @@ final class Scenario {
     Truck drawTruck(String truckId) {
         int price = random.nextInt(valueCount);
         int rating = random.nextInt(valueCount);
-        int hours = isAnticorrelated ? price - rating + valueCount + random.nextInt(1 + valueCount / 4) : random.nextInt(valueCount);
+        int hours = isAnticorrelated
+                ? price - rating + valueCount + random.nextInt(1 + valueCount / 4)
+                : random.nextInt(valueCount);
         Truck.Builder truck = Truck.newBuilder()
                 .setTruckId(truckId)
                 .setPricePerMile(price / 1000.0)
@@ -65,7 +67,9 @@ final class Scenario {
             return drawCloud(truck.toBuilder(), drawNear(fix.getLat(), fix.getLon(), degrees));
         }
         return choice < 9
-                ? truck.toBuilder().setPricePerMile(random.nextInt(valueCount) / 1000.0).build()
+                ? truck.toBuilder()
+                        .setPricePerMile(random.nextInt(valueCount) / 1000.0)
+                        .build()
                 : drawTruck(truck.getTruckId());
     }
 
@@ -108,7 +112,8 @@ final class Scenario {
             query.setMaxDistanceMiles(69 * extentDegrees * random.nextDouble(0.1, 2));
         }
         if (random.nextInt(8) == 0) {
-            query.setMaxPricePerMile(random.nextInt(valueCount) / 1000.0).setMinRating(random.nextInt(valueCount) / 200 / 100.0);
+            query.setMaxPricePerMile(random.nextInt(valueCount) / 1000.0)
+                    .setMinRating(random.nextInt(1 + valueCount / 2) / 100.0);
         }
         return query.build();
     }
@@ -141,7 +146,8 @@ final class Scenario {
 
     private static FacePoint project(Pickup pickup) {
         return FacePoint.fromE7(
-                Quantity.LATITUDE.toStored("lat", pickup.getLat()), Quantity.LONGITUDE.toStored("lon", pickup.getLon()));
+                Quantity.LATITUDE.toStored("lat", pickup.getLat()),
+                Quantity.LONGITUDE.toStored("lon", pickup.getLon()));
     }
 
     private double pick(double... values) {

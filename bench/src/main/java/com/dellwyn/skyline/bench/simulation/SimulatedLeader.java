@@ -15,7 +15,12 @@ import org.jspecify.annotations.Nullable;
 /** One term of one partition. It lags behind its log, and keeps streaming what it has after it is deposed. */
 final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link> {
     /** One subscription: an ordered channel each way. */
-    record Link(SimulatedLeader leader, SimulatedZone zone, StreamId stream, Deque<CandidateBatch> batches, Deque<byte[]> feedback) {
+    record Link(
+            SimulatedLeader leader,
+            SimulatedZone zone,
+            StreamId stream,
+            Deque<CandidateBatch> batches,
+            Deque<byte[]> feedback) {
         @Override
         public boolean equals(@Nullable Object other) {
             return other instanceof Link link && link.stream.equals(stream);
@@ -47,7 +52,8 @@ final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link
     }
 
     Link openLink(SimulatedZone zone, long subscription) {
-        Link link = new Link(this, zone, new StreamId(partition, term, subscription), new ArrayDeque<>(), new ArrayDeque<>());
+        Link link = new Link(
+                this, zone, new StreamId(partition, term, subscription), new ArrayDeque<>(), new ArrayDeque<>());
         source.subscribe(link, zone.tile, zone.equipment);
         return link;
     }
@@ -64,7 +70,8 @@ final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link
             for (int index = 0; index < changedSlots.length; index++) {
                 SimulatedLogs.Copy copy = entry.copies().get(index);
                 int slotCount = slots.size() + freeSlots.size();
-                changedSlots[index] = slots.computeIfAbsent(copy.truckId(), id -> freeSlots.isEmpty() ? slotCount : freeSlots.pop());
+                changedSlots[index] =
+                        slots.computeIfAbsent(copy.truckId(), id -> freeSlots.isEmpty() ? slotCount : freeSlots.pop());
                 if (copy.truck() == null) {
                     slots.remove(copy.truckId());
                     freeSlots.push(changedSlots[index]);

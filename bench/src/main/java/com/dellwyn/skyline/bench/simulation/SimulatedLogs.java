@@ -68,7 +68,9 @@ final class SimulatedLogs {
                 return random.nextInt(6) == 0 ? null : scenario.drawChange(previous);
             });
             Copy copy = new Copy(truckId, truck);
-            copiesByPartition.computeIfAbsent(owner, unused -> new ArrayList<>()).add(copy);
+            copiesByPartition
+                    .computeIfAbsent(owner, unused -> new ArrayList<>())
+                    .add(copy);
             changes.add(new Change(owner, getLog(owner).size() + 1L, copy));
         }
         copiesByPartition.forEach((partition, copies) -> appendEntry(partition, copies, Map.of()));
@@ -117,7 +119,8 @@ final class SimulatedLogs {
             owners.put(truckId, partition);
             return null;
         }
-        long sequence = appendEntry(partition, List.of(new Copy(truckId, isRelease ? null : trucks.get(truckId))), dependency);
+        long sequence =
+                appendEntry(partition, List.of(new Copy(truckId, isRelease ? null : trucks.get(truckId))), dependency);
         return new Handoff(handoff.source(), handoff.target(), handoff.step() + 1, sequence);
     }
 

@@ -43,9 +43,11 @@ public final class SimulatedQuery implements AnswerSink {
                         Quantity.RATING.toStored("min_rating", request.getMinRating()),
                         Quantity.HOURS.toStored("min_hours_left", request.getMinHoursLeft()))
                 : Criteria.WORST;
-        long maxSquaredChord =
-                request.hasMaxDistanceMiles() ? Point.convertToSquaredChord(request.getMaxDistanceMiles()) : Long.MAX_VALUE;
-        return new QueryParameters(pickup, request.getThreshold(), worstCriteria, maxSquaredChord, request.getIncludeDetails());
+        long maxSquaredChord = request.hasMaxDistanceMiles()
+                ? Point.convertToSquaredChord(request.getMaxDistanceMiles())
+                : Long.MAX_VALUE;
+        return new QueryParameters(
+                pickup, request.getThreshold(), worstCriteria, maxSquaredChord, request.getIncludeDetails());
     }
 
     Subscribe getRequest() {
@@ -64,7 +66,8 @@ public final class SimulatedQuery implements AnswerSink {
 
     /** Throws an AssertionError unless the answer is the oracle's. */
     public void verifyAnswer(Oracle oracle) {
-        List<String> differences = oracle.computeAnswer(request).findDifferences(members.values(), request.getIncludeDetails());
+        List<String> differences =
+                oracle.computeAnswer(request).findDifferences(members.values(), request.getIncludeDetails());
         if (!differences.isEmpty()) {
             throw new AssertionError("wrong answer: " + differences.getFirst());
         }

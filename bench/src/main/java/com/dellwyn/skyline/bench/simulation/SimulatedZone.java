@@ -29,7 +29,8 @@ final class SimulatedZone {
         this.logs = logs;
         tile = scenario.drawTile();
         equipment = random.nextInt(6) == 0 ? "reefer" : "";
-        engine = new Zone(tile, logs.getPartitionCount(), random.nextInt(4) == 0 ? 1 : Zone.DEFAULT_RESERVE_DEPTH, upstream);
+        engine = new Zone(
+                tile, logs.getPartitionCount(), random.nextInt(4) == 0 ? 1 : Zone.DEFAULT_RESERVE_DEPTH, upstream);
         cut = new long[logs.getPartitionCount()];
     }
 

@@ -21,7 +21,9 @@ public final class Simulation implements Zone.Upstream {
     public record Coverage(long verifiedCount, long filterCount, long refetchCount) {
         Coverage add(Coverage other) {
             return new Coverage(
-                    verifiedCount + other.verifiedCount, filterCount + other.filterCount, refetchCount + other.refetchCount);
+                    verifiedCount + other.verifiedCount,
+                    filterCount + other.filterCount,
+                    refetchCount + other.refetchCount);
         }
     }
 
@@ -64,7 +66,9 @@ public final class Simulation implements Zone.Upstream {
 
     @Override
     public void sendFeedback(StreamId stream, byte[] feedback) {
-        links.stream().filter(link -> link.stream().equals(stream)).forEach(link -> link.feedback().add(feedback));
+        links.stream()
+                .filter(link -> link.stream().equals(stream))
+                .forEach(link -> link.feedback().add(feedback));
     }
 
     @Override
@@ -166,9 +170,12 @@ public final class Simulation implements Zone.Upstream {
     }
 
     private void stopZone(SimulatedZone zone) {
-        coverage = coverage.add(new Coverage(zone.getVerifiedCount(), zone.engine.getFilterCount(), zone.engine.getRefetchCount()));
+        coverage = coverage.add(
+                new Coverage(zone.getVerifiedCount(), zone.engine.getFilterCount(), zone.engine.getRefetchCount()));
         zones.remove(zone);
-        links.stream().filter(link -> link.zone().equals(zone)).forEach(link -> link.leader().source.unsubscribe(link));
+        links.stream()
+                .filter(link -> link.zone().equals(zone))
+                .forEach(link -> link.leader().source.unsubscribe(link));
         links.removeIf(link -> link.zone().equals(zone));
     }
 

@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.engine.certificate;
-import com.dellwyn.skyline.engine.model.Criteria;
 
 import static com.dellwyn.skyline.engine.certificate.Sectors.FLOATS;
 
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.model.Criteria;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
@@ -115,7 +115,11 @@ public final class Certificate {
     public void collectUndecided(double x, double y, double z, IntArrayList slots) {
         projectPickup(x, y, z);
         for (int first = 0; first < rivalCount; first += FLOATS.length()) {
-            long mask = computeSides(first).compare(VectorOperators.GE, computeTolerances(first).neg()).toLong() & maskListed(first);
+            long mask = computeSides(first)
+                            .compare(
+                                    VectorOperators.GE, computeTolerances(first).neg())
+                            .toLong()
+                    & maskListed(first);
             for (; mask != 0; mask &= mask - 1) {
                 slots.add((int) data[HEADER_SIZE + 3 * capacity + first + Long.numberOfTrailingZeros(mask)]);
             }
@@ -166,12 +170,14 @@ public final class Certificate {
     private FloatVector computeSides(int first) {
         return FloatVector.fromArray(FLOATS, data, HEADER_SIZE + first)
                 .mul(pickupX)
-                .add(FloatVector.fromArray(FLOATS, data, HEADER_SIZE + capacity + first).mul(pickupY))
+                .add(FloatVector.fromArray(FLOATS, data, HEADER_SIZE + capacity + first)
+                        .mul(pickupY))
                 .sub(pickupZ);
     }
 
     private FloatVector computeTolerances(int first) {
-        return FloatVector.fromArray(FLOATS, data, HEADER_SIZE + 2 * capacity + first).mul(pickupSine);
+        return FloatVector.fromArray(FLOATS, data, HEADER_SIZE + 2 * capacity + first)
+                .mul(pickupSine);
     }
 
     private long maskListed(int first) {
@@ -205,7 +211,8 @@ public final class Certificate {
     }
 
     long getCriteria() {
-        return Criteria.packCosts((int) data[trailer + COSTS], (int) data[trailer + COSTS + 1], (int) data[trailer + COSTS + 2]);
+        return Criteria.packCosts(
+                (int) data[trailer + COSTS], (int) data[trailer + COSTS + 1], (int) data[trailer + COSTS + 2]);
     }
 
     /** Returns the backing array, which {@link #addRival} may replace. */

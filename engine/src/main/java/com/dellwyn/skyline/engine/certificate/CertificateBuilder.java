@@ -43,7 +43,6 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     private int guardedSectors;
     private float reach;
     private boolean isReachOutdated;
-    
 
     CertificateBuilder(Scope scope) {
         this.scope = scope;

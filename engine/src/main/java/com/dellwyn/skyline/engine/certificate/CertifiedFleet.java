@@ -122,7 +122,9 @@ public final class CertifiedFleet {
             int sum = 0;
             for (int next = position; next < Math.min(slots.size(), position + PREFETCH_COUNT); next++) {
                 byte[] truck = trucks[elements[next]];
-                sum += truck == null ? 0 : truck[TruckRecord.ID_OFFSET + 8] + truck[truck.length / 2] + truck[truck.length - 1];
+                sum += truck == null
+                        ? 0
+                        : truck[TruckRecord.ID_OFFSET + 8] + truck[truck.length / 2] + truck[truck.length - 1];
             }
             prefetchedSum = sum;
         }
@@ -214,10 +216,17 @@ public final class CertifiedFleet {
 
     private void buildCertificate(int slot, byte[] truck, float previousInfluence) {
         nBuild++;
-        builder.build(index, slot, truck, GUESS * (previousInfluence > 0 ? previousInfluence : lastInfluence / 2), certificates[slot], after);
+        builder.build(
+                index,
+                slot,
+                truck,
+                GUESS * (previousInfluence > 0 ? previousInfluence : lastInfluence / 2),
+                certificates[slot],
+                after);
         storeCertificate(slot);
         lastInfluence = Math.min(after.getInfluence(), 2 * lastInfluence + Ball.MARGIN);
     }
+
     float lastInfluence;
 
     static final float GUESS = Float.parseFloat(System.getProperty("guess", "1.5"));
@@ -272,7 +281,7 @@ public final class CertifiedFleet {
     }
 
     private void applyEvents(int slot, Listener listener) {
-        
+
         before.loadCopy(certificates[slot]);
         after.load(certificates[slot]);
         long criteria = after.getCriteria();

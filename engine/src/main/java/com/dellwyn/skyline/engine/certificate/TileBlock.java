@@ -27,9 +27,12 @@ public final class TileBlock {
     int project(Frame frame, float reach, float[] tiles, int offset) {
         long mask = 0;
         for (int lane = 0; lane < WIDTH; lane += FLOATS.length()) {
-            FloatVector dx = FloatVector.fromArray(FLOATS, tiles, offset + X + lane).sub(frame.centreX);
-            FloatVector dy = FloatVector.fromArray(FLOATS, tiles, offset + Y + lane).sub(frame.centreY);
-            FloatVector dz = FloatVector.fromArray(FLOATS, tiles, offset + Z + lane).sub(frame.centreZ);
+            FloatVector dx =
+                    FloatVector.fromArray(FLOATS, tiles, offset + X + lane).sub(frame.centreX);
+            FloatVector dy =
+                    FloatVector.fromArray(FLOATS, tiles, offset + Y + lane).sub(frame.centreY);
+            FloatVector dz =
+                    FloatVector.fromArray(FLOATS, tiles, offset + Z + lane).sub(frame.centreZ);
             FloatVector radius = FloatVector.fromArray(FLOATS, tiles, offset + RADIUS + lane);
             FloatVector squaredChord = dx.mul(dx).add(dy.mul(dy)).add(dz.mul(dz));
             FloatVector x = dx.mul(frame.firstX).add(dy.mul(frame.firstY)).add(dz.mul(frame.firstZ));

@@ -1,6 +1,6 @@
 package com.dellwyn.skyline.engine.index;
-import com.dellwyn.skyline.engine.geometry.Ball;
 
+import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.model.Criteria;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.LongVector;

@@ -146,5 +146,5 @@ final class Router {
         }
     }
 
-    private static final int PATTERN = Integer.parseInt(System.getProperty("pattern", "0101010101010101"), 2);
+    private static final int PATTERN = Integer.parseInt(System.getProperty("pattern", "110110110110110110110"), 2);
 }

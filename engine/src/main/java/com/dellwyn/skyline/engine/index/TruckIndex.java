@@ -139,7 +139,8 @@ public final class TruckIndex {
         frontier.reset();
         nSearch++;
         for (int depth = levels.length - 1; depth >= 0; depth--) {
-            if (depth == 0) nLeaves += frontier.size; else nBlocks += frontier.size;
+            if (depth == 0) nLeaves += frontier.size;
+            else nBlocks += frontier.size;
             frontier.keepNoWorse(levels[depth], criteria);
             frontier.keepOverlapping(levels[depth], CLOUD, ball, false);
             if (depth == 0 && skippedRadius >= 0) {
@@ -175,6 +176,7 @@ public final class TruckIndex {
         nRevS++;
         result.addElements(result.size(), frontier.mapItems(slots), 0, frontier.size);
     }
+
     public static long nRev, nRevS;
 
     /** Adds the slots of the trucks whose reach meets one of two balls. */

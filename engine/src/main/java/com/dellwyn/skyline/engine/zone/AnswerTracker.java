@@ -59,7 +59,8 @@ final class AnswerTracker {
     }
 
     /** Records how the answers differ between two certificates of a truck. With {@code newEvents} it is unchanged. */
-    void compareCertificates(int newSlot, @Nullable Certificate newBefore, @Nullable Certificate newAfter, @Nullable Events newEvents) {
+    void compareCertificates(
+            int newSlot, @Nullable Certificate newBefore, @Nullable Certificate newAfter, @Nullable Events newEvents) {
         before = newBefore == null || newBefore.isClosed() ? null : newBefore;
         after = newAfter == null || newAfter.isClosed() ? null : newAfter;
         if (queries.isEmpty() || (before == null && after == null)) {

@@ -26,12 +26,14 @@ final class Evaluator {
     }
 
     /** Returns the probability of a member, or 0 for any other truck, before or after the current batch. */
-    double evaluate(int slot, boolean isPrevious, @Nullable Certificate rivals, Verdict verdict, QueryParameters parameters) {
+    double evaluate(
+            int slot, boolean isPrevious, @Nullable Certificate rivals, Verdict verdict, QueryParameters parameters) {
         if (verdict == Verdict.PRUNED || rivals == null) {
             return 0;
         }
         if (parameters.worstCriteria() != Criteria.WORST
-                && !Criteria.isNoWorse(TruckRecord.getCriteria(getTruck(slot, isPrevious)), parameters.worstCriteria())) {
+                && !Criteria.isNoWorse(
+                        TruckRecord.getCriteria(getTruck(slot, isPrevious)), parameters.worstCriteria())) {
             return 0;
         }
         if (verdict == Verdict.CERTAIN && parameters.maxSquaredChord() == Long.MAX_VALUE) {

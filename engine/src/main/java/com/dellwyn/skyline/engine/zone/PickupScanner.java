@@ -6,17 +6,21 @@ import com.dellwyn.skyline.engine.certificate.Verdict;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a first answer, or the difference after a move, from the certificates of the trucks that reach the pickup. */
 final class PickupScanner {
-    private static final Verdict[] VERDICTS = Verdict.values();
 
     private final CertifiedFleet fleet;
     private final Evaluator evaluator;
     private final Certificate certificate = new Certificate();
     private final IntArrayList slots = new IntArrayList();
-    private final IntArrayList verdictPairs = new IntArrayList();
+
+    /** By position in slots, the verdict before and then the verdict after. */
+    private final List<Verdict> verdicts = new ArrayList<>();
+
     public long nReaching;
 
     PickupScanner(CertifiedFleet fleet, Evaluator evaluator) {
@@ -32,8 +36,8 @@ final class PickupScanner {
         for (int position = 0; position < slots.size(); position++) {
             fleet.prefetchTrucks(slots, position);
             int slot = slots.getInt(position);
-            Verdict verdictBefore = VERDICTS[verdictPairs.getInt(position) / VERDICTS.length];
-            Verdict verdictAfter = VERDICTS[verdictPairs.getInt(position) % VERDICTS.length];
+            Verdict verdictBefore = verdicts.get(2 * position);
+            Verdict verdictAfter = verdicts.get(2 * position + 1);
             if (verdictBefore == Verdict.UNDECIDED || verdictAfter == Verdict.UNDECIDED) {
                 fleet.loadCertificate(slot, certificate);
             }
@@ -51,7 +55,7 @@ final class PickupScanner {
         Direction from = previous == null ? to : previous.pickup().toDirection();
         boolean isPlain = parameters.isPlain() && previous != null && previous.isPlain();
         slots.clear();
-        verdictPairs.clear();
+        verdicts.clear();
         fleet.getIndex().collectReaching(Ball.encloseDirection(from), Ball.encloseDirection(to), slots);
         nReaching += slots.size();
         int keptCount = 0;
@@ -63,7 +67,8 @@ final class PickupScanner {
             Verdict after = certificate.classify(to.x(), to.y(), to.z());
             if (before != after || after == Verdict.UNDECIDED || (!isPlain && after == Verdict.CERTAIN)) {
                 slots.set(keptCount++, slot);
-                verdictPairs.add(before.ordinal() * VERDICTS.length + after.ordinal());
+                verdicts.add(before);
+                verdicts.add(after);
             }
         }
         slots.size(keptCount);

@@ -29,7 +29,6 @@ final class SupportFinder implements TruckIndex.Visitor {
     private final CertifiedFleet fleet;
     private final List<Supporter> supporters = new ArrayList<>();
     private Filter filter = new Filter(0, 0, 0, 0, 0);
-    
 
     SupportFinder(Area area, CertifiedFleet fleet) {
         this.area = area;

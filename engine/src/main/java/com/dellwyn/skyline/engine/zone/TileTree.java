@@ -114,7 +114,8 @@ final class TileTree {
         double radius = 0;
         for (int index = from; index < to; index++) {
             int query = (int) keys[index];
-            radius = Math.max(radius, centre.computeChord(coordinates[0][query], coordinates[1][query], coordinates[2][query]));
+            radius = Math.max(
+                    radius, centre.computeChord(coordinates[0][query], coordinates[1][query], coordinates[2][query]));
             specialLanes[block] |= isPlainUnordered[query] ? 0 : 1 << lane;
         }
         int offset = block * FLOAT_COUNT + lane;

@@ -183,7 +183,9 @@ public final class Zone {
             fleet.nEvents,
             fleet.nIndex,
             tracker.nTiles,
-            evaluator.nEval, evaluator.nRivals, scanner.nReaching
+            evaluator.nEval,
+            evaluator.nRivals,
+            scanner.nReaching
         };
     }
 

@@ -1,5 +1,4 @@
 package com.dellwyn.skyline.server.coordinator;
-import java.util.function.Consumer;
 
 import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.PackedChanges;
@@ -9,6 +8,7 @@ import com.dellwyn.skyline.engine.zone.AnswerSink;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.QueryDelta;
+import java.util.function.Consumer;
 
 /** Encodes the unsent changes of one query as its client will receive them. */
 final class DeltaBuffer implements AnswerSink {
@@ -21,7 +21,12 @@ final class DeltaBuffer implements AnswerSink {
     private boolean isReset = true;
 
     /** The queries of a zone may share {@code changes}, since their changes never interleave. */
-    DeltaBuffer(long queryKey, QueryParameters parameters, int revision, PackedChanges changes, Consumer<QueryDelta> output) {
+    DeltaBuffer(
+            long queryKey,
+            QueryParameters parameters,
+            int revision,
+            PackedChanges changes,
+            Consumer<QueryDelta> output) {
         this.queryKey = queryKey;
         this.parameters = parameters;
         this.changes = changes;

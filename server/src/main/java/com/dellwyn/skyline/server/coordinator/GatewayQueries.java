@@ -1,9 +1,6 @@
 package com.dellwyn.skyline.server.coordinator;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import com.dellwyn.skyline.api.PackedChanges;
-import com.dellwyn.skyline.server.proto.QueryDelta;
 
+import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.zone.Query;
@@ -11,13 +8,16 @@ import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The queries that one gateway has in one zone. Used on the zone's thread. */
@@ -70,9 +70,10 @@ final class GatewayQueries {
             }
             QueryParameters parameters = toParameters(command.getSpec());
             OpenEntry entry = openQueries.get(command.getQueryKey());
-            
+
             if (entry == null) {
-                DeltaBuffer buffer = new DeltaBuffer(command.getQueryKey(), parameters, command.getRevision(), changes, deltaOutput);
+                DeltaBuffer buffer =
+                        new DeltaBuffer(command.getQueryKey(), parameters, command.getRevision(), changes, deltaOutput);
                 entry = new OpenEntry(zone.openQuery(parameters, buffer), buffer);
                 openQueries.put(command.getQueryKey(), entry);
             } else {
@@ -87,7 +88,9 @@ final class GatewayQueries {
     /** Sends the changes that led to the cut in {@code header}. */
     void publishCut(ZoneFrame header) {
         if (!openQueries.isEmpty()) {
-            sender.send(ZoneFrames.newBuilder().addFrames(header.toBuilder().addAllDeltas(deltas)).build());
+            sender.send(ZoneFrames.newBuilder()
+                    .addFrames(header.toBuilder().addAllDeltas(deltas))
+                    .build());
             deltas.clear();
         }
     }
