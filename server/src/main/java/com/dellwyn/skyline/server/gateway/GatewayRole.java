@@ -54,6 +54,7 @@ public final class GatewayRole implements AutoCloseable {
 
     private final Executor workers =
             task -> Thread.ofVirtual().name("gateway-worker").start(task);
+    private final ClusterAdmin admin;
     private final QueryService queries;
     private final Server server;
     private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -66,6 +67,7 @@ public final class GatewayRole implements AutoCloseable {
             Supplier<ClusterView> views,
             ClusterAdmin admin,
             PrometheusMeterRegistry registry) {
+        this.admin = admin;
         GatewayOptions.Limits limits = options.limits();
         queries = new QueryService(fleet, channels, views, eventLoops, workers, registry, limits.maxQueriesPerStream());
         try {
@@ -141,7 +143,7 @@ public final class GatewayRole implements AutoCloseable {
     private GrpcService createGrpcService(GrpcApi api, AccessControl access, GatewayOptions.Limits limits) {
         HealthStatusManager health = new HealthStatusManager();
         Runnable updateHealth = () -> {
-            ServingStatus status = queries.isReady() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
+            ServingStatus status = checkReadiness().isOk() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
             health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
             health.setStatus(SkylineGrpc.SERVICE_NAME, status);
         };
@@ -157,13 +159,12 @@ public final class GatewayRole implements AutoCloseable {
 
     private void addOperatorRoutes(ServerBuilder builder, AccessControl access, PrometheusMeterRegistry registry) {
         builder.service("/healthz", (_, _) -> HttpResponse.of("ok\n"));
-        builder.service(
-                "/readyz",
-                (_, _) -> queries.isReady()
-                        ? HttpResponse.of("ok\n")
-                        : Errors.createResponse(Status.UNAVAILABLE.withDescription(
-                                        "a partition has confirmed no sequence in the last 2 seconds"))
-                                .toHttpResponse());
+        builder.service("/readyz", (_, _) -> {
+            Status readiness = checkReadiness();
+            return readiness.isOk()
+                    ? HttpResponse.of("ok\n")
+                    : Errors.createResponse(readiness).toHttpResponse();
+        });
         HttpService metrics = (_, _) -> HttpResponse.of(CompletableFuture.supplyAsync(
                 () -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, registry.scrape()), workers));
         builder.service("/metrics", metrics.decorate(access.createDecorator(AccessLevel.READ)));
@@ -180,6 +181,15 @@ public final class GatewayRole implements AutoCloseable {
                                 throw HttpStatusException.of(HttpStatus.NOT_FOUND);
                             }
                         })));
+    }
+
+    private Status checkReadiness() {
+        if (!queries.isReady()) {
+            return Status.UNAVAILABLE.withDescription("a partition has confirmed no sequence in the last 2 seconds");
+        }
+        return admin.hasRejoined()
+                ? Status.OK
+                : Status.UNAVAILABLE.withDescription("the node's replicas have not rejoined their groups");
     }
 
     private void stopEventLoops() {

@@ -176,6 +176,10 @@ class HttpApiTest {
                 assertThat(fixture.sendRequest("/readyz", null).statusCode()).isEqualTo(200));
         assertThat(fixture.sendRequest("/metrics", null).body()).contains("skyline_gateway_queries 0");
 
+        fixture.hasRejoined = false;
+        assertThat(fixture.sendRequest("/readyz", null).statusCode()).isEqualTo(503);
+        fixture.hasRejoined = true;
+
         fixture.fleet.isPartitionOneReachable = false;
         waitUntilAsserted(() ->
                 assertThat(fixture.sendRequest("/readyz", null).statusCode()).isEqualTo(503));
