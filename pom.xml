@@ -65,6 +65,12 @@
         <type>pom</type>
         <scope>import</scope>
       </dependency>
+      <!-- AssertJ and Armeria need different versions, and the jar's manifest must name the one that is shipped. -->
+      <dependency>
+        <groupId>net.bytebuddy</groupId>
+        <artifactId>byte-buddy</artifactId>
+        <version>1.18.3</version>
+      </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-api</artifactId>

@@ -103,7 +103,7 @@ public final class ControlAgent implements AutoCloseable {
                 handOverZones();
                 handOverLeaderships();
             }
-        } catch (InterruptedException | RuntimeException e) {
+        } catch (InterruptedException | RuntimeException | Error e) {
             failure.completeExceptionally(e);
         }
     }

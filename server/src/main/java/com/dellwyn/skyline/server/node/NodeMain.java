@@ -28,7 +28,7 @@ public final class NodeMain {
         System.setProperty(LOG_CONFIG_PROPERTY, System.getProperty(LOG_CONFIG_PROPERTY, "skyline-node-logback.xml"));
         try {
             runNode(List.of(arguments));
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | Error e) {
             exitWithError(e instanceof CompletionException && e.getCause() != null ? e.getCause() : e);
         }
     }
