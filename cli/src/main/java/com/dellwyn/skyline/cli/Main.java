@@ -56,7 +56,7 @@ public final class Main {
 
     public static void main(String[] arguments) {
         Locale.setDefault(Locale.ROOT);
-        if (arguments.length == 0 || !(arguments[0].equals("node") || arguments[0].equals("bench"))) {
+        if (arguments.length == 0 || !arguments[0].equals("node")) {
             // These commands report their own failures, and start faster without a logging framework.
             System.setProperty("slf4j.provider", "org.slf4j.helpers.NOP_FallbackServiceProvider");
             System.setProperty("slf4j.internal.verbosity", "WARN");

@@ -69,7 +69,12 @@ final class DrivenQuery implements PackedListener {
 
     @Override
     public void onAnswer(PackedAnswer answer, int newRevision, long[] newCut, boolean stale) {
-        applyAnswer(answer, newRevision, newCut, stale);
+        try {
+            applyAnswer(answer, newRevision, newCut, stale);
+        } catch (RuntimeException e) {
+            events.recordEvent(
+                    Figure.ANSWERS_WRONG, () -> "WRONG ANSWER: query %d cannot apply it: %s".formatted(index, e));
+        }
         firstAnswer.complete(true);
     }
 

@@ -30,6 +30,6 @@ final class EventLog {
     }
 
     void addCountsTo(Map<Figure, Double> figures) {
-        counts.forEach((figure, count) -> figures.put(figure, count.doubleValue()));
+        counts.forEach((figure, count) -> figures.merge(figure, count.doubleValue(), Double::sum));
     }
 }
