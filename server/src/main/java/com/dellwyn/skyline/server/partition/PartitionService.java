@@ -36,9 +36,11 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
@@ -75,9 +77,24 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
         }
         ReplyStream replies =
                 new ReplyStream((ServerCallStreamObserver<BatchReplies>) observer, request.getBatchesCount(), executor);
+        List<CompletableFuture<Void>> lookups = new ArrayList<>();
         for (UpdateBatch batch : request.getBatchesList()) {
-            batcher.submitBatch(partitions.get(batch.getPartition()), batch, replies::addReply);
+            HostedPartition hosted = partitions.get(batch.getPartition());
+            if (hosted == null || hosted.getLeaderTerm() == HostedPartition.NOT_LEADER) {
+                replies.addReply(ReplyStream.createFailure(
+                        batch,
+                        HostedPartition.createNotLeader(batch.getPartition()).getStatus()));
+            } else if (batch.getOperationsList().stream().allMatch(operation -> operation.getUpdatesCount() == 0)) {
+                lookups.add(answerLookups(hosted, batch, replies));
+            } else {
+                batcher.submitBatch(hosted, batch, replies::addReply);
+            }
         }
+        // Lookups and rejections do not wait for the commits of the call's other batches.
+        Tasks.observeFuture(
+                CompletableFuture.allOf(lookups.toArray(new CompletableFuture<?>[0])),
+                _ -> replies.sendHeldReplies(),
+                _ -> {});
         batcher.requestFlush();
     }
 
@@ -184,6 +201,19 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
         exports.removeExport(request.getExportId());
         observer.onNext(CloseExportResponse.getDefaultInstance());
         observer.onCompleted();
+    }
+
+    private CompletableFuture<Void> answerLookups(HostedPartition hosted, UpdateBatch batch, ReplyStream replies) {
+        return hosted.readLocal(state -> state.answerLookups(batch))
+                .exceptionally(_ -> Optional.empty())
+                .thenAccept(result -> {
+                    if (result.isPresent()) {
+                        replies.addReply(ReplyStream.createSuccess(batch, result.get()));
+                    } else {
+                        batcher.submitBatch(hosted, batch, replies::addReply);
+                        batcher.requestFlush();
+                    }
+                });
     }
 
     private HostedPartition getPartition(int partition) {

@@ -15,14 +15,12 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the batches of all gateways into one log entry per partition. All partitions of the node propose at the same
@@ -49,15 +47,10 @@ final class ProposalBatcher {
     }
 
     /** Queues {@code batch} until the flush that follows {@link #requestFlush}. {@code callback} must not block. */
-    void submitBatch(@Nullable HostedPartition target, UpdateBatch batch, Consumer<BatchReply> callback) {
-        if (target == null || target.getLeaderTerm() == HostedPartition.NOT_LEADER) {
-            callback.accept(createFailure(
-                    batch, HostedPartition.createNotLeader(batch.getPartition()).getStatus()));
-            return;
-        }
+    void submitBatch(HostedPartition target, UpdateBatch batch, Consumer<BatchReply> callback) {
         AtomicLong pendingBytes = pendingBytesByPartition.computeIfAbsent(batch.getPartition(), _ -> new AtomicLong());
         if (pendingBytes.get() > MAX_PENDING_BYTES) {
-            callback.accept(createFailure(
+            callback.accept(ReplyStream.createFailure(
                     batch,
                     Status.RESOURCE_EXHAUSTED.withDescription(
                             "partition %d has %d uncommitted bytes, and accepts at most %d"
@@ -122,22 +115,9 @@ final class ProposalBatcher {
                     Iterator<BatchResult> results = effects.getBatchResults().iterator();
                     submissions.forEach(submission -> submission
                             .callback()
-                            .accept(createReply(submission.batch())
-                                    .setResult(results.next())
-                                    .build()));
+                            .accept(ReplyStream.createSuccess(submission.batch(), results.next())));
                 },
-                status -> submissions.forEach(
-                        submission -> submission.callback().accept(createFailure(submission.batch(), status))));
-    }
-
-    private static BatchReply createFailure(UpdateBatch batch, Status status) {
-        return createReply(batch)
-                .setErrorCode(status.getCode().value())
-                .setErrorMessage(Objects.requireNonNullElse(status.getDescription(), ""))
-                .build();
-    }
-
-    private static BatchReply.Builder createReply(UpdateBatch batch) {
-        return BatchReply.newBuilder().setPartition(batch.getPartition()).setNumber(batch.getNumber());
+                status -> submissions.forEach(submission ->
+                        submission.callback().accept(ReplyStream.createFailure(submission.batch(), status))));
     }
 }

@@ -3,9 +3,13 @@ package com.dellwyn.skyline.server.partition;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.proto.partition.BatchReplies;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
+import com.dellwyn.skyline.server.proto.partition.BatchResult;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 
@@ -25,7 +29,7 @@ final class ReplyStream {
         this.pendingCount = replyCount;
         // With a handler, a write to a cancelled call is discarded instead of throwing.
         observer.setOnCancelHandler(() -> {});
-        this.timer = Tasks.scheduleTask(executor, MAX_HOLD.toNanos(), this::sendHeldReplies);
+        this.timer = Tasks.scheduleTask(executor, MAX_HOLD.toNanos(), this::stopHolding);
     }
 
     synchronized void addReply(BatchReply reply) {
@@ -39,11 +43,30 @@ final class ReplyStream {
         }
     }
 
-    private synchronized void sendHeldReplies() {
-        isHolding = false;
+    synchronized void sendHeldReplies() {
         if (heldReplies.getRepliesCount() > 0) {
             observer.onNext(heldReplies.build());
             heldReplies.clear();
         }
+    }
+
+    private synchronized void stopHolding() {
+        isHolding = false;
+        sendHeldReplies();
+    }
+
+    static BatchReply createSuccess(UpdateBatch batch, BatchResult result) {
+        return createReply(batch).setResult(result).build();
+    }
+
+    static BatchReply createFailure(UpdateBatch batch, Status status) {
+        return createReply(batch)
+                .setErrorCode(status.getCode().value())
+                .setErrorMessage(Objects.requireNonNullElse(status.getDescription(), ""))
+                .build();
+    }
+
+    private static BatchReply.Builder createReply(UpdateBatch batch) {
+        return BatchReply.newBuilder().setPartition(batch.getPartition()).setNumber(batch.getNumber());
     }
 }

@@ -18,11 +18,15 @@ final class Outbox {
     private static final int MAX_BATCH_BYTES = 128 << 10;
 
     /** Bounds the results that the partition keeps for this gateway. */
-    private static final int WINDOW_BATCH_COUNT = 32;
+    private static final int WINDOW_BATCH_COUNT = 64;
 
     private final int partition;
     private final long sessionId;
-    private final Deque<PendingTruck> queue = new ArrayDeque<>();
+    private final Deque<PendingTruck> updateQueue = new ArrayDeque<>();
+
+    /** Lookups form their own batches, which a leader can usually answer without a log entry. */
+    private final Deque<PendingTruck> lookupQueue = new ArrayDeque<>();
+
     private final NavigableMap<Long, PendingBatch> batches = new TreeMap<>();
     private long nextNumber = 1;
 
@@ -32,14 +36,15 @@ final class Outbox {
     }
 
     boolean isEmpty() {
-        return queue.isEmpty() && batches.isEmpty();
+        return !hasQueuedTrucks() && batches.isEmpty();
     }
 
     boolean hasQueuedTrucks() {
-        return !queue.isEmpty();
+        return !updateQueue.isEmpty() || !lookupQueue.isEmpty();
     }
 
     void addTruck(PendingTruck truck) {
+        Deque<PendingTruck> queue = truck.isLookup ? lookupQueue : updateQueue;
         if (queue.size() < MAX_QUEUED_TRUCK_COUNT) {
             queue.add(truck);
         } else {
@@ -70,8 +75,10 @@ final class Outbox {
         if (isDelayed) {
             leaders.reportDelay(partition);
         }
-        while (dropFinishedTrucks() && nextNumber - getFirstPendingNumber() < WINDOW_BATCH_COUNT) {
-            dueBatches.add(createBatch(view));
+        for (Deque<PendingTruck> queue : List.of(updateQueue, lookupQueue)) {
+            while (dropFinishedTrucks(queue) && nextNumber - getFirstPendingNumber() < WINDOW_BATCH_COUNT) {
+                dueBatches.add(createBatch(queue, view));
+            }
         }
         return dueBatches;
     }
@@ -88,9 +95,11 @@ final class Outbox {
                 }
             }
         }
-        unsentTrucks.addAll(queue);
+        unsentTrucks.addAll(updateQueue);
+        unsentTrucks.addAll(lookupQueue);
         batches.clear();
-        queue.clear();
+        updateQueue.clear();
+        lookupQueue.clear();
         return unsentTrucks;
     }
 
@@ -99,14 +108,14 @@ final class Outbox {
     }
 
     /** Drops timed-out trucks from the head of the queue, and returns whether a truck remains. */
-    private boolean dropFinishedTrucks() {
+    private static boolean dropFinishedTrucks(Deque<PendingTruck> queue) {
         while (!queue.isEmpty() && queue.getFirst().isFinished()) {
             queue.removeFirst();
         }
         return !queue.isEmpty();
     }
 
-    private PendingBatch createBatch(ClusterView view) {
+    private PendingBatch createBatch(Deque<PendingTruck> queue, ClusterView view) {
         UpdateBatch.Builder message = UpdateBatch.newBuilder()
                 .setPartition(partition)
                 .setSessionId(sessionId)
@@ -115,7 +124,7 @@ final class Outbox {
         List<PendingTruck> trucks = new ArrayList<>();
         int updateCount = 0;
         int byteCount = 0;
-        while (updateCount < MAX_BATCH_UPDATE_COUNT && byteCount < MAX_BATCH_BYTES && dropFinishedTrucks()) {
+        while (updateCount < MAX_BATCH_UPDATE_COUNT && byteCount < MAX_BATCH_BYTES && dropFinishedTrucks(queue)) {
             PendingTruck truck = queue.removeFirst();
             Operation operation = truck.createOperation(view);
             message.addOperations(operation);

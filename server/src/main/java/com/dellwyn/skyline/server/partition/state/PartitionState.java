@@ -13,10 +13,13 @@ import com.dellwyn.skyline.server.proto.partition.ReadTruckResponse;
 import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +47,7 @@ public final class PartitionState {
         Effects effects = new Effects(sequence, ageMs);
         switch (command.getStepCase()) {
             case UPDATES -> {
+                trucks.prefetchRows(computeHashes(command.getUpdates()));
                 for (UpdateBatch batch : command.getUpdates().getBatchesList()) {
                     effects.batchResults.add(sessions.executeOnce(
                             batch, ageMs, () -> executeBatch(batch, command.getTimeMs(), effects)));
@@ -83,6 +87,23 @@ public final class PartitionState {
             return response.setRedirect(redirect).build();
         }
         return (request.getDirectory() ? response.setAbsent(true) : response).build();
+    }
+
+    /**
+     * Answers a batch of lookups without a log entry, or returns empty if a truck has no directory entry. The state
+     * need not be current, because a grant stays safe however late it arrives.
+     */
+    public Optional<BatchResult> answerLookups(UpdateBatch batch) {
+        BatchResult.Builder result =
+                BatchResult.newBuilder().setNumber(batch.getNumber()).setSequence(sequence);
+        for (Operation operation : batch.getOperationsList()) {
+            Redirect redirect = directory.findOwner(operation.getTruckId(), sequence);
+            if (redirect == null) {
+                return Optional.empty();
+            }
+            result.addOutcomes(Outcome.REDIRECTED).addRedirects(redirect);
+        }
+        return Optional.of(result.build());
     }
 
     public List<Ownership> findOwnedTrucks(List<ByteString> ids) {
@@ -214,6 +235,16 @@ public final class PartitionState {
                 directory.expireTombstone(slot, effects);
             }
         }
+    }
+
+    private static int[] computeHashes(UpdateBatches batches) {
+        IntArrayList hashes = new IntArrayList();
+        for (UpdateBatch batch : batches.getBatchesList()) {
+            for (Operation operation : batch.getOperationsList()) {
+                hashes.add((int) TruckIds.computeHash(operation.getTruckId()));
+            }
+        }
+        return hashes.toIntArray();
     }
 
     private static void addRedirect(BatchResult.Builder result, @Nullable Redirect redirect, Outcome fallback) {

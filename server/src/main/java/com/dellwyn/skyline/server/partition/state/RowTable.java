@@ -26,12 +26,40 @@ public final class RowTable {
     private int slotCount;
     private int truckCount;
 
+    /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
+
     /** Linear probing. A bucket is 0, or the id's hash above slot + 1, so a probe reads no row but the matching one. */
     private long[] buckets = new long[INITIAL_CAPACITY];
 
     /** Returns the slot of {@code id}, or {@link #NO_SLOT}. */
     public int findSlot(ByteString id) {
         return (int) buckets[findBucket(id, (int) TruckIds.computeHash(id))] - 1;
+    }
+
+    /**
+     * Loads the rows that {@code hashes} probably name into the CPU cache. A lookup is three dependent cache misses;
+     * here each loop issues one of them for all ids, so that they overlap. See journal/partition-rows.md.
+     */
+    void prefetchRows(int[] hashes) {
+        int mask = buckets.length - 1;
+        int sum = 0;
+        for (int hash : hashes) {
+            sum += (int) buckets[hash & mask];
+        }
+        byte[] @Nullable [] found = new byte[hashes.length][];
+        for (int index = 0; index < hashes.length; index++) {
+            int bucket = hashes[index] & mask;
+            while (buckets[bucket] != 0 && (int) (buckets[bucket] >>> 32) != hashes[index]) {
+                bucket = (bucket + 1) & mask;
+            }
+            found[index] = rows[Math.max(0, (int) buckets[bucket] - 1)];
+        }
+        for (byte[] row : found) {
+            sum += row == null ? 0 : row[row.length / 2] + row[row.length - 1];
+        }
+        prefetchSum += sum;
     }
 
     public byte[] getRow(int slot) {
