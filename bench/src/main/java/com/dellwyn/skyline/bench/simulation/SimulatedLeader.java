@@ -1,8 +1,10 @@
 package com.dellwyn.skyline.bench.simulation;
 
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
+import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.model.Messages;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,11 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link> {
     /** One subscription: an ordered channel each way. */
     record Link(
-            SimulatedLeader leader,
-            SimulatedZone zone,
-            StreamId stream,
-            Deque<CandidateBatch> batches,
-            Deque<byte[]> feedback) {
+            SimulatedLeader leader, Zone zone, StreamId stream, Deque<CandidateBatch> batches, Deque<byte[]> feedback) {
+        void deliverMessages(int batchCount, int feedbackCount) {
+            for (int count = 0; count < batchCount && !batches.isEmpty(); count++) {
+                zone.receiveBatch(batches.remove());
+            }
+            for (int count = 0; count < feedbackCount && !feedback.isEmpty(); count++) {
+                leader.source.applyFeedback(this, feedback.remove());
+            }
+        }
+
         @Override
         public boolean equals(@Nullable Object other) {
             return other instanceof Link link && link.stream.equals(stream);
@@ -51,10 +58,10 @@ final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link
         applyEntries(Integer.MAX_VALUE);
     }
 
-    Link openLink(SimulatedZone zone, long subscription) {
+    Link openLink(Zone zone, Tile tile, String equipment, long subscription) {
         Link link = new Link(
                 this, zone, new StreamId(partition, term, subscription), new ArrayDeque<>(), new ArrayDeque<>());
-        source.subscribe(link, zone.tile, zone.equipment);
+        source.subscribe(link, tile, equipment);
         return link;
     }
 

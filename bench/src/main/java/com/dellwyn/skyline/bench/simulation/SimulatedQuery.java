@@ -16,6 +16,7 @@ import com.dellwyn.skyline.server.model.Quantity;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** A client's view of one query: the answer that it built from deltas. */
 public final class SimulatedQuery implements AnswerSink {
@@ -52,6 +53,10 @@ public final class SimulatedQuery implements AnswerSink {
 
     Subscribe getRequest() {
         return request;
+    }
+
+    Map<String, Double> getProbabilities() {
+        return members.values().stream().collect(Collectors.toMap(Member::getTruckId, Member::getProbability));
     }
 
     void move(Subscribe newRequest) {

@@ -112,7 +112,7 @@ public final class Simulation implements Zone.Upstream {
                 leader.source.sealBatches();
             }
         } else if (choice < 150) {
-            deliverMessages(pick(links), random.nextInt(4), random.nextInt(3));
+            pick(links).deliverMessages(random.nextInt(4), random.nextInt(3));
         } else if (choice < 172) {
             pick(zones).advanceCut();
         } else if (choice < 188) {
@@ -137,36 +137,31 @@ public final class Simulation implements Zone.Upstream {
             leader.applyEntries(Integer.MAX_VALUE);
             leader.source.sealBatches();
         }
-        List.copyOf(links).forEach(link -> deliverMessages(link, Integer.MAX_VALUE, Integer.MAX_VALUE));
+        List.copyOf(links).forEach(link -> link.deliverMessages(Integer.MAX_VALUE, Integer.MAX_VALUE));
         zones.forEach(SimulatedZone::advanceCut);
     }
 
-    private static void deliverMessages(Link link, int batchCount, int feedbackCount) {
-        for (int count = 0; count < batchCount && !link.batches().isEmpty(); count++) {
-            link.zone().engine.receiveBatch(link.batches().remove());
-        }
-        for (int count = 0; count < feedbackCount && !link.feedback().isEmpty(); count++) {
-            link.leader().source.applyFeedback(link, link.feedback().remove());
-        }
+    private void openLink(SimulatedLeader leader, SimulatedZone zone) {
+        links.add(leader.openLink(zone.engine, zone.tile, zone.equipment, ++lastSubscription));
     }
 
     private SimulatedLeader electLeader(int partition, long term) {
         SimulatedLeader leader = new SimulatedLeader(partition, term, logs.getLog(partition));
         allLeaders.add(leader);
-        zones.forEach(zone -> links.add(leader.openLink(zone, ++lastSubscription)));
+        zones.forEach(zone -> openLink(leader, zone));
         return leader;
     }
 
     /** Replaces a subscription. What the old one already sent may still arrive, and what it was sent is lost. */
     private void reconnectLink(Link link) {
         link.leader().source.unsubscribe(link);
-        links.add(link.leader().openLink(link.zone(), ++lastSubscription));
+        zones.stream().filter(zone -> zone.engine.equals(link.zone())).forEach(zone -> openLink(link.leader(), zone));
     }
 
     private void startZone() {
         SimulatedZone zone = new SimulatedZone(random, scenario, logs, this);
         zones.add(zone);
-        allLeaders.forEach(leader -> links.add(leader.openLink(zone, ++lastSubscription)));
+        allLeaders.forEach(leader -> openLink(leader, zone));
     }
 
     private void stopZone(SimulatedZone zone) {
@@ -174,9 +169,9 @@ public final class Simulation implements Zone.Upstream {
                 new Coverage(zone.getVerifiedCount(), zone.engine.getFilterCount(), zone.engine.getRefetchCount()));
         zones.remove(zone);
         links.stream()
-                .filter(link -> link.zone().equals(zone))
+                .filter(link -> link.zone().equals(zone.engine))
                 .forEach(link -> link.leader().source.unsubscribe(link));
-        links.removeIf(link -> link.zone().equals(zone));
+        links.removeIf(link -> link.zone().equals(zone.engine));
     }
 
     private <T> T pick(List<T> values) {

@@ -19,10 +19,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The queries that one gateway has in one zone. Used on the zone's thread. */
 final class GatewayQueries {
-    private record OpenEntry(Query query, DeltaBuffer buffer) {}
+    private record OpenEntry(Query query, DeltaBuffer buffer, QuerySpec spec) {}
 
     private final Zone zone;
     private final BoundedSender<ZoneFrames> sender;
@@ -41,6 +42,10 @@ final class GatewayQueries {
 
     boolean isEmpty() {
         return openQueries.isEmpty() && waitingCommands.isEmpty();
+    }
+
+    Stream<QuerySpec> streamSpecs() {
+        return openQueries.values().stream().map(OpenEntry::spec);
     }
 
     void addCommand(OpenQuery command) {
@@ -74,12 +79,12 @@ final class GatewayQueries {
             if (entry == null) {
                 DeltaBuffer buffer =
                         new DeltaBuffer(command.getQueryKey(), parameters, command.getRevision(), changes, deltaOutput);
-                entry = new OpenEntry(zone.openQuery(parameters, buffer), buffer);
-                openQueries.put(command.getQueryKey(), entry);
+                entry = new OpenEntry(zone.openQuery(parameters, buffer), buffer, command.getSpec());
             } else {
                 entry.buffer().startRevision(parameters, command.getRevision());
                 zone.moveQuery(entry.query(), parameters);
             }
+            openQueries.put(command.getQueryKey(), new OpenEntry(entry.query(), entry.buffer(), command.getSpec()));
             publishCut(header);
             return true;
         });

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.FilterFeedback;
 import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
@@ -46,6 +47,8 @@ final class ZoneActor implements Zone.Upstream {
 
     private static final long LOAD_WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final int PICKUP_SAMPLE_COUNT = 32;
+
     private final ZoneKey key;
     private final Zone zone;
     private final PartitionLinks links;
@@ -66,7 +69,7 @@ final class ZoneActor implements Zone.Upstream {
 
     private long windowStartNs = System.nanoTime();
     private long busyNs;
-    private double utilization;
+
     private volatile ZoneLoad load;
     private volatile boolean hasFailed;
 
@@ -200,17 +203,25 @@ final class ZoneActor implements Zone.Upstream {
 
     private void updateLoad() {
         long elapsedNs = System.nanoTime() - windowStartNs;
+        ZoneLoad.Builder newLoad = load.toBuilder();
         if (elapsedNs >= LOAD_WINDOW_NS) {
-            utilization = Math.min(1, (double) busyNs / elapsedNs);
+            newLoad.setUtilization(Math.min(1, (double) busyNs / elapsedNs))
+                    .clearPickupLatE7()
+                    .clearPickupLonE7();
+            List<QuerySpec> specs = gateways.values().stream()
+                    .flatMap(GatewayQueries::streamSpecs)
+                    .toList();
+            for (int count = Math.min(PICKUP_SAMPLE_COUNT, specs.size()); count > 0; count--) {
+                QuerySpec spec = specs.get(ThreadLocalRandom.current().nextInt(specs.size()));
+                newLoad.addPickupLatE7(spec.getLatE7()).addPickupLonE7(spec.getLonE7());
+            }
             windowStartNs += elapsedNs;
             busyNs = 0;
         }
-        load = load.toBuilder()
-                .setReady(header.getCutCount() > 0)
+        load = newLoad.setReady(header.getCutCount() > 0)
                 .setQueryCount(zone.getQueryCount())
                 .setCandidateCount(zone.getCandidateCount())
                 .setFilterCount(zone.getFilterCount())
-                .setUtilization(utilization)
                 .build();
     }
 }

@@ -1,0 +1,18 @@
+package com.dellwyn.skyline.bench.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    static final int SEED_COUNT = 400;
+
+    @Test
+    void everyPublishedCutIsExact() {
+        Simulation.Coverage coverage = Simulation.runSeeds(0, SEED_COUNT);
+
+        assertThat(coverage.verifiedCount()).isGreaterThan(50_000);
+        assertThat(coverage.filterCount()).isGreaterThan(1_000);
+        assertThat(coverage.refetchCount()).isGreaterThan(50);
+    }
+}
