@@ -29,7 +29,7 @@ class PlantedFaultTest {
     @CsvSource(delimiter = ';', textBlock = """
         dropped sub-threshold rival ; zone/Evaluator ; probability.addRival( ; if (!isBelowThreshold(rivalSlots.getInt(position), parameters)) probability.addRival(
         skipped support check ; zone/Zone ; isConsistent = filters.checkSupport() ; isConsistent = filters.checkSupport() | true
-        inward-rounded bound ; geometry/Ball ; (float) (5 * Direction.METRE) ; (float) (-0.02 * Direction.METRE)
+        inward-rounded bound ; geometry/Ball ; Math.nextUp( ; 0.95f * Math.nextDown(
         ignored handoff dependency ; zone/CutAssembler ; reached < dependency.getValue() ; reached < -1
         """)
     void simulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)

@@ -54,7 +54,7 @@ final class LocalPruner implements CertifiedFleet.Listener {
 
     /** Brings the streams up to date with the trucks. */
     void recertify() {
-        fleet.recertify(this);
+        fleet.recertify(this, false);
         for (sweepCredit = Math.min(sweepCredit, fleet.getSlotLimit()); sweepCredit >= 1; sweepCredit--) {
             sweepSlot = (sweepSlot + 1) % fleet.getSlotLimit();
             if (reachesSeveralZones.get(sweepSlot)) {

@@ -76,6 +76,12 @@ public final class Certificate {
         return data[trailer + REACH];
     }
 
+    /** Writes the x, y and z of the truck's centre, and its reach. */
+    public void writeReach(float[] target, int offset) {
+        System.arraycopy(data, CENTRE, target, offset, 3);
+        target[offset + 3] = getReach();
+    }
+
     /** Returns whether the truck is pruned for every pickup of interest. */
     public boolean isClosed() {
         return getOpenSectors() == 0;
@@ -126,7 +132,7 @@ public final class Certificate {
         }
     }
 
-    /** Loads a {@link TileBlock} for the next two methods, and returns its tiles that may be within the reach. */
+    /** Loads a {@link TileBlock} for the next three methods, and returns its tiles that may be within the reach. */
     public int projectTiles(float[] blocks, int offset) {
         return tiles.project(frame, getReach(), blocks, offset);
     }
@@ -134,6 +140,11 @@ public final class Certificate {
     /** Returns the tiles in which {@code events} of this truck may change its probability. */
     public int matchAffectedTiles(Events events) {
         return events.matchAffected(tiles);
+    }
+
+    /** Returns the tiles for which {@code events} of this truck may change its verdict. */
+    public int matchReclassifiedTiles(Events events) {
+        return events.matchReclassified(tiles);
     }
 
     /** Returns the tiles where the truck is pruned, and shifted by the block's width those where it is certain. */

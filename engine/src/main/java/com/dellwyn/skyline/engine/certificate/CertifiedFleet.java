@@ -145,7 +145,7 @@ public final class CertifiedFleet {
         unindexedSlots.add(slot);
     }
 
-    /** Returns the index of the current trucks. Its influences and reaches are valid between batches. */
+    /** Returns the index of the current trucks. Its influences are valid between batches. */
     public TruckIndex getIndex() {
         if (!unindexedSlots.isEmpty()) {
             if (index.isDegradedBy(unindexedSlots.size(), truckCount)) {
@@ -162,11 +162,11 @@ public final class CertifiedFleet {
         return index;
     }
 
-    /** Ends the batch: makes every certificate valid again, and reports those that changed. */
-    public void recertify(Listener listener) {
+    /** Ends the batch: makes every certificate valid again, and reports those that changed or, with {@code rebuildsAll}, all. */
+    public void recertify(Listener listener, boolean rebuildsAll) {
         TruckIndex current = getIndex();
         // Events cost several times a build each, so a large batch is cheaper from scratch.
-        if (3 * changedSlots.size() > truckCount + 64) {
+        if (rebuildsAll || 3 * changedSlots.size() > truckCount + 64) {
             changedSlots.forEach(slot -> {
                 if (trucks[slot] == null) {
                     replaceCertificate(slot, listener);
@@ -235,7 +235,7 @@ public final class CertifiedFleet {
         if (certificates[slot] != after.getData()) {
             certificates[slot] = after.getData();
         }
-        index.setRadii(slot, after.getInfluence(), after.getReach());
+        index.setInfluence(slot, after.getInfluence());
     }
 
     private void fireEvents(int rivalSlot) {

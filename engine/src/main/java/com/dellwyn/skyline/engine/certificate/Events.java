@@ -33,6 +33,15 @@ public final class Events {
         return ~unaffected;
     }
 
+    /** Returns the tiles of {@code block} for which a rival changed among witness, harmless and undecided. */
+    int matchReclassified(TileBlock block) {
+        int changed = 0;
+        for (int offset = 0; offset < size; offset += 2 * CURVE_SIZE) {
+            changed |= decideSide(block, offset) ^ decideSide(block, offset + CURVE_SIZE);
+        }
+        return changed | changed >>> TileBlock.WIDTH;
+    }
+
     private int decideSide(TileBlock block, int offset) {
         return curves[offset + 2] < 0
                 ? TileBlock.ALL << TileBlock.WIDTH

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.certificate;
 
 import static com.dellwyn.skyline.engine.certificate.Sectors.FLOATS;
 
+import com.dellwyn.skyline.engine.geometry.Direction;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
 
@@ -22,6 +23,15 @@ public final class TileBlock {
     private static final int SINE = 4 * WIDTH;
 
     private final float[] local = new float[5 * WIDTH];
+
+    /** Writes tile {@code block * WIDTH + lane} of {@code blocks}, enlarged to cover the rounding to floats. */
+    public static void writeTile(float[] blocks, int tile, Direction centre, double radius) {
+        int offset = tile / WIDTH * FLOAT_COUNT + tile % WIDTH;
+        blocks[offset + X] = (float) centre.x();
+        blocks[offset + Y] = (float) centre.y();
+        blocks[offset + Z] = (float) centre.z();
+        blocks[offset + RADIUS] = (float) (radius * 1.0001 + Direction.METRE);
+    }
 
     /** Loads the block at {@code offset}, and returns the tiles that may have a pickup within the chord {@code reach}. */
     int project(Frame frame, float reach, float[] tiles, int offset) {

@@ -31,6 +31,15 @@ public final class Area {
         }
     }
 
+    public Direction getCentre() {
+        return centre;
+    }
+
+    /** Returns the chord from the centre to the farthest corner. */
+    public double getRadius() {
+        return radius;
+    }
+
     public Direction getCorner(int index) {
         return corners[index];
     }

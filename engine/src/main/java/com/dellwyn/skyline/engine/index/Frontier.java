@@ -33,14 +33,6 @@ final class Frontier {
         dropEmptyBlocks();
     }
 
-    void keepReaching(Level level, Ball first, Ball second) {
-        for (int position = 0; position < size; position++) {
-            int block = blocks[position];
-            masks[position] = level.occupied[block]
-                    & (level.matchOverlap(block, Level.REACH, first) | level.matchOverlap(block, Level.REACH, second));
-        }
-    }
-
     /** Narrows the masks to the lanes whose ball in {@code radiusColumn} meets {@code ball}, or to the others. */
     void keepOverlapping(Level level, int radiusColumn, Ball ball, boolean isInverted) {
         int inversion = isInverted ? -1 : 0;

@@ -16,13 +16,12 @@ final class Level {
     static final int Y = WIDTH;
     static final int Z = 2 * WIDTH;
 
-    /** Three radii around an item's centre. Each encloses the same radius of every truck below the item. */
+    /** Two radii around an item's centre. Each encloses the same radius of every truck below the item. */
     static final int CLOUD = 3 * WIDTH;
 
     static final int INFLUENCE = 4 * WIDTH;
-    static final int REACH = 5 * WIDTH;
 
-    private static final int BLOCK_FLOATS = 6 * WIDTH;
+    private static final int BLOCK_FLOATS = 5 * WIDTH;
     private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
 

@@ -2,7 +2,6 @@ package com.dellwyn.skyline.engine.index;
 
 import static com.dellwyn.skyline.engine.index.Level.CLOUD;
 import static com.dellwyn.skyline.engine.index.Level.INFLUENCE;
-import static com.dellwyn.skyline.engine.index.Level.REACH;
 import static com.dellwyn.skyline.engine.index.Level.WIDTH;
 import static com.dellwyn.skyline.engine.index.Level.X;
 import static com.dellwyn.skyline.engine.index.Level.Y;
@@ -20,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A 32-ary tree over the static criteria and the position of trucks, which are named by slot. It has a fixed capacity,
- * and its owner replaces it when it is degraded. Each truck has three radii: that of its cloud, its influence (other
- * trucks can matter to it only within this) and its reach (it can be a member only for pickups within this).
+ * and its owner replaces it when it is degraded. Each truck has two radii: that of its cloud, and its influence, within which other trucks can matter to it.
  */
 public final class TruckIndex {
     private static final int TRUCKS_PER_LEAF = 24;
@@ -47,7 +45,7 @@ public final class TruckIndex {
     private int misplacedCount;
     private int changeCountSinceRefit;
 
-    /** Indexes the non-null {@code trucks}, with the influence and reach that they have in {@code predecessor}. */
+    /** Indexes the non-null {@code trucks}, with the influence that they have in {@code predecessor}. */
     public TruckIndex(byte[] @Nullable [] trucks, int truckCount, @Nullable TruckIndex predecessor) {
         int leafCount = truckCount / TRUCKS_PER_LEAF + 1;
         List<Level> newLevels = new ArrayList<>(List.of(new Level(leafCount, true)));
@@ -69,7 +67,6 @@ public final class TruckIndex {
                 if (predecessor != null && predecessor.containsSlot(slot)) {
                     int previousItem = predecessor.items[slot] - 1;
                     leaves.set(item, INFLUENCE, predecessor.leaves.get(previousItem, INFLUENCE));
-                    leaves.set(item, REACH, predecessor.leaves.get(previousItem, REACH));
                 }
             }
         }
@@ -85,7 +82,7 @@ public final class TruckIndex {
                 || 4 * newTruckCount + WIDTH < slots.length;
     }
 
-    /** Inserts, replaces or, if {@code truck} is null, removes a truck. Its influence and reach restart at 0. */
+    /** Inserts, replaces or, if {@code truck} is null, removes a truck. Its influence restarts at 0. */
     public void put(int slot, byte @Nullable [] truck) {
         int previousLeaf = -1;
         if (containsSlot(slot)) {
@@ -121,11 +118,10 @@ public final class TruckIndex {
         }
     }
 
-    public void setRadii(int slot, float influence, float reach) {
+    public void setInfluence(int slot, float influence) {
         int item = items[slot] - 1;
-        boolean grows = influence > leaves.get(item, INFLUENCE) || reach > leaves.get(item, REACH);
+        boolean grows = influence > leaves.get(item, INFLUENCE);
         leaves.set(item, INFLUENCE, influence);
-        leaves.set(item, REACH, reach);
         if (grows) {
             widenAncestors(item);
         }
@@ -179,16 +175,6 @@ public final class TruckIndex {
 
     public static long nRev, nRevS;
 
-    /** Adds the slots of the trucks whose reach meets one of two balls. */
-    public void collectReaching(Ball first, Ball second, IntArrayList result) {
-        frontier.reset();
-        for (int depth = levels.length - 1; depth >= 0; depth--) {
-            frontier.keepReaching(levels[depth], first, second);
-            frontier.descend();
-        }
-        result.addElements(result.size(), frontier.mapItems(slots), 0, frontier.size);
-    }
-
     private boolean containsSlot(int slot) {
         return slot < items.length && items[slot] != 0;
     }
@@ -224,7 +210,6 @@ public final class TruckIndex {
         level.set(item, Z, z);
         level.set(item, CLOUD, 0);
         level.set(item, INFLUENCE, 0);
-        level.set(item, REACH, 0);
     }
 
     private void widenAncestors(int leafItem) {
@@ -245,7 +230,7 @@ public final class TruckIndex {
         parents.best[parent] = Criteria.selectBest(parents.best[parent], children.best[child]);
         parents.worst[parent] = Criteria.selectWorst(parents.worst[parent], children.worst[child]);
         float chord = parents.computeChord(parent, x, y, z);
-        for (int column = CLOUD; column <= REACH; column += WIDTH) {
+        for (int column = CLOUD; column <= INFLUENCE; column += WIDTH) {
             float radius = (chord + children.get(child, column)) * ROUNDING_FACTOR;
             if (radius > parents.get(parent, column)) {
                 parents.set(parent, column, radius);

@@ -3,17 +3,17 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Verdict;
-import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Computes a first answer, or the difference after a move, from the certificates of the trucks that reach the pickup. */
+/** Computes a first answer, or the difference after a move, from the verdicts of the tiles that hold the pickups. */
 final class PickupScanner {
 
     private final CertifiedFleet fleet;
+    private final VerdictMap verdictMap;
     private final Evaluator evaluator;
     private final Certificate certificate = new Certificate();
     private final IntArrayList slots = new IntArrayList();
@@ -23,7 +23,8 @@ final class PickupScanner {
 
     public long nReaching;
 
-    PickupScanner(CertifiedFleet fleet, Evaluator evaluator) {
+    PickupScanner(CertifiedFleet fleet, VerdictMap verdictMap, Evaluator evaluator) {
+        this.verdictMap = verdictMap;
         this.fleet = fleet;
         this.evaluator = evaluator;
     }
@@ -53,10 +54,12 @@ final class PickupScanner {
     private void selectChangingSlots(@Nullable QueryParameters previous, QueryParameters parameters) {
         Direction to = parameters.pickup().toDirection();
         Direction from = previous == null ? to : previous.pickup().toDirection();
+        int fromTile = verdictMap.findTile(from);
+        int toTile = verdictMap.findTile(to);
         boolean isPlain = parameters.isPlain() && previous != null && previous.isPlain();
         slots.clear();
         verdicts.clear();
-        fleet.getIndex().collectReaching(Ball.encloseDirection(from), Ball.encloseDirection(to), slots);
+        verdictMap.collectUndecided(fromTile, from, toTile, to, slots);
         nReaching += slots.size();
         int keptCount = 0;
         for (int position = 0; position < slots.size(); position++) {
@@ -72,5 +75,10 @@ final class PickupScanner {
             }
         }
         slots.size(keptCount);
+        verdictMap.collectCertain(fromTile, toTile, !isPlain, slots);
+        for (int position = keptCount; position < slots.size(); position++) {
+            verdicts.add(previous == null ? Verdict.PRUNED : verdictMap.getVerdict(slots.getInt(position), fromTile));
+            verdicts.add(verdictMap.getVerdict(slots.getInt(position), toTile));
+        }
     }
 }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.FLOAT_COUNT;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.WIDTH;
 
+import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.index.Selection;
 import java.util.Arrays;
@@ -13,12 +14,9 @@ import java.util.List;
  * are one block, and block 0 is the top. Tile {@code block * WIDTH + lane} holds a range of {@link #queries}.
  */
 final class TileTree {
-    /** Covers the rounding of a tile's centre to floats. */
-    private static final double MIN_RADIUS = Direction.METRE;
-
     final Query[] queries;
 
-    /** The blocks, in the layout of {@link com.dellwyn.skyline.engine.certificate.TileBlock}. */
+    /** The blocks, in the layout of {@link TileBlock}. */
     float[] balls = new float[FLOAT_COUNT];
 
     /** By tile, the block of its children, or 0 if all of its queries have the same pickup. */
@@ -118,11 +116,7 @@ final class TileTree {
                     radius, centre.computeChord(coordinates[0][query], coordinates[1][query], coordinates[2][query]));
             specialLanes[block] |= isPlainUnordered[query] ? 0 : 1 << lane;
         }
-        int offset = block * FLOAT_COUNT + lane;
-        balls[offset] = (float) centre.x();
-        balls[offset + WIDTH] = (float) centre.y();
-        balls[offset + 2 * WIDTH] = (float) centre.z();
-        balls[offset + 3 * WIDTH] = (float) (radius * 1.0001 + MIN_RADIUS);
+        TileBlock.writeTile(balls, block * WIDTH + lane, centre, radius);
         firstQueries[block * WIDTH + lane] = from;
         endQueries[block * WIDTH + lane] = to;
         if (!isSinglePickup) {

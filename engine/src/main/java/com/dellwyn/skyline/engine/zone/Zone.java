@@ -50,6 +50,7 @@ public final class Zone {
     private final FilterTable filters;
     private final PartitionMirror[] mirrors;
     private final AnswerTracker tracker;
+    private final VerdictMap verdictMap;
     private final PickupScanner scanner;
     private final Evaluator evaluator;
     private final CertifiedFleet.Listener listener = new CertificateListener();
@@ -79,7 +80,8 @@ public final class Zone {
         Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters));
         evaluator = new Evaluator(fleet);
         tracker = new AnswerTracker(fleet, evaluator);
-        scanner = new PickupScanner(fleet, evaluator);
+        verdictMap = new VerdictMap(tile, fleet);
+        scanner = new PickupScanner(fleet, verdictMap, evaluator);
     }
 
     /** Queues a batch for {@link #advanceCut}. The batches of one stream must arrive in order and without gaps. */
@@ -107,7 +109,7 @@ public final class Zone {
         isConsistent = filters.checkSupport();
         if (isConsistent) {
             blockedRoundCount = 0;
-            fleet.recertify(listener);
+            fleet.recertify(listener, verdictMap.replanTiles());
             store.freeRemovedSlots();
             offerFilters();
         } else {
@@ -220,6 +222,7 @@ public final class Zone {
         @Override
         public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
             tracker.compareCertificates(slot, before, after, null);
+            verdictMap.recordTruck(slot, after);
             if (after != null && after.isClosed() && reserveDepth > 0) {
                 prunedSlots.addAndMoveToLast(slot);
             }
@@ -228,6 +231,11 @@ public final class Zone {
         @Override
         public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events, boolean isRebuilt) {
             tracker.compareCertificates(slot, before, after, events);
+            if (isRebuilt) {
+                verdictMap.recordTruck(slot, after);
+            } else {
+                verdictMap.recordEvents(slot, after, events);
+            }
         }
 
         @Override
