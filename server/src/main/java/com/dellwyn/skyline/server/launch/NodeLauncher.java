@@ -121,6 +121,7 @@ final class NodeLauncher {
         try {
             List<String> lines = new String(Files.readAllBytes(node.logFile()), StandardCharsets.UTF_8)
                     .lines()
+                    .filter(line -> !line.contains(" INFO ") && !line.startsWith("\t"))
                     .toList();
             List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size());
             return new LaunchException(message + ":\n" + String.join("\n", tail));
