@@ -130,10 +130,6 @@ public final class ControlAgent implements AutoCloseable {
 
     /** An empty disk does not prove that the cluster is new: every founder must confirm that it has no state. */
     private void foundControlGroup() {
-        if (!options.member().getRolesList().contains(Roles.CONTROL)) {
-            throw new ClusterMismatchException(
-                    "roles must include control, because seeds makes this node a founder of the control group");
-        }
         List<Integer> founderIds = options.getFounderIds();
         int agreeingCount = 0;
         for (int founderId : founderIds) {
@@ -154,6 +150,10 @@ public final class ControlAgent implements AutoCloseable {
             }
         }
         if (agreeingCount == founderIds.size()) {
+            if (!options.member().getRolesList().contains(Roles.CONTROL)) {
+                throw new ClusterMismatchException(
+                        "roles must include control, because seeds makes this node a founder of the control group");
+            }
             replicas.openReplica(ReplicaHost.CONTROL_GROUP_ID, founderIds);
         }
     }
@@ -170,7 +170,7 @@ public final class ControlAgent implements AutoCloseable {
         if (!hasNews && ControlLeader.getMonotonicMs() - acceptedAtMs < getReportIntervalMs()) {
             return;
         }
-        NodeReport report = NodeReport.newBuilder()
+        NodeReport.Builder report = NodeReport.newBuilder()
                 .setMember(member)
                 .setClusterId(state.getClusterId())
                 .setStateVersion(state.getVersion())
@@ -178,9 +178,12 @@ public final class ControlAgent implements AutoCloseable {
                 .addAllReplicas(replicaReports)
                 .addAllPartitionLoads(roles.getPartitionLoads())
                 .addAllZoneLoads(roles.getZoneLoads())
-                .putAllMetrics(roles.getMetrics())
-                .build();
-        onResponse(report, client.sendReport(report));
+                .putAllMetrics(roles.getMetrics());
+        ReportResponse response = client.sendReport(report.build());
+        if (response.getRequestsState()) {
+            response = client.sendReport(report.clone().setState(state).build());
+        }
+        onResponse(report.build(), response);
     }
 
     private void onResponse(NodeReport report, ReportResponse response) {

@@ -49,6 +49,9 @@ final class ControlClient implements ClusterAdmin {
             throw e;
         }
         if (response.hasLeaderNodeId()) {
+            if (!response.getLeaderPeerAddress().isEmpty()) {
+                views.addAddressHint(response.getLeaderNodeId(), response.getLeaderPeerAddress());
+            }
             leaderId = response.getLeaderNodeId();
         } else if (!response.getAccepted()) {
             selectNextCandidate();

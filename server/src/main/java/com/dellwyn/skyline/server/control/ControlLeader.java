@@ -9,8 +9,6 @@ import com.dellwyn.skyline.server.proto.ReportResponse;
 import com.dellwyn.skyline.server.replication.Replica;
 import io.grpc.Status;
 import java.util.List;
-import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,12 +18,11 @@ final class ControlLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ControlLeader.class);
 
     private final ControlOptions options;
-    private final int partitionCount;
     private final ControlStateMachine stateMachine;
     private final Replica<Boolean> replica;
     private final long term;
     private final Planner planner;
-    private final ThrottledLog waitingLog = new ThrottledLog(LOG);
+    private final ClusterBootstrap bootstrap;
     private volatile ReportTable reports = new ReportTable(getMonotonicMs());
     private long lastRoundMs = getMonotonicMs();
 
@@ -36,7 +33,7 @@ final class ControlLeader {
             Replica<Boolean> replica,
             long term) {
         this.options = options;
-        this.partitionCount = partitionCount;
+        this.bootstrap = new ClusterBootstrap(options, partitionCount, getMonotonicMs());
         this.stateMachine = stateMachine;
         this.replica = replica;
         this.term = term;
@@ -70,7 +67,10 @@ final class ControlLeader {
                                     .formatted(options.getNodeId(), senderId))
                     .asRuntimeException();
         }
-        return reports.acceptReport(report, state, getMonotonicMs());
+        boolean requestsState = state.getVersion() == 0 && bootstrap.inspectReport(report);
+        return reports.acceptReport(report, state, getMonotonicMs()).toBuilder()
+                .setRequestsState(requestsState)
+                .build();
     }
 
     /** Plans and commits the next state, at most once per report interval. */
@@ -88,7 +88,7 @@ final class ControlLeader {
         }
         Observation observation = reports.createObservation(nowMs, state.getMembersCount());
         if (state.getVersion() == 0) {
-            createCluster(observation.getLiveReports());
+            bootstrap.findFirstState(observation.getLiveReports(), nowMs).ifPresent(this::commitState);
             return;
         }
         Planner.Decision decision = planner.planNextState(state, observation);
@@ -108,33 +108,6 @@ final class ControlLeader {
     void drainNode(int nodeId) {
         ClusterState state = stateMachine.getState();
         commitChange(state, Planner.planDrain(state, nodeId));
-    }
-
-    private void createCluster(List<NodeReport> liveReports) {
-        if (liveReports.stream().anyMatch(report -> report.getStateVersion() > 0)) {
-            waitingLog.warn(
-                    "The control group has lost its state, but other nodes have not. No new cluster is created");
-            return;
-        }
-        Optional<ClusterState> initialState = liveReports.size() < options.initialNodeCount()
-                ? Optional.empty()
-                : Planner.createInitialState(
-                        UUID.randomUUID().toString(),
-                        liveReports.stream().map(NodeReport::getMember).toList(),
-                        options.getFounderIds(),
-                        partitionCount);
-        if (initialState.isEmpty()) {
-            waitingLog.warn(
-                    "%d of initial_node_count %d nodes have reported. They must include the partition and the coordinator role"
-                            .formatted(liveReports.size(), options.initialNodeCount()));
-            return;
-        }
-        commitState(initialState.get());
-        LOG.info(
-                "Created a cluster of {} nodes and {} partitions with {} replicas each",
-                liveReports.size(),
-                partitionCount,
-                initialState.get().getPartitions(0).getTargetNodeIdsCount());
     }
 
     private void commitChange(ClusterState before, ClusterState after) {

@@ -15,6 +15,7 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -98,11 +99,17 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     /** Also passes on this node's view, so that a node can start while the control group has no leader. */
     private ReportResponse redirectReport(NodeReport report) {
         ReportResponse.Builder response = ReportResponse.newBuilder();
-        LocalReplica local = localReplica;
-        if (local != null) {
-            local.replica().getLeaderNodeId().ifPresent(response::setLeaderNodeId);
-        }
         ClusterState state = views.get().getState();
+        LocalReplica local = localReplica;
+        OptionalInt leaderId = local != null
+                ? local.replica().getLeaderNodeId()
+                : state.getControlGroup().getTargetNodeIdsList().stream()
+                        .mapToInt(Integer::intValue)
+                        .findFirst();
+        leaderId.ifPresent(nodeId -> {
+            response.setLeaderNodeId(nodeId);
+            views.findPeerAddress(nodeId).ifPresent(response::setLeaderPeerAddress);
+        });
         if (state.getVersion() > report.getStateVersion()) {
             response.setState(state);
         }

@@ -27,7 +27,7 @@ final class ControlStateMachine implements StateMachine<Boolean> {
     @Override
     public Boolean apply(long index, byte[] command) {
         ClusterState next = parseState(command);
-        if (next.getVersion() != state.getVersion() + 1) {
+        if (state.getVersion() > 0 && next.getVersion() != state.getVersion() + 1) {
             return false;
         }
         state = next;

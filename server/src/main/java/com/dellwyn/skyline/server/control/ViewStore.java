@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Planner;
 import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.StoredState;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -13,7 +14,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -28,6 +31,7 @@ public final class ViewStore implements Supplier<ClusterView> {
     private final Path file;
 
     private final int nodeId;
+    private final Map<Integer, String> addressHints = new ConcurrentHashMap<>();
     private volatile StateView view;
 
     /** Loads the stored view. Throws {@link ClusterMismatchException} if it does not fit the arguments. */
@@ -47,6 +51,17 @@ public final class ViewStore implements Supplier<ClusterView> {
     @Override
     public StateView get() {
         return view;
+    }
+
+    public Optional<String> findPeerAddress(int peerId) {
+        return view.findMember(peerId)
+                .map(Member::getPeerAddress)
+                .or(() -> Optional.ofNullable(addressHints.get(peerId)));
+    }
+
+    /** Records the address of a node that the view may not list. */
+    void addAddressHint(int peerId, String address) {
+        addressHints.put(peerId, address);
     }
 
     void publishState(ClusterState state) {

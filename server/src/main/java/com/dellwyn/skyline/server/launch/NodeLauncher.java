@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.launch;
 
-import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.peer.HostPort;
 import java.io.File;
@@ -70,7 +69,7 @@ final class NodeLauncher {
         for (NodeProcess node : nodes) {
             BooleanSupplier isNodeReady = () -> {
                 nodes.forEach(NodeLauncher::checkRunning);
-                return !node.roles().contains(Roles.GATEWAY) || isReady(node);
+                return isReady(node);
             };
             if (!waitUntil(isNodeReady, READY_TIMEOUT)) {
                 throw createFailure(node, "was not ready after " + READY_TIMEOUT.toSeconds() + " s");

@@ -9,7 +9,6 @@ import com.dellwyn.skyline.server.gateway.GatewayRole;
 import com.dellwyn.skyline.server.partition.FleetClient;
 import com.dellwyn.skyline.server.peer.HostPort;
 import com.dellwyn.skyline.server.peer.PeerNetwork;
-import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.security.Credentials;
 import com.dellwyn.skyline.server.security.TlsFiles;
@@ -80,6 +79,8 @@ final class Node implements AutoCloseable {
             FleetClient fleet = gatewayResources.addResource(new FleetClient(network, views, metrics.getRegistry()));
             gatewayResources.addResource(
                     new GatewayRole(gatewayOptions, fleet, network, views, agent.getAdmin(), metrics.getRegistry()));
+        } else {
+            gatewayResources.addResource(new ProbeServer(gatewayOptions, agent.getAdmin(), metrics.getRegistry()));
         }
         LOG.info(
                 "Node {} has joined the cluster at {}",
@@ -111,9 +112,7 @@ final class Node implements AutoCloseable {
                     ? settings.getAdvertisedPeerAddress()
                     : settings.getSeedsOrDefault(nodeId, null);
         }
-        return address != null
-                ? address
-                : views.get().findMember(nodeId).map(Member::getPeerAddress).orElse(null);
+        return address != null ? address : views.findPeerAddress(nodeId).orElse(null);
     }
 
     private ControlOptions createControlOptions() {

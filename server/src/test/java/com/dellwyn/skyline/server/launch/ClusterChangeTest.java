@@ -33,7 +33,13 @@ final class ClusterChangeTest {
                 cluster.stopNode(1);
                 waitForStatus(client, status -> assertMembers(status, List.of(2, 3, addedId)));
 
-                // The drained node returns as a spare, and takes over the groups that it once founded.
+                // The drained node returns empty, through a seed that is not the control leader, and as a spare
+                // takes over the groups that it once founded.
+                int seedId = client.getStatus().getControlLeader() == 2 ? 3 : 2;
+                String seedAddress =
+                        cluster.getNode(seedId).loadConfig().getSettings().getPeerAddress();
+                cluster.updateSettings(1, settings -> settings.clearSeeds().putSeeds(seedId, seedAddress));
+                fixture.eraseData(1);
                 cluster.startStoppedNodes();
                 fixture.killNode(2);
                 waitForStatus(client, status -> assertMembers(status, List.of(1, 3, addedId)));

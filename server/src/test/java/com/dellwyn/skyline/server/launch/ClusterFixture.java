@@ -6,6 +6,10 @@ import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.client.ClientOptions;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -44,6 +48,15 @@ final class ClusterFixture implements AutoCloseable {
             process.destroyForcibly();
             process.onExit().join();
         });
+    }
+
+    void eraseData(int nodeId) {
+        try {
+            MoreFiles.deleteDirectoryContents(
+                    cluster.getNode(nodeId).dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

@@ -3,10 +3,9 @@ package com.dellwyn.skyline.server.launch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.api.PartitionStatus;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.server.cluster.Roles;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -21,15 +20,14 @@ final class LocalClusterTest {
     Path directory;
 
     @Test
-    void restartsANodeWhoseDataDirectoryWasEmptied() throws IOException {
+    void restartsANodeWhoseDataDirectoryWasEmptied() {
         try (ClusterFixture fixture = new ClusterFixture(directory, 3)) {
             fixture.cluster.startStoppedNodes();
             try (SkylineClient client = fixture.openClient();
                     ContinuousLoad load = new ContinuousLoad(client)) {
                 List<NodeProcess> before = fixture.cluster.getNodes();
                 fixture.cluster.stopNode(1);
-                MoreFiles.deleteDirectoryContents(
-                        before.getFirst().dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+                fixture.eraseData(1);
 
                 List<NodeProcess> after = LocalCluster.start(new LocalCluster.Options(directory, 3, 40, 0))
                         .getNodes();
@@ -46,7 +44,7 @@ final class LocalClusterTest {
     }
 
     @Test
-    void restartsAndServesWithoutTheControlGroup() {
+    void servesWithoutTheControlGroupAndThenRestoresItsState() {
         try (ClusterFixture fixture = new ClusterFixture(directory, 2)) {
             LocalCluster cluster = fixture.cluster;
             cluster.updateSettings(1, settings -> settings.removeSeeds(2).addRoles(Roles.CONTROL));
@@ -64,6 +62,15 @@ final class LocalClusterTest {
                 load.verifyAnswer();
                 assertThat(client.getStatus().hasControlLeader()).isFalse();
                 assertThat(client.getStatus().getPartitionsCount()).isEqualTo(ClusterFixture.PARTITION_COUNT);
+
+                fixture.eraseData(1);
+                cluster.startStoppedNodes();
+                ClusterFixture.waitForStatus(
+                        client,
+                        status -> assertThat(status.getPartitionsList().stream()
+                                        .mapToLong(PartitionStatus::getTruckCount)
+                                        .sum())
+                                .isPositive());
             }
         }
     }

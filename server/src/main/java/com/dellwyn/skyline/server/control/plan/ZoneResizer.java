@@ -114,7 +114,7 @@ final class ZoneResizer {
         boolean isHot = busiestLoad.getUtilization() > policy.getZoneUtilizationLimit()
                 && busiestLoad.getQueryCount() >= MIN_DIVISIBLE_QUERY_COUNT;
         if (history.hasPersisted(createKey(Condition.HOT, leaf), isHot, HOT_DURATION_MS)) {
-            return divideHotZone(leaf, busiestLoad);
+            return divideHotZone(leaf, busiestLoad, trucks);
         }
         boolean isOversharded = leaf.values().size() > 1
                 && busiestLoad.getUtilization() * 2 < UNSHARD_SHARE_OF_LIMIT * policy.getZoneUtilizationLimit();
@@ -139,15 +139,17 @@ final class ZoneResizer {
     }
 
     /** Each part repeats the zone's per-truck work, so division stops once it no longer lowers the utilization. */
-    private Node divideHotZone(Leaf leaf, ZoneLoad load) {
+    private Node divideHotZone(Leaf leaf, ZoneLoad load, Samples trucks) {
         int ineffectiveCount = history.findDivision(createKey(Condition.HOT, leaf))
                 .filter(last -> load.getUtilization() > EFFECTIVE_UTILIZATION_RATIO * last.utilizationBefore())
                 .map(last -> last.ineffectiveCount() + 1)
                 .orElse(0);
         // A saturated thread shows no gain until its work is less than one thread's, so it gets another attempt.
         int maxIneffectiveCount = load.getUtilization() >= SATURATED_UTILIZATION ? 1 : 0;
-        Optional<Divider> median = new Samples(Samples.project(load.getPickupLatE7List(), load.getPickupLonE7List(), 1))
-                .findUsefulMedian(leaf.tile());
+        Samples pickups = load.getPickupLatE7Count() == 0
+                ? trucks
+                : new Samples(Samples.project(load.getPickupLatE7List(), load.getPickupLonE7List(), 1));
+        Optional<Divider> median = pickups.findUsefulMedian(leaf.tile());
         if (ineffectiveCount > maxIneffectiveCount
                 || (median.isEmpty() && leaf.values().size() >= MAX_SHARD_COUNT)
                 || !activity.tryReserveChange(leaf.tile())) {
