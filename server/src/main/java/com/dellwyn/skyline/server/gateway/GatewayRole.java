@@ -85,8 +85,8 @@ public final class GatewayRole implements AutoCloseable {
             builder.service(
                     createGrpcService(new GrpcApi(fleet, queries, admin, workers), access, limits),
                     service -> service.decorate((delegate, context, request) -> {
-                        // The limit on a request would bound the sum of a stream's messages. gRPC limits each one.
-                        context.setMaxRequestLength(0);
+                        // The limit on a request would bound the sum of a stream's commands. gRPC limits each one.
+if (context.path().startsWith("/" + SkylineGrpc.getWatchMethod().getFullMethodName())) { context.setMaxRequestLength(0); }
                         return delegate.serve(context, request);
                     }));
             addOperatorRoutes(builder, access, registry);

@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
 /** Two partitions. The sequence of partition 0 indexes a history of answers, and partition 1 stays at 7. */
-final class FakeFleet implements Fleet {
+class FakeFleet implements Fleet {
     static final long IDLE_SEQUENCE = 7;
 
     final List<Update> appliedUpdates = new CopyOnWriteArrayList<>();

@@ -1,15 +1,13 @@
 package com.dellwyn.skyline.server.gateway;
 
-import com.dellwyn.skyline.api.NodeStatus;
 import com.dellwyn.skyline.api.SkylineGrpc;
-import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
-import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import io.grpc.BindableService;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
@@ -28,7 +26,6 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -37,7 +34,7 @@ import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 
 /** A gateway on a loopback port, with a fake fleet and two fake coordinators on ports of their own. */
-final class GatewayFixture implements AutoCloseable, ClusterAdmin {
+final class GatewayFixture implements AutoCloseable {
     static final String HOST = "127.0.0.1";
 
     /** Splits each cube face at v = {@code splitV}. On face 0, v is about 0 at latitude 39. */
@@ -87,12 +84,12 @@ final class GatewayFixture implements AutoCloseable, ClusterAdmin {
 
     final FakeFleet fleet = new FakeFleet();
     final List<FakeCoordinator> coordinators = List.of(new FakeCoordinator(fleet), new FakeCoordinator(fleet));
-    final List<Integer> drainedNodeIds = new CopyOnWriteArrayList<>();
+    final FakeAdmin admin = new FakeAdmin();
     final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     final GatewayRole gateway;
-    volatile boolean hasRejoined = true;
+
     volatile View view = new View(1, 0, List.of(0, 1));
 
     private final ScheduledExecutorService publisher = Executors.newSingleThreadScheduledExecutor();
@@ -109,7 +106,7 @@ final class GatewayFixture implements AutoCloseable, ClusterAdmin {
             openChannel(servers.getLast().getPort());
             var _ = publisher.scheduleWithFixedDelay(coordinator::publishFrames, 0, 10, TimeUnit.MILLISECONDS);
         }
-        gateway = new GatewayRole(options, fleet, (nodeId, _) -> channels.get(nodeId), () -> view, this, registry);
+        gateway = new GatewayRole(options, fleet, (nodeId, _) -> channels.get(nodeId), () -> view, admin, registry);
     }
 
     static void waitUntilAsserted(ThrowingRunnable assertion) {
@@ -148,24 +145,6 @@ final class GatewayFixture implements AutoCloseable, ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<StatusResponse> getStatus() {
-        return CompletableFuture.completedFuture(StatusResponse.newBuilder()
-                .addNodes(NodeStatus.newBuilder().putMetrics("load", 0.5))
-                .build());
-    }
-
-    @Override
-    public CompletableFuture<Void> drainNode(int nodeId) {
-        drainedNodeIds.add(nodeId);
-        return CompletableFuture.completedFuture(null);
-    }
-
-    @Override
-    public boolean hasRejoined() {
-        return hasRejoined;
-    }
-
-    @Override
     public void close() {
         httpClient.shutdownNow();
         gateway.close();
@@ -185,7 +164,7 @@ final class GatewayFixture implements AutoCloseable, ClusterAdmin {
         return channel;
     }
 
-    private static Server startServer(FakeCoordinator coordinator) {
+    static Server startServer(BindableService coordinator) {
         try {
             return NettyServerBuilder.forAddress(
                             new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), InsecureServerCredentials.create())

@@ -118,7 +118,7 @@ class HttpApiTest {
         assertThat(fetchJson("/v1/status", null).at("/nodes/0/metrics").toString())
                 .isEqualTo("{\"load\":0.5}");
         assertThat(fixture.sendRequest("/v1/nodes/3/drain", "").body()).isEqualTo("{}");
-        assertThat(fixture.drainedNodeIds).containsExactly(3);
+        assertThat(fixture.admin.drainedNodeIds).containsExactly(3);
     }
 
     @Test
@@ -176,9 +176,9 @@ class HttpApiTest {
                 assertThat(fixture.sendRequest("/readyz", null).statusCode()).isEqualTo(200));
         assertThat(fixture.sendRequest("/metrics", null).body()).contains("skyline_gateway_queries 0");
 
-        fixture.hasRejoined = false;
+        fixture.admin.hasRejoined = false;
         assertThat(fixture.sendRequest("/readyz", null).statusCode()).isEqualTo(503);
-        fixture.hasRejoined = true;
+        fixture.admin.hasRejoined = true;
 
         fixture.fleet.isPartitionOneReachable = false;
         waitUntilAsserted(() ->

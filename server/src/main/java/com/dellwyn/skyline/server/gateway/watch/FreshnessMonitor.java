@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ final class FreshnessMonitor {
     /** The lowest fresh cut until {@code expiryNanos}, or null if some partition has no valid probe. */
     private record Requirement(@Nullable Cut minimum, long expiryNanos) {}
 
-    private final Fleet fleet;
+    private final Supplier<CompletableFuture<long[]>> prober;
     private final LongSupplier nanoClock;
     private final long startNanos;
     /** The valid probes, oldest first. */
@@ -36,8 +37,9 @@ final class FreshnessMonitor {
     private volatile Requirement requirement;
     private volatile @Nullable Probe latestProbe;
 
-    FreshnessMonitor(Fleet fleet, LongSupplier nanoClock) {
-        this.fleet = fleet;
+    /** {@code prober} has the contract of {@link Fleet#confirmSequences}. */
+    FreshnessMonitor(Supplier<CompletableFuture<long[]>> prober, LongSupplier nanoClock) {
+        this.prober = prober;
         this.nanoClock = nanoClock;
         this.startNanos = nanoClock.getAsLong();
         this.requirement = new Requirement(null, startNanos);
@@ -45,7 +47,7 @@ final class FreshnessMonitor {
 
     /** Sends a probe, and completes with its result. */
     CompletableFuture<Cut> confirmCut() {
-        return fleet.confirmSequences().thenApply(sequences -> new Cut(sequences.clone()));
+        return prober.get().thenApply(sequences -> new Cut(sequences.clone()));
     }
 
     /** Sends a probe whose result this monitor keeps. A failed probe confirms nothing. */

@@ -40,7 +40,7 @@ public final class QueryService implements AutoCloseable {
             int maxQueriesPerStream) {
         this.eventLoops = eventLoops;
         this.workers = workers;
-        FreshnessMonitor freshness = new FreshnessMonitor(fleet, System::nanoTime);
+        FreshnessMonitor freshness = new FreshnessMonitor(fleet::confirmSequences, System::nanoTime);
         this.services = new WatchServices(
                 channels, views, freshness, new WatchMetrics(registry, freshness), maxQueriesPerStream);
         this.explainer = new Explainer(fleet, services);

@@ -1,0 +1,31 @@
+package com.dellwyn.skyline.server.gateway;
+
+import com.dellwyn.skyline.api.NodeStatus;
+import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.server.cluster.ClusterAdmin;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+final class FakeAdmin implements ClusterAdmin {
+    final List<Integer> drainedNodeIds = new CopyOnWriteArrayList<>();
+    volatile boolean hasRejoined = true;
+
+    @Override
+    public CompletableFuture<StatusResponse> getStatus() {
+        return CompletableFuture.completedFuture(StatusResponse.newBuilder()
+                .addNodes(NodeStatus.newBuilder().putMetrics("load", 0.5))
+                .build());
+    }
+
+    @Override
+    public CompletableFuture<Void> drainNode(int nodeId) {
+        drainedNodeIds.add(nodeId);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public boolean hasRejoined() {
+        return hasRejoined;
+    }
+}

@@ -1,0 +1,49 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class LinkHealthTest {
+    private static final long STEP_MS = 100;
+
+    private final LinkHealth health = new LinkHealth();
+
+    @Test
+    void allowsMoreSilenceBeforeTheFirstMessage() {
+        advanceMs(1_900);
+        assertThat(health.isSilent()).isFalse();
+
+        health.onMessage();
+        advanceMs(699);
+        assertThat(health.isSilent()).isFalse();
+        advanceMs(1);
+        assertThat(health.isSilent()).isTrue();
+    }
+
+    @Test
+    void doublesTheProbationOfAFlappingCoordinator() {
+        assertThat(failAndMeasureProbationMs()).isEqualTo(3_000);
+        assertThat(failAndMeasureProbationMs()).isEqualTo(6_000);
+        assertThat(failAndMeasureProbationMs()).isEqualTo(12_000);
+
+        advanceMs(61_000);
+        assertThat(failAndMeasureProbationMs()).isEqualTo(3_000);
+    }
+
+    private long failAndMeasureProbationMs() {
+        health.onFailure();
+        long elapsedMs = 0;
+        while (health.getState() != LinkHealth.State.HEALTHY) {
+            health.onMessage();
+            advanceMs(STEP_MS);
+            elapsedMs += STEP_MS;
+        }
+        return elapsedMs;
+    }
+
+    private void advanceMs(long elapsedMs) {
+        health.advance(TimeUnit.MILLISECONDS.toNanos(elapsedMs));
+    }
+}
