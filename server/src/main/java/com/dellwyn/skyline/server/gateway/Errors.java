@@ -9,15 +9,18 @@ import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.RequestContext;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import com.linecorp.armeria.common.grpc.GrpcExceptionHandlerFunction;
 import com.linecorp.armeria.common.stream.ClosedStreamException;
 import com.linecorp.armeria.server.HttpResponseException;
 import com.linecorp.armeria.server.HttpStatusException;
 import com.linecorp.armeria.server.ServerErrorHandler;
 import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Objects;
@@ -29,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Converts failures to gRPC statuses, and gives every failed HTTP request a JSON body. */
-final class Errors implements ServerErrorHandler {
+final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
     private static final Logger LOGGER = LoggerFactory.getLogger(Errors.class);
 
     private final int maxRequestBytes;
@@ -63,6 +66,14 @@ final class Errors implements ServerErrorHandler {
         return createResponse(convertToHttpStatus(status.getCode()), status);
     }
 
+    /** Armeria would report an oversized gRPC request as UNKNOWN. */
+    @Override
+    public @Nullable Status apply(RequestContext context, Status status, Throwable cause, Metadata metadata) {
+        boolean isOversized =
+                cause instanceof ContentTooLargeException || cause.getCause() instanceof ContentTooLargeException;
+        return isOversized ? describeOversizedRequest(Status.RESOURCE_EXHAUSTED) : null;
+    }
+
     @Override
     public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable failure) {
         return switch (failure) {
@@ -88,15 +99,18 @@ final class Errors implements ServerErrorHandler {
             case 404 -> createResponse(Status.NOT_FOUND.withDescription(route + " matches no route"));
             case 405 ->
                 createResponse(httpStatus, Status.UNIMPLEMENTED.withDescription(route + " has an unsupported method"));
-            case 413 ->
-                createResponse(Status.INVALID_ARGUMENT.withDescription(
-                        "the request body is too large; it must have at most %d bytes".formatted(maxRequestBytes)));
+            case 413 -> createResponse(describeOversizedRequest(Status.INVALID_ARGUMENT));
             default ->
                 createResponse(
                         httpStatus,
                         (httpStatus.isClientError() ? Status.INVALID_ARGUMENT : Status.UNAVAILABLE)
                                 .withDescription(Objects.requireNonNullElse(description, httpStatus.reasonPhrase())));
         };
+    }
+
+    private Status describeOversizedRequest(Status status) {
+        return status.withDescription(
+                "the request body is too large; it must have at most %d bytes".formatted(maxRequestBytes));
     }
 
     private static AggregatedHttpResponse createResponse(HttpStatus httpStatus, Status status) {

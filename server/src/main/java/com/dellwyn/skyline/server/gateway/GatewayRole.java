@@ -48,9 +48,11 @@ public final class GatewayRole implements AutoCloseable {
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
             + "img-src 'self' data:; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-    /** Each event loop has its own coordinator streams, so more loops multiply the progress messages. */
-    private final EventLoopGroup eventLoops = EventLoopGroups.newEventLoopGroup(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4), "gateway", true);
+    /** Each event loop has its own coordinator streams, so each costs CPU time: see journal/gateway-fan-out.md. */
+    private static final int EVENT_LOOP_COUNT = Integer.getInteger(
+            "skyline.gatewayThreads", Math.min(2, Runtime.getRuntime().availableProcessors()));
+
+    private final EventLoopGroup eventLoops = EventLoopGroups.newEventLoopGroup(EVENT_LOOP_COUNT, "gateway", true);
 
     private final Executor workers =
             task -> Thread.ofVirtual().name("gateway-worker").start(task);
@@ -86,7 +88,10 @@ public final class GatewayRole implements AutoCloseable {
                     createGrpcService(new GrpcApi(fleet, queries, admin, workers), access, limits),
                     service -> service.decorate((delegate, context, request) -> {
                         // The limit on a request would bound the sum of a stream's commands. gRPC limits each one.
-if (context.path().startsWith("/" + SkylineGrpc.getWatchMethod().getFullMethodName())) { context.setMaxRequestLength(0); }
+                        if (context.path()
+                                .startsWith("/" + SkylineGrpc.getWatchMethod().getFullMethodName())) {
+                            context.setMaxRequestLength(0);
+                        }
                         return delegate.serve(context, request);
                     }));
             addOperatorRoutes(builder, access, registry);
@@ -154,6 +159,7 @@ if (context.path().startsWith("/" + SkylineGrpc.getWatchMethod().getFullMethodNa
                 .addService(ProtoReflectionServiceV1.newInstance())
                 .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
                 .maxRequestMessageLength(limits.maxRequestBytes())
+                .exceptionHandler(new Errors(limits.maxRequestBytes()))
                 .build();
     }
 

@@ -83,7 +83,7 @@ final class FanOutBenchmark extends CoordinatorGrpc.CoordinatorImplBase {
         for (int index = 0; index < CONNECTION_COUNT; index++) {
             clients.add(connectClient(gateway.getPort(), random));
         }
-        for (int round = 0; round < 7; round++) {
+        for (int round = 0; round < 5; round++) {
             long cpuNanos = readGatewayCpuNanos();
             double writeCount = registry.counter("skyline.gateway.writes").count();
             sendMoves(clients, random);

@@ -42,7 +42,7 @@ final class Query {
     private int revision = 1;
     private boolean isSuspended;
 
-    private ByteString pendingChanges = ByteString.EMPTY;
+    private final PendingChanges pendingChanges = new PendingChanges();
     private boolean isResetPending;
     private int resetByteCount;
     private long resetNanos;
@@ -95,18 +95,21 @@ final class Query {
             closeOpening(source);
         }
         if (delta.getReset()) {
-            setPendingChanges(delta.getChanges());
+            clearPendingChanges();
             isResetPending = true;
-            resetByteCount = pendingChanges.size();
+            resetByteCount = delta.getChanges().size();
             resetNanos = System.nanoTime();
-        } else {
-            setPendingChanges(pendingChanges.concat(delta.getChanges()));
         }
-        // Past this size, a new reset is cheaper than the backlog.
-        boolean isOversized = pendingChanges.size() > 2L * resetByteCount + MIN_BACKLOG_LIMIT_BYTES;
-        if ((isOversized || session.isOverLimit()) && session.isBlocked()) {
-            suspend();
-        } else if (hasUnsentFirstAnswer()) {
+        int growth = pendingChanges.append(delta.getChanges());
+        if (growth > 0) {
+            session.addPendingBytes(growth);
+            // Past this size, a new reset is cheaper than the backlog.
+            boolean isOversized = pendingChanges.getByteCount() > 2L * resetByteCount + MIN_BACKLOG_LIMIT_BYTES;
+            if ((isOversized || session.isOverLimit()) && session.isBlocked()) {
+                suspend();
+            }
+        }
+        if (hasUnsentFirstAnswer()) {
             session.requestImmediateWrite(this);
         }
     }
@@ -128,7 +131,7 @@ final class Query {
         opening.link.removeOpening(opening);
         if (opening == source) {
             source = replacement;
-            setPendingChanges(ByteString.EMPTY);
+            clearPendingChanges();
             isResetPending = false;
         }
         replacement = null;
@@ -154,11 +157,11 @@ final class Query {
         Opening opening = source;
         if (opening != null && opening.progress != null && canAdvance(opening, opening.progress.cut, batch, nowNanos)) {
             Cut cut = opening.progress.cut;
-            if (cut != minCut || !pendingChanges.isEmpty() || hasUnsentFirstAnswer()) {
+            if (cut != minCut || pendingChanges.getByteCount() > 0 || hasUnsentFirstAnswer()) {
                 minCut = cut;
                 sentRevision = opening.answeredRevision;
-                addAnswer(batch, isResetPending, pendingChanges, nowNanos);
-                setPendingChanges(ByteString.EMPTY);
+                addAnswer(batch, isResetPending, pendingChanges.toByteString(), nowNanos);
+                clearPendingChanges();
                 isResetPending = false;
                 return;
             }
@@ -201,8 +204,7 @@ final class Query {
         session.onSuspended();
     }
 
-    private void setPendingChanges(ByteString changes) {
-        session.addPendingBytes(changes.size() - pendingChanges.size());
-        pendingChanges = changes;
+    private void clearPendingChanges() {
+        session.addPendingBytes(-pendingChanges.clear());
     }
 }

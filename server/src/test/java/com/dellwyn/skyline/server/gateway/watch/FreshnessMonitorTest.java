@@ -13,7 +13,11 @@ import org.junit.jupiter.api.Test;
 class FreshnessMonitorTest {
     private static final int PARTITION_COUNT = 3;
 
-    private final class SentProbe { final long sentNanos = nowNanos; final long[] sequences = committed.clone(); final CompletableFuture<long[]> response = new CompletableFuture<>(); }
+    private final class SentProbe {
+        final long sentNanos = nowNanos;
+        final long[] sequences = committed.clone();
+        final CompletableFuture<long[]> response = new CompletableFuture<>();
+    }
 
     private final List<SentProbe> probes = new ArrayList<>();
     private final long[] committed = new long[PARTITION_COUNT];
