@@ -25,6 +25,11 @@
       <directory>${project.basedir}/../api/src/main/proto</directory>
       <outputDirectory>proto</outputDirectory>
     </fileSet>
+    <!-- Not a dependencySet: that resolves versions anew, and can differ from the class path in the manifest. -->
+    <fileSet>
+      <directory>${project.build.directory}/dependency</directory>
+      <outputDirectory>lib</outputDirectory>
+    </fileSet>
   </fileSets>
   <files>
     <file>
@@ -33,10 +38,4 @@
       <destName>skyline-cli.jar</destName>
     </file>
   </files>
-  <dependencySets>
-    <dependencySet>
-      <outputDirectory>lib</outputDirectory>
-      <useProjectArtifact>false</useProjectArtifact>
-    </dependencySet>
-  </dependencySets>
 </assembly>

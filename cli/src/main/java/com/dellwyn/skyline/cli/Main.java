@@ -108,7 +108,7 @@ public final class Main {
         Throwable cause = unwrapFailure(failure);
         if (cause instanceof LaunchException) {
             // Its further lines are the end of a node's log.
-            describeFailure(cause).lines().forEach(line -> printError(command, line));
+            describeFailure(cause).lines().forEach(line -> printError(command, line.replace('\t', ' ')));
         } else {
             printError(command, describeFailure(cause));
         }

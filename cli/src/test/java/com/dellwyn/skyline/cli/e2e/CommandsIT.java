@@ -1,0 +1,171 @@
+package com.dellwyn.skyline.cli.e2e;
+
+import static com.dellwyn.skyline.cli.e2e.JsonApi.parseJson;
+import static com.dellwyn.skyline.cli.e2e.JsonApi.readProbabilities;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.api.Update;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The commands that connect to a cluster. */
+@ExtendWith(SharedResources.class)
+final class CommandsIT {
+    private static final String PICKUP = " --lat 41.88 --lon -87.63";
+    private static final String QUERY = PICKUP + " --threshold 0.2";
+
+    private final TestCluster cluster;
+
+    @TempDir
+    Path directory;
+
+    CommandsIT(TestCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Test
+    void queryAndExplainAnswerForAnImportedFleet() {
+        assertThat(cluster.startCommand("import examples/fleet.csv").awaitSuccess())
+                .startsWith("4 applied, 0 unchanged");
+        String minCut = cluster.formatMinCutOption();
+
+        assertThat(queryAsJson(minCut)).isEqualTo(Map.of("T1", 1.0, "T2", 0.25, "T3", 1.0));
+        assertThat(queryAsJson(minCut + " --equipment Dry-Van")).isEqualTo(Map.of("T4", 1.0));
+        assertThat(queryAsJson(minCut + " --max-distance-miles 5 --max-price-per-mile 2.5 --min-rating 4"))
+                .isEqualTo(Map.of("T1", 0.75));
+        Program.Result table = cluster.startCommand("query --sort price --rows 2" + QUERY, minCut)
+                .awaitExit();
+        assertThat(table.stderr()).isEmpty();
+        assertThat(table.stdout()).matches("TRUCK .*\nT3 +1 .* 1.750 .*flatbed\nT1 .*\n2 of 3 trucks.*\n");
+        assertThat(cluster.startCommand("explain T2" + PICKUP, minCut).awaitSuccess())
+                .matches("(?s).*\nT2 +0.25 .*beat it.*\nT1 +0.75 .*");
+    }
+
+    @Test
+    void watchPrintsTheAnswerAndItsChanges() {
+        cluster.startCommand("import examples/fleet.csv").awaitSuccess();
+        String minCut = cluster.formatMinCutOption();
+        assertThat(cluster.startCommand("watch --duration 0.1" + QUERY, minCut).awaitSuccess())
+                .containsPattern("\nT2 +0.25 ")
+                .doesNotContain("\033");
+
+        try (Program watch = cluster.startCommand("watch --json" + QUERY, minCut)) {
+            watch.awaitOutput(output -> output.contains("T2"));
+            cluster.client.applyUpdates(
+                    List.of(Update.newBuilder().setTruckId("T1").setRemove(true).build()));
+            String output = watch.awaitOutput(text -> text.contains("\"removals\":[\"T1\"]") && text.endsWith("\n"));
+            Map<String, Double> answer = new HashMap<>();
+            output.lines()
+                    .forEach(line -> JsonApi.Socket.applyEntry(parseJson(line).at("/answers/0"), answer));
+            assertThat(answer).isEqualTo(Map.of("T2", 1.0, "T3", 1.0));
+        }
+    }
+
+    @Test
+    void importReportsBadRowsByLineAndAppliesTheOthers() throws IOException {
+        Path file = Files.writeString(directory.resolve("fleet.csv"), """
+                truck_id;price_per_mile;rating;hours_left;lat;lon
+                good\033[2J;2,5;4;8;41;-88
+                range;2,5;7;8;41;-88
+                text;2,5;high;8;41;-88
+                partial;2,5;;;;
+                """);
+        Program.Result result = cluster.startCommand("import", file).awaitExit();
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stdout()).contains("1 applied", "3 failed");
+        assertThat(result.stderr()).contains("line 3: rating is 7", "line 4: rating is \"high\"", "line 5: ");
+        assertThat(cluster.startCommand("query" + QUERY, cluster.formatMinCutOption())
+                        .awaitSuccess())
+                .contains("good\\u001b[2J")
+                .doesNotContain("\033");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"backup.csv", "backup.jsonl"})
+    void exportRestoresTheFleet(String fileName) throws IOException {
+        String prefix = cluster.createIdPrefix();
+        Path source = Files.writeString(directory.resolve("source.jsonl"), """
+                {"truck_id": "=PREFIX1", "price_per_mile": 2.125, "rating": 4.5, "hours_left": 8, "equipment": "@van",\
+                 "fixes": [{"lat": 41.1234567, "lon": -88, "weight": 0.1}, {"lat": 1e-7, "lon": 180, "weight": 1e12}]}
+                {"truck_id": " PREFIX, \\"é\\"", "price_per_mile": 0, "rating": 0, "hours_left": 100, "lat": 30, "lon": -90}
+                """.replace("PREFIX", prefix));
+        cluster.startCommand("import", source).awaitSuccess();
+        List<Update> trucks = cluster.exportTrucks();
+        Path backup = directory.resolve(fileName);
+        cluster.startCommand("export --output", backup).awaitSuccess();
+
+        // The originals' tombstones would hide the restored trucks, so these get new ids.
+        cluster.removeAllTrucks();
+        String newPrefix = cluster.createIdPrefix();
+        Files.writeString(backup, Files.readString(backup).replace(prefix, newPrefix));
+        cluster.startCommand("import", backup).awaitSuccess();
+        assertThat(cluster.exportTrucks())
+                .hasSize(2)
+                .containsExactlyInAnyOrderElementsOf(trucks.stream()
+                        .map(truck -> truck.toBuilder()
+                                .setTruckId(truck.getTruckId().replace(prefix, newPrefix))
+                                .build())
+                        .toList());
+        assertThat(cluster.startCommand("import", backup).awaitSuccess()).startsWith("0 applied, 2 unchanged");
+    }
+
+    @Test
+    void statusListsNodesAndPartitions() {
+        JsonNode status = parseJson(cluster.startCommand("status --json").awaitSuccess());
+        assertThat(status.get("nodes").findValuesAsText("url")).containsExactlyElementsOf(cluster.getUrls());
+        assertThat(status.get("partitions"))
+                .hasSize(TestCluster.PARTITION_COUNT)
+                .allMatch(partition -> partition.get("replicas").size() == 3);
+        assertThat(cluster.startCommand("status --all").awaitSuccess())
+                .contains(cluster.getUrls())
+                .contains("PARTITION", "ZONE");
+    }
+
+    @Test
+    void failuresAreOneLineWithAnExitCode() {
+        assertFailure(cluster.startCommand("query --threshold 2" + PICKUP), 2, "threshold is 2");
+        assertFailure(cluster.startCommand("watch --threshold 0" + PICKUP), 2, "threshold is 0");
+        assertFailure(cluster.startCommand("query --lat north"), 2, "--lat");
+        assertFailure(cluster.startCommand("explain absent" + PICKUP), 1, "NOT_FOUND");
+        assertFailure(cluster.startCommand("import absent.csv"), 1, "absent.csv: no such file");
+        assertFailure(cluster.startCommand("drain 99"), 1, "99");
+        assertFailure(cluster.distribution.startSkyline("cluster", "stop", "--data-dir", "absent"), 1, "absent");
+    }
+
+    @Test
+    void benchVerifiesAnswers() {
+        String url = cluster.getUrls().getFirst();
+        String output = cluster.distribution
+                .startSkyline((Object[])
+                        ("bench --workload independent --scale 0.001 --warmup 1 --duration 3 --json --url " + url).split(" "))
+                .awaitSuccess();
+        JsonNode report = parseJson(output.lines().toList().getLast());
+
+        assertThat(report.get("answers_verified").asInt()).isPositive();
+        assertThat(report.get("answers_wrong").asInt()).isZero();
+    }
+
+    private Map<String, Double> queryAsJson(String options) {
+        return readProbabilities(parseJson(
+                        cluster.startCommand("query --json " + options + QUERY).awaitSuccess())
+                .get("trucks"));
+    }
+
+    private static void assertFailure(Program program, int exitCode, String message) {
+        Program.Result result = program.awaitExit();
+        assertThat(result.exitCode()).as("%s", result).isEqualTo(exitCode);
+        assertThat(result.stdout()).isEmpty();
+        assertThat(result.stderr()).startsWith("skyline: ").hasLineCount(1).contains(message);
+    }
+}
