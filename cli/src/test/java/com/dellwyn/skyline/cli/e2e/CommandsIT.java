@@ -148,7 +148,8 @@ final class CommandsIT {
         String url = cluster.getUrls().getFirst();
         String output = cluster.distribution
                 .startSkyline((Object[])
-                        ("bench --workload independent --scale 0.001 --warmup 1 --duration 3 --json --url " + url).split(" "))
+                        ("bench --workload independent --scale 0.001 --warmup 1 --duration 3 --json --url " + url)
+                                .split(" "))
                 .awaitSuccess();
         JsonNode report = parseJson(output.lines().toList().getLast());
 

@@ -29,7 +29,7 @@ final class DemoIT {
                     .containsPattern("15 of [0-9,]+ trucks")
                     .containsPattern("[1-9][0-9]* updates acknowledged, [1-9][0-9]* changes")
                     .doesNotContain("\033");
-            assertThat(nodes).noneMatch(ProcessHandle::isAlive);
+            assertThat(nodes).noneMatch(DemoIT::isNode);
             assertThat(configFile).doesNotExist();
         }
     }
