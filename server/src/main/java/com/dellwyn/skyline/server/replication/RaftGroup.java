@@ -98,9 +98,7 @@ final class RaftGroup {
         runStep(() -> {
             rejoin.onTick();
             rejoin.checkCatchUp();
-            if (isSoleVoter() && mayCampaign() && getState().leader() == null) {
-                node.toSingletonLeader();
-            }
+            electSoleVoter();
             snapshotter.onTick();
         });
     }
@@ -227,14 +225,23 @@ final class RaftGroup {
         return getGate().getPhase() == RejoinGate.Phase.CAUGHT_UP && getState().isVotingMember(node.getLocalEndpoint());
     }
 
+    /** MicroRaft commits the whole log of a sole voter as it takes over, so that log must be durable. */
+    private void electSoleVoter() {
+        boolean hasLeader = getState().role() == RaftRole.LEADER
+                || (getState().leader() != null && !node.isLeaderHeartbeatTimeoutElapsed());
+        if (!hasLeader && isSoleVoter() && mayCampaign() && log.isSynced()) {
+            node.toSingletonLeader();
+        }
+    }
+
     private boolean isSoleVoter() {
         return getState().votingMemberCount() == 1 && getState().isVotingMember(node.getLocalEndpoint());
     }
 
     private void runTimer(Runnable task) {
         runStep(() -> {
-            if (task instanceof HeartbeatTask && isSoleVoter() && !mayCampaign()) {
-                // The task would elect this replica without a message for the rejoin gate to stop.
+            if (task instanceof HeartbeatTask && isSoleVoter() && getState().role() != RaftRole.LEADER) {
+                // The task would elect this replica without the checks of electSoleVoter.
                 node.getExecutor().schedule(task, node.getConfig().getLeaderHeartbeatPeriodSecs(), TimeUnit.SECONDS);
                 return;
             }

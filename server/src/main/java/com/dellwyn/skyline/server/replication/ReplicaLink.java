@@ -128,7 +128,8 @@ final class ReplicaLink implements Transport {
         }
         RaftEnvelope.Builder accepted = envelope.toBuilder();
         if (host.getWriteAheadLog().getRefusal() != null) {
-            accepted.getAppendBuilder().clearEntries();
+            // Without its flow sequence, the result lets the leader back off.
+            accepted.getAppendBuilder().clearEntries().clearFlowSequence();
         }
         currentAppend = envelope.getAppend();
         group.getNode().handle(MessageCodec.decodeMessage(leaderNodeId, accepted.build()));

@@ -67,6 +67,7 @@ class DiskFaultTest {
             assertThat(pending).isNotCompleted();
 
             group.getDisk(1).full = false;
+            assertThat(TestGroup.getFailureCode(pending)).isEqualTo(Status.Code.OK);
             group.write(10);
             assertThat(group.getStateMachine(1).getValues()).hasSize(21);
 

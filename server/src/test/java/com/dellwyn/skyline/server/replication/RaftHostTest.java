@@ -83,8 +83,9 @@ class RaftHostTest {
             }
             assertThat(TestGroup.getFailureCode(group.propose(1))).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
             group.getDisk(1).stalled = false;
-            group.write(1);
-            assertThat(group.getStateMachine(1).getValues()).hasSize(RaftGroup.MAX_UNCOMMITTED_ENTRIES + 2);
+            TestGroup.createWait()
+                    .until(() -> group.getStateMachine(1).getValues().size() > RaftGroup.MAX_UNCOMMITTED_ENTRIES);
+            assertThat(group.getStateMachine(1).getValues()).hasSize(RaftGroup.MAX_UNCOMMITTED_ENTRIES + 1);
         }
     }
 

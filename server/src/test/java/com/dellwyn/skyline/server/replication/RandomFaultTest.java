@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -63,7 +64,8 @@ class RandomFaultTest {
                 group.getDisk(nodeId).full = false;
             }
             case 2 -> {
-                List.of(1, 2, 3).forEach(group::stopNode);
+                LockSupport.parkNanos(random.nextInt(10_000_000));
+                group.cutPower();
                 TestFiles.copyDirectory(dataDirectory, backup);
                 List.of(1, 2, 3).forEach(group::startNode);
             }

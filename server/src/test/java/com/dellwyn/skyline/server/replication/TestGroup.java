@@ -6,12 +6,12 @@ import static org.awaitility.Awaitility.await;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 
@@ -22,8 +22,7 @@ final class TestGroup implements AutoCloseable {
     static final int COMMAND_BYTES = 200;
 
     final RaftTestCluster cluster;
-    /** The values that {@link #write} had acknowledged, in order. */
-    final List<Long> acknowledgedValues = new ArrayList<>();
+    final Set<Long> acknowledgedValues = new ConcurrentSkipListSet<>();
 
     private final List<Integer> initialNodeIds;
     private final Map<Integer, Replica<Long>> replicas = new ConcurrentHashMap<>();
@@ -70,6 +69,14 @@ final class TestGroup implements AutoCloseable {
         stateMachines.remove(nodeId);
     }
 
+    /** Stops all nodes at once. What they have not written yet is lost, and the write in progress is torn. */
+    void cutPower() {
+        List<Integer> nodeIds = List.copyOf(stateMachines.keySet());
+        nodeIds.forEach(nodeId -> getDisk(nodeId).full = true);
+        nodeIds.forEach(this::stopNode);
+        nodeIds.forEach(nodeId -> getDisk(nodeId).full = false);
+    }
+
     Replica<Long> getReplica(int nodeId) {
         return replicas.get(nodeId);
     }
@@ -114,7 +121,13 @@ final class TestGroup implements AutoCloseable {
 
     /** Proposes a value that no other command has. */
     CompletableFuture<Long> propose(int nodeId) {
-        return replicas.get(nodeId).propose(ListStateMachine.encodeCommand(nextValue++, COMMAND_BYTES));
+        long value = nextValue++;
+        return replicas.get(nodeId)
+                .propose(ListStateMachine.encodeCommand(value, COMMAND_BYTES))
+                .thenApply(index -> {
+                    acknowledgedValues.add(value);
+                    return index;
+                });
     }
 
     /** Returns once {@code count} more commands are acknowledged. */
@@ -122,16 +135,11 @@ final class TestGroup implements AutoCloseable {
         int targetCount = acknowledgedValues.size() + count;
         createWait().pollInSameThread().until(() -> {
             int leader = awaitLeader();
-            long value = nextValue;
-            int batchSize = Math.min(100, targetCount - acknowledgedValues.size());
-            for (CompletableFuture<Long> result :
-                    Stream.generate(() -> propose(leader)).limit(batchSize).toList()) {
-                if (getFailureCode(result) == Status.Code.OK) {
-                    acknowledgedValues.add(value);
-                }
-                value++;
-            }
-            return acknowledgedValues.size() == targetCount;
+            int batchSize = Math.clamp(targetCount - acknowledgedValues.size(), 0, 100);
+            List<CompletableFuture<Long>> results =
+                    Stream.generate(() -> propose(leader)).limit(batchSize).toList();
+            results.forEach(result -> result.exceptionally(error -> null).join());
+            return acknowledgedValues.size() >= targetCount;
         });
     }
 
@@ -139,9 +147,8 @@ final class TestGroup implements AutoCloseable {
     void awaitConvergence() {
         createWait().untilAsserted(() -> {
             List<Long> expected = stateMachines.values().iterator().next().getValues();
-            Set<Long> acknowledged = Set.copyOf(acknowledgedValues);
-            assertThat(expected.stream().filter(acknowledged::contains).toList())
-                    .isEqualTo(acknowledgedValues);
+            assertThat(expected.stream().filter(acknowledgedValues::contains).toList())
+                    .isEqualTo(List.copyOf(acknowledgedValues));
             stateMachines.forEach((nodeId, stateMachine) -> {
                 assertThat(stateMachine.getValues()).as("node %d", nodeId).isEqualTo(expected);
                 assertThat(replicas.get(nodeId).isCaughtUp())

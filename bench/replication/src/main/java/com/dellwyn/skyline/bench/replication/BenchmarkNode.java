@@ -81,7 +81,11 @@ final class BenchmarkNode implements Callable<Integer> {
             case BALANCE -> {
                 return Integer.toString(balanceLeaders(logs));
             }
-            case START_LOAD -> Thread.ofPlatform().name("load").start(load::run);
+            case START_LOAD -> {
+                // The nodes of a real cluster do not tick together.
+                Thread.sleep((long) nodeId * options.batchIntervalMs / ports.size());
+                Thread.ofPlatform().name("load").start(load::run);
+            }
             case TAKE_LATENCIES -> {
                 Histogram latencies = load.takeLatenciesMicros();
                 ByteBuffer encoded = ByteBuffer.allocate(latencies.getNeededByteBufferCapacity());

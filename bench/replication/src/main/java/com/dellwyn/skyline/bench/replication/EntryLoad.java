@@ -39,8 +39,9 @@ final class EntryLoad {
 
     void run() {
         Queue<ScheduledEntry> schedule = new PriorityQueue<>(Comparator.comparingLong(ScheduledEntry::timeNanos));
+        long startNanos = System.nanoTime();
         for (int group = 0; group < options.groupCount; group++) {
-            schedule.add(new ScheduledEntry(System.nanoTime() + drawIntervalNanos(), group));
+            schedule.add(new ScheduledEntry(startNanos + drawIntervalNanos(), group));
         }
         byte[] content = new byte[4 << 20];
         random.nextBytes(content);
@@ -101,6 +102,7 @@ final class EntryLoad {
     }
 
     private long drawIntervalNanos() {
-        return (long) (TimeUnit.MILLISECONDS.toNanos(options.batchIntervalMs) * random.nextDouble(0.5, 1.5));
+        return (long) (TimeUnit.MILLISECONDS.toNanos(options.batchIntervalMs)
+                * (options.unaligned ? random.nextDouble(0.5, 1.5) : 1));
     }
 }

@@ -21,6 +21,12 @@ final class LoadOptions {
     @Option(names = "--batch-ms", description = "the mean interval between a group's entries; default ${DEFAULT-VALUE}")
     int batchIntervalMs = 30;
 
+    @Option(
+            names = "--unaligned",
+            description =
+                    "each group has its own random schedule; by default a node proposes to all its groups at once, as the partition role does")
+    boolean unaligned;
+
     @Option(names = "--warmup-seconds", description = "default ${DEFAULT-VALUE}")
     int warmupSeconds = 25;
 
