@@ -9,14 +9,17 @@ import java.util.function.LongSupplier;
  * Measures freshness over (update, query) pairs: the time from the update's acknowledgement until the query holds a cut
  * that includes it, or 0 if it held one before.
  *
- * <p>The histogram has every pair of a uniform random sample of the updates with every query. The maximum is exact over
- * all pairs: when a query's cut is replaced, its oldest pair is the earliest acknowledgement that the replaced cut
+ * <p>The histogram pairs each update of a uniform random sample with every k-th query, at a rotating offset, so all pairs
+ * have the same chance. The maximum is exact over all pairs: when a query's cut is replaced, its oldest pair is the earliest acknowledgement that the replaced cut
  * excludes, and only an acknowledgement that raises its partition's highest sequence can be that one.
  *
  * <p>Thread-safe, except that the calls for one query must not overlap.
  */
 public final class FreshnessTracker {
+    private static final int MAX_QUERIES_PER_SAMPLE = 3_000;
+
     private final LongSupplier clock;
+    private final int stride;
     private final double sampleProbability;
     private final SplittableRandom random = new SplittableRandom(0);
     private final AckLog samples = new AckLog();
@@ -39,7 +42,9 @@ public final class FreshnessTracker {
         advances = new AckLog[partitionCount];
         Arrays.setAll(advances, _ -> new AckLog());
         highestSequences = new long[partitionCount];
+        stride = Math.ceilDiv(queryCount, MAX_QUERIES_PER_SAMPLE);
         firstOutstandingIndexes = new int[queryCount];
+        Arrays.setAll(firstOutstandingIndexes, queryIndex -> queryIndex % stride);
         seenCounts = new int[queryCount];
     }
 
@@ -64,8 +69,9 @@ public final class FreshnessTracker {
         intervalMaxNanos.accumulate(nowNanos - firstExcludedNanos);
 
         int sampleCount = samples.getSize();
-        int firstOutstandingIndex = sampleCount;
-        for (int index = firstOutstandingIndexes[queryIndex]; index < sampleCount; index++) {
+        int firstOutstandingIndex = Integer.MAX_VALUE;
+        int index = firstOutstandingIndexes[queryIndex];
+        for (; index < sampleCount; index += stride) {
             if (samples.isIncluded(index, previousCut)) {
                 if (index >= seenCounts[queryIndex]) {
                     recorder.recordNanos(0);
@@ -76,7 +82,7 @@ public final class FreshnessTracker {
                 firstOutstandingIndex = Math.min(firstOutstandingIndex, index);
             }
         }
-        firstOutstandingIndexes[queryIndex] = firstOutstandingIndex;
+        firstOutstandingIndexes[queryIndex] = Math.min(firstOutstandingIndex, index);
         seenCounts[queryIndex] = sampleCount;
     }
 

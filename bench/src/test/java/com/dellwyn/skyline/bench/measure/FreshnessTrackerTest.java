@@ -33,6 +33,21 @@ class FreshnessTrackerTest {
         }
     }
 
+    @Test
+    void manyQueriesShareTheSampledUpdatesEvenly() {
+        var tracker = new FreshnessTracker(1, 9_000, 1, () -> nowNanos);
+        for (int sequence = 1; sequence <= 30; sequence++) {
+            tracker.onAcknowledgement(0, sequence);
+            nowNanos += 1_000L * sequence;
+            for (int query = 0; query < 9_000; query++) {
+                tracker.onCut(query, new long[] {sequence - 1}, new long[] {sequence});
+            }
+        }
+        Histogram histogram = tracker.getRecorder().getTotal();
+        assertThat(histogram.getTotalCount()).isEqualTo(30 * 3_000);
+        assertThat(histogram.recordedValues()).allMatch(value -> value.getCountAtValueIteratedTo() == 3_000);
+    }
+
     /** Acknowledgements arrive out of order and sometimes after their cut. The last query stops receiving cuts. */
     private void assertMatchesDefinition(int seed, double sampleProbability) {
         SplittableRandom random = new SplittableRandom(seed);
