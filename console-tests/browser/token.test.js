@@ -1,0 +1,58 @@
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:net";
+import { join } from "node:path";
+import { test } from "node:test";
+import { TIMEOUT_MS, launchBrowser, waitForText, waitUntilEqual } from "../support/browser.js";
+import { LAUNCHER, createTemporaryDirectory, runSkyline } from "../support/cluster.js";
+
+/** @param {number} count */
+async function findFreeAddresses(count) {
+  const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
+  await Promise.all(servers.map((server) => once(server, "listening")));
+  const ports = servers.map((server) => /** @type {import("node:net").AddressInfo} */ (server.address()).port);
+  await Promise.all(servers.map((server) => once(server.close(), "close")));
+  return ports.map((port) => `127.0.0.1:${port}`);
+}
+
+test("asks for a token when the gateway requires one", async (context) => {
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  const directory = createTemporaryDirectory();
+  await runSkyline("credentials", "--dir", join(directory, "security"));
+  const [public_address, peer_address] = await findFreeAddresses(2);
+  const config = { node_id: 1, data_dir: "data", security_dir: "security", partition_count: 1, heap_mb: 512 };
+  writeFileSync(join(directory, "node.json"), JSON.stringify({ ...config, public_address, peer_address }));
+  const node = spawn(LAUNCHER, ["node", "--config", join(directory, "node.json")], { stdio: "ignore" });
+  const exit = once(node, "exit");
+  context.after(async () => {
+    node.kill("SIGKILL");
+    await exit;
+    rmSync(directory, { recursive: true });
+  });
+
+  // The browser does not know the certificate authority that this test has just created.
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  page.setDefaultTimeout(TIMEOUT_MS);
+  const url = `https://${public_address}`;
+  await waitUntilEqual(() => page.request.get(`${url}/readyz`).then((response) => response.ok(), String), true);
+  await page.goto(url);
+
+  /** @param {string} token */
+  async function enterToken(token) {
+    await page.fill("#token", token);
+    await page.keyboard.press("Enter");
+  }
+
+  await enterToken("two words");
+  await waitForText(page, "#token-error", /must have only ASCII letters/);
+  await enterToken("unknown");
+  await waitForText(page, "#token-error", /does not know that token/);
+  await enterToken(readFileSync(join(directory, "security", "read.token"), "utf8"));
+  await waitForText(page, "#connection", /^Live$/);
+  await page.reload();
+  await waitForText(page, "#connection", /^Live$/);
+  await page.click("#cluster-tab");
+  await waitForText(page, "#cluster-summary", /Nodes up1 of 1/);
+});

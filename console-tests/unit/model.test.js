@@ -1,0 +1,76 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Viewport } from "../../server/src/main/resources/console/map/viewport.js";
+import { formatAge, formatProbability } from "../../server/src/main/resources/console/model/columns.js";
+import { describeVerdict } from "../../server/src/main/resources/console/model/exclusion.js";
+import {
+  computeDestination,
+  computeDistanceMiles,
+  listTicks,
+  projectPosition,
+  unprojectPoint,
+} from "../../server/src/main/resources/console/model/geometry.js";
+import { createRow } from "../../server/src/main/resources/console/model/rows.js";
+
+/**
+ * @param {number} actual
+ * @param {number} expected
+ */
+function assertNear(actual, expected) {
+  assert.ok(Math.abs(actual - expected) < 1e-6, `${actual} differs from ${expected}`);
+}
+
+/** @param {[number, number, number][]} fixes Latitude, longitude and weight. */
+function createExplanation(...fixes) {
+  const criteria = { truck_id: "T", price_per_mile: 2, rating: 4, hours_left: 8 };
+  const truck = { ...criteria, fixes: fixes.map(([lat, lon, weight]) => ({ lat, lon, weight })) };
+  return { truck, probability: 0.5, expected_distance_miles: 0, stale: false, rivals: [] };
+}
+
+test("a truck's position is the weighted mean of its fixes, also across the antimeridian", () => {
+  const { lat, lon } = unprojectPoint(createRow(createExplanation([50, 179, 1], [50, -179, 3])));
+  assertNear(lat, 50);
+  assertNear(lon, -179.5);
+});
+
+test("a destination lies at the given distance", () => {
+  const origin = { lat: 61, lon: -150 };
+  for (const bearing of [0, 1, 2.5, 4]) {
+    assertNear(computeDistanceMiles(origin, computeDestination(origin, bearing, 750)), 750);
+  }
+});
+
+test("a zoom keeps its anchor in position", () => {
+  const viewport = new Viewport({ width: 800, height: 500 });
+  const point = projectPosition({ lat: 47.6, lon: -122.3 });
+  const anchor = viewport.convertToPixel(point);
+  viewport.zoomByFactor(7, anchor);
+  assertNear(viewport.convertToPixel(point).x, anchor.x);
+  assertNear(viewport.convertToPixel(point).y, anchor.y);
+});
+
+test("ticks are round values within the range", () => {
+  assert.deepEqual(listTicks(0.13, 0.95, 3), [0.2, 0.4, 0.6, 0.8]);
+  assert.deepEqual(listTicks(-125, -66, 2), [-120, -100, -80]);
+});
+
+test("only certain outcomes are shown as 0 or 1", () => {
+  const expected = ["0.000", "1.0e-6", "0.250", "0.999", "1.000"];
+  assert.deepEqual([0, 1e-6, 0.25, 0.9999, 1 - 1e-12].map(formatProbability), expected);
+});
+
+test("an age uses its largest whole unit, and is never negative", () => {
+  assert.deepEqual([-5000, 59_999, 60_000, 7_200_000, 9e7].map(formatAge), ["0 s", "59 s", "1 min", "2 h", "1 d"]);
+});
+
+test("a verdict names every violated limit, and accepts equality", () => {
+  const explanation = createExplanation([1, 0, 1], [2, 0, 1]);
+  /** @param {object} limits */
+  const describeWith = (limits) => describeVerdict(explanation, { pickup: { lat: 0, lon: 0 }, threshold: 0.5, limits });
+  assert.match(describeWith({ max_price_per_mile: 2, min_rating: 4, min_hours_left: 8 }), /^Qualifies/);
+  assert.match(describeWith({ max_distance_miles: 100 }), /omits the 1 beyond 100 mi/);
+  assert.equal(
+    describeWith({ max_price_per_mile: 1, min_hours_left: 9, max_distance_miles: 50 }),
+    "Excluded: its price 2 is above 1; its 8 hours are below 9; it is farther than 50 mi.",
+  );
+});

@@ -1,0 +1,227 @@
+/** @import {Point} from "../model/geometry.js" */
+/** @import {Store} from "../model/store.js" */
+import { formatInteger } from "../model/columns.js";
+import {
+  EARTH_RADIUS_MILES,
+  clampValue,
+  computeDestination,
+  findRoundStep,
+  projectPosition,
+  unprojectPoint,
+} from "../model/geometry.js";
+import { getElement, setText } from "../view/dom.js";
+import { Surface, getColor } from "../view/surface.js";
+import { TruckLayer } from "../view/truck-layer.js";
+import { drawBasemap } from "./basemap.js";
+import { addDragListener } from "./drag.js";
+import { Viewport } from "./viewport.js";
+
+const PAN_STEP = 60;
+const PICKUP_STEP = 6;
+const WHEEL_PIXELS_PER_DOUBLING = 250;
+const WHEEL_PIXELS_PER_LINE = 33;
+const MAX_SCALE_BAR_WIDTH = 130;
+const FEET_PER_MILE = 5280;
+const CIRCLE_SEGMENT_COUNT = 180;
+
+/** @type {Partial<Record<string, Point>>} */
+const DIRECTIONS_BY_KEY = {
+  ArrowLeft: { x: -1, y: 0 },
+  ArrowRight: { x: 1, y: 0 },
+  ArrowUp: { x: 0, y: -1 },
+  ArrowDown: { x: 0, y: 1 },
+};
+
+/** The map: its viewport, its controls and the pickup marker. */
+export class MapView {
+  #store;
+  #layer;
+  #marker = getElement("pickup", HTMLButtonElement);
+  #basemap = new Surface(getElement("basemap", HTMLCanvasElement), (context) => this.#drawBasemap(context));
+  #surface = new Surface(getElement("map-trucks", HTMLCanvasElement), (context) => this.#drawTrucks(context));
+  /** @type {Viewport} */
+  #viewport = new Viewport(this.#basemap);
+  #isFitted = false;
+
+  /** @param {Store} store */
+  constructor(store) {
+    this.#store = store;
+    this.#layer = new TruckLayer(this.#surface, store, (row) => this.#viewport.convertToPixel(row));
+    this.#addViewportControls();
+    this.#addPickupControls();
+    store.observeState(["query"], () => {
+      this.#revealPoint(projectPosition(store.state.query.pickup));
+      this.#placeMarker();
+      if (store.state.query.limits.max_distance_miles !== undefined) {
+        this.#surface.requestDraw();
+      }
+    });
+    store.observeState(["selectedId"], () => {
+      this.#revealPoint(store.state.rowsById.get(store.state.selectedId ?? ""));
+    });
+    store.observeState(["answeredQuery"], () => this.#surface.requestDraw());
+  }
+
+  #addViewportControls() {
+    const { canvas } = this.#surface;
+    addDragListener(canvas, {
+      onDrag: (deltaX, deltaY) => this.#panMap(-deltaX, -deltaY),
+      onClick: (event) => this.#layer.selectTruck(event),
+    });
+    canvas.addEventListener("keydown", (event) => this.#onMapKeyDown(event));
+    getElement("map", HTMLElement).addEventListener("wheel", (event) => this.#onWheel(event), { passive: false });
+    getElement("zoom-in", HTMLElement).addEventListener("click", () => this.#zoomMap(2));
+    getElement("zoom-out", HTMLElement).addEventListener("click", () => this.#zoomMap(0.5));
+    getElement("zoom-fit", HTMLElement).addEventListener("click", () => this.#fitAnswer());
+  }
+
+  #addPickupControls() {
+    const { canvas } = this.#surface;
+    canvas.addEventListener("dblclick", (event) => this.#setPickup(this.#surface.locateEvent(event)));
+    addDragListener(this.#marker, { onDrag: (deltaX, deltaY) => this.#movePickup(deltaX, deltaY) });
+    this.#marker.addEventListener("keydown", (event) => {
+      const direction = DIRECTIONS_BY_KEY[event.key];
+      if (direction) {
+        event.preventDefault();
+        const step = event.shiftKey ? PAN_STEP : PICKUP_STEP;
+        this.#movePickup(direction.x * step, direction.y * step);
+      }
+    });
+  }
+
+  /** @param {KeyboardEvent} event */
+  #onMapKeyDown(event) {
+    if (event.ctrlKey || event.metaKey || event.altKey) {
+      return;
+    }
+    const direction = DIRECTIONS_BY_KEY[event.key];
+    const zoomFactor = { "+": 2, "=": 2, "-": 0.5 }[event.key];
+    if (direction) {
+      event.preventDefault();
+      this.#panMap(direction.x * PAN_STEP, direction.y * PAN_STEP);
+    } else if (zoomFactor) {
+      this.#zoomMap(zoomFactor);
+    } else if (event.key === "Enter") {
+      this.#setPickup(this.#viewport.getCenterPixel());
+    }
+  }
+
+  /** @param {WheelEvent} event */
+  #onWheel(event) {
+    event.preventDefault();
+    const pixels = event.deltaY * (event.deltaMode === WheelEvent.DOM_DELTA_PIXEL ? 1 : WHEEL_PIXELS_PER_LINE);
+    this.#zoomMap(2 ** (-pixels / WHEEL_PIXELS_PER_DOUBLING), this.#surface.locateEvent(event));
+  }
+
+  /**
+   * @param {number} deltaX
+   * @param {number} deltaY
+   */
+  #movePickup(deltaX, deltaY) {
+    const { x, y } = this.#locatePickup();
+    const { width, height } = this.#surface;
+    this.#setPickup({ x: clampValue(x + deltaX, 1, width - 1), y: clampValue(y + deltaY, 1, height - 1) });
+  }
+
+  /** @param {Point} pixel */
+  #setPickup(pixel) {
+    const { lat, lon } = unprojectPoint(this.#viewport.convertFromPixel(pixel));
+    // One digit finer than a pixel.
+    const digitCount = Math.ceil(Math.log10(this.#viewport.scale / 360)) + 1;
+    const pickup = { lat: Number(lat.toFixed(digitCount)), lon: Number(lon.toFixed(digitCount)) };
+    this.#store.updateState({ query: { ...this.#store.state.query, pickup } });
+  }
+
+  #locatePickup() {
+    return this.#viewport.convertToPixel(projectPosition(this.#store.state.query.pickup));
+  }
+
+  /**
+   * @param {number} deltaX
+   * @param {number} deltaY
+   */
+  #panMap(deltaX, deltaY) {
+    this.#viewport.panByPixels(deltaX, deltaY);
+    this.#onViewportChange();
+  }
+
+  /**
+   * @param {number} factor
+   * @param {Point} [anchor]
+   */
+  #zoomMap(factor, anchor) {
+    this.#viewport.zoomByFactor(factor, anchor);
+    this.#onViewportChange();
+  }
+
+  #fitAnswer() {
+    const { query, rowsById } = this.#store.state;
+    this.#viewport.fitPoints(projectPosition(query.pickup), rowsById.values());
+    this.#onViewportChange();
+  }
+
+  /** @param {Point | undefined} point */
+  #revealPoint(point) {
+    if (point && this.#surface.width > 0 && !this.#viewport.containsPixel(this.#viewport.convertToPixel(point))) {
+      this.#viewport.center = { x: point.x, y: point.y };
+      this.#onViewportChange();
+    }
+  }
+
+  #onViewportChange() {
+    this.#isFitted = true;
+    this.#basemap.requestDraw();
+    this.#surface.requestDraw();
+  }
+
+  #placeMarker() {
+    const { x, y } = this.#locatePickup();
+    this.#marker.style.left = `${x}px`;
+    this.#marker.style.top = `${y}px`;
+  }
+
+  /** @param {CanvasRenderingContext2D} context */
+  #drawBasemap(context) {
+    drawBasemap(context, this.#viewport);
+    this.#placeMarker();
+    const milesPerPixel = this.#viewport.computeMilesPerPixel();
+    const isInFeet = milesPerPixel * MAX_SCALE_BAR_WIDTH < 1;
+    const unitsPerPixel = milesPerPixel * (isInFeet ? FEET_PER_MILE : 1);
+    const length = findRoundStep(unitsPerPixel * MAX_SCALE_BAR_WIDTH);
+    const scaleBar = getElement("scale-bar", HTMLElement);
+    scaleBar.style.width = `${length / unitsPerPixel}px`;
+    setText(scaleBar, `${formatInteger(length)} ${isInFeet ? "ft" : "mi"}`);
+  }
+
+  /** @param {CanvasRenderingContext2D} context */
+  #drawTrucks(context) {
+    if (!this.#isFitted && this.#store.state.rowsById.size > 0) {
+      this.#fitAnswer();
+    }
+    this.#drawDistanceLimit(context);
+    this.#layer.drawTrucks(context);
+  }
+
+  /** @param {CanvasRenderingContext2D} context */
+  #drawDistanceLimit(context) {
+    const { pickup, limits } = this.#store.state.query;
+    const radiusMiles = limits.max_distance_miles ?? Infinity;
+    if (radiusMiles >= Math.PI * EARTH_RADIUS_MILES) {
+      return;
+    }
+    const path = new Path2D();
+    let previousX = NaN;
+    for (let index = 0; index <= CIRCLE_SEGMENT_COUNT; index++) {
+      const position = computeDestination(pickup, (2 * Math.PI * index) / CIRCLE_SEGMENT_COUNT, radiusMiles);
+      const { x, y } = this.#viewport.convertToPixel(projectPosition(position));
+      if (Math.abs(x - previousX) < this.#viewport.scale / 2) {
+        path.lineTo(x, y);
+      } else {
+        path.moveTo(x, y);
+      }
+      previousX = x;
+    }
+    context.strokeStyle = getColor("pickup");
+    context.stroke(path);
+  }
+}

@@ -1,0 +1,118 @@
+/** @import {Row} from "./rows.js" */
+
+/**
+ * @typedef {object} Column
+ * @property {string} title
+ * @property {(row: Row) => string} formatCell
+ * @property {(left: Row, right: Row) => number} compareRows
+ * @property {boolean} [isHigherBetter]
+ */
+
+/** @typedef {Column & {getValue: (row: Row) => number}} NumericColumn */
+
+const TEXT_COLLATOR = new Intl.Collator("en", { numeric: true });
+
+/**
+ * @param {number} minimumFractionDigits
+ * @param {number} [maximumFractionDigits]
+ * @returns {(value: number) => string}
+ */
+export function createNumberFormat(minimumFractionDigits, maximumFractionDigits = minimumFractionDigits) {
+  return new Intl.NumberFormat("en-US", { minimumFractionDigits, maximumFractionDigits }).format;
+}
+
+export const formatInteger = createNumberFormat(0);
+const formatHundredths = createNumberFormat(2);
+
+/**
+ * A probability that is neither 0 nor 1 is never shown as one of them.
+ * @param {number} probability
+ */
+export function formatProbability(probability) {
+  if (probability > 0 && probability < 0.001) {
+    return probability.toExponential(1);
+  }
+  return (probability < 1 - 1e-9 ? Math.min(probability, 0.999) : 1).toFixed(3);
+}
+
+/** @param {number} ageMs */
+export function formatAge(ageMs) {
+  const seconds = Math.max(0, Math.floor(ageMs / 1000));
+  if (seconds < 60) {
+    return `${seconds} s`;
+  }
+  if (seconds < 3600) {
+    return `${Math.floor(seconds / 60)} min`;
+  }
+  return seconds < 86_400 ? `${Math.floor(seconds / 3600)} h` : `${Math.floor(seconds / 86_400)} d`;
+}
+
+/**
+ * @param {string} title
+ * @param {(row: Row) => string} formatCell
+ * @returns {Column}
+ */
+function createTextColumn(title, formatCell) {
+  return {
+    title,
+    formatCell,
+    compareRows: (left, right) => TEXT_COLLATOR.compare(formatCell(left), formatCell(right)),
+  };
+}
+
+/**
+ * @param {string} title
+ * @param {(row: Row) => number} getValue
+ * @param {(value: number) => string} formatValue
+ * @param {"higher" | "lower"} betterDirection
+ * @returns {NumericColumn}
+ */
+function createNumericColumn(title, getValue, formatValue, betterDirection) {
+  return {
+    title,
+    getValue,
+    isHigherBetter: betterDirection === "higher",
+    formatCell: (row) => formatValue(getValue(row)),
+    compareRows: (left, right) => getValue(left) - getValue(right),
+  };
+}
+
+export const PRICE = createNumericColumn("Price ($/mi)", (row) => row.price, createNumberFormat(3), "lower");
+export const RATING = createNumericColumn("Rating", (row) => row.rating, formatHundredths, "higher");
+export const HOURS = createNumericColumn("Hours", (row) => row.hours, formatHundredths, "higher");
+export const DISTANCE = createNumericColumn("Distance (mi)", (row) => row.distance, createNumberFormat(1), "lower");
+const PROBABILITY = createNumericColumn("Probability", (row) => row.probability, formatProbability, "higher");
+
+/** @type {Column} */
+const FIX_AGE = {
+  title: "Fix age",
+  formatCell: (row) => formatAge(Date.now() - row.fixTimeMs),
+  compareRows: (left, right) => right.fixTimeMs - left.fixTimeMs,
+};
+
+export const PLOT_COLUMNS = [PRICE, RATING, HOURS, DISTANCE, PROBABILITY];
+
+/** @type {Column[]} */
+export const TABLE_COLUMNS = [
+  createTextColumn("Truck", (row) => row.id),
+  createTextColumn("Equipment", (row) => row.equipment),
+  ...PLOT_COLUMNS,
+  FIX_AGE,
+];
+
+/** @param {Row} row */
+export function formatCriteria(row) {
+  const [price, rating, hours, distance] = [PRICE, RATING, HOURS, DISTANCE].map((column) => column.formatCell(row));
+  return `$${price}/mi · rating ${rating} · ${hours} h · ${distance} mi`;
+}
+
+/**
+ * Ties are ordered by id, so that equal rows keep their order between frames.
+ * @param {Iterable<Row>} rows
+ * @param {Column} column
+ * @param {boolean} isDescending
+ */
+export function sortRows(rows, { compareRows }, isDescending) {
+  const sign = isDescending ? -1 : 1;
+  return [...rows].sort((left, right) => sign * compareRows(left, right) || (left.id < right.id ? -1 : 1));
+}

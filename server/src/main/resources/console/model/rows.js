@@ -1,0 +1,51 @@
+/** @import {Answer, Member} from "../api/types.js" */
+import { projectPosition, wrapOffset } from "./geometry.js";
+
+/**
+ * One truck as the views show it. `x` and `y` are the weighted mean of its fixes in Mercator coordinates.
+ * @typedef {ReturnType<typeof createRow>} Row
+ */
+
+/** @param {Member} member */
+export function createRow({ truck, probability, expected_distance_miles, fixes_observed_at_ms }) {
+  const originX = truck.fixes[0].lon / 360;
+  let totalWeight = 0;
+  let offsetSum = 0;
+  let ySum = 0;
+  for (const fix of truck.fixes) {
+    const { x, y } = projectPosition(fix);
+    totalWeight += fix.weight;
+    offsetSum += fix.weight * wrapOffset(x - originX);
+    ySum += fix.weight * y;
+  }
+  return {
+    id: truck.truck_id,
+    equipment: truck.equipment ?? "",
+    price: truck.price_per_mile,
+    rating: truck.rating,
+    hours: truck.hours_left,
+    distance: expected_distance_miles,
+    probability,
+    fixTimeMs: Number(fixes_observed_at_ms),
+    x: originX + offsetSum / totalWeight,
+    y: ySum / totalWeight,
+  };
+}
+
+/**
+ * Returns whether `answer` holds any change.
+ * @param {Map<string, Row>} rowsById
+ * @param {Answer} answer
+ */
+export function applyAnswer(rowsById, { reset, removals, upserts }) {
+  if (reset) {
+    rowsById.clear();
+  }
+  for (const truckId of removals) {
+    rowsById.delete(truckId);
+  }
+  for (const member of upserts) {
+    rowsById.set(member.truck.truck_id, createRow(member));
+  }
+  return reset || removals.length > 0 || upserts.length > 0;
+}

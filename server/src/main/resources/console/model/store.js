@@ -1,0 +1,74 @@
+/** @import {Connection} from "../api/standing-query.js" */
+/** @import {ApiError} from "../api/types.js" */
+/** @import {Query} from "./query.js" */
+/** @import {Row} from "./rows.js" */
+
+/**
+ * @typedef {object} State
+ * @property {Query} query What the user asks for.
+ * @property {Query | null} answeredQuery What `rowsById` answers. It trails `query` during a move.
+ * @property {Map<string, Row>} rowsById The answer. It is mutated in place.
+ * @property {Connection} connection
+ * @property {ApiError | undefined} error
+ * @property {string | null} selectedId
+ * @property {{truck: Row, rivals: Row[]} | null} explained The latest explanation of the selected truck.
+ */
+
+/** The state that the views share. Observers run once per animation frame, however many changes preceded it. */
+export class Store {
+  /** @type {Set<keyof State>} */
+  #changedKeys = new Set();
+  /** @type {{keys: (keyof State)[], callback: () => void}[]} */
+  #observers = [];
+
+  /** @param {Query} query */
+  constructor(query) {
+    /** @type {Readonly<State>} */
+    this.state = {
+      query,
+      answeredQuery: null,
+      rowsById: new Map(),
+      connection: "connecting",
+      error: undefined,
+      selectedId: null,
+      explained: null,
+    };
+  }
+
+  /** @param {Partial<State>} changes */
+  updateState(changes) {
+    for (const key of /** @type {(keyof State)[]} */ (Object.keys(changes))) {
+      if (changes[key] !== this.state[key]) {
+        this.markChanged(key);
+      }
+    }
+    Object.assign(this.state, changes);
+  }
+
+  /** @param {keyof State} key */
+  markChanged(key) {
+    if (this.#changedKeys.size === 0) {
+      requestAnimationFrame(() => this.#notifyObservers());
+    }
+    this.#changedKeys.add(key);
+  }
+
+  /**
+   * @param {(keyof State)[]} keys
+   * @param {() => void} callback Runs now, and after each change of one of `keys`.
+   */
+  observeState(keys, callback) {
+    this.#observers.push({ keys, callback });
+    callback();
+  }
+
+  #notifyObservers() {
+    const changedKeys = this.#changedKeys;
+    this.#changedKeys = new Set();
+    for (const { keys, callback } of this.#observers) {
+      if (keys.some((key) => changedKeys.has(key))) {
+        callback();
+      }
+    }
+  }
+}

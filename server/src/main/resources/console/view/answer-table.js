@@ -1,0 +1,148 @@
+/** @import {Column} from "../model/columns.js" */
+/** @import {Row} from "../model/rows.js" */
+/** @import {Store} from "../model/store.js" */
+import { DISTANCE, TABLE_COLUMNS, sortRows } from "../model/columns.js";
+import { clampValue } from "../model/geometry.js";
+import { createElement, getElement, setText } from "./dom.js";
+
+const ROW_HEIGHT = 28;
+const OVERSCAN_ROW_COUNT = 4;
+const AGE_REFRESH_INTERVAL_MS = 1000;
+
+/** The sortable table. Only the rows near the viewport have elements, and those are reused. */
+export class AnswerTable {
+  #store;
+  #grid = getElement("table", HTMLElement);
+  #header = getElement("table-header", HTMLElement);
+  #body = getElement("table-body", HTMLElement);
+  /** @type {Column} */
+  #sortColumn = DISTANCE;
+  #isDescending = false;
+  /** @type {Row[]} */
+  #rows = [];
+  /** @type {HTMLElement[]} */
+  #rowElements = [];
+
+  /** @param {Store} store */
+  constructor(store) {
+    this.#store = store;
+    for (const column of TABLE_COLUMNS) {
+      const button = createElement("button", { type: "button" }, column.title);
+      button.addEventListener("click", () => this.#selectSortColumn(column));
+      this.#header.append(createElement("div", { role: "columnheader" }, button));
+    }
+    this.#renderHeader();
+    store.observeState(["rowsById"], () => this.#sortRows());
+    store.observeState(["selectedId"], () => this.#revealSelection());
+    this.#grid.addEventListener("scroll", () => this.#renderRows());
+    this.#grid.addEventListener("keydown", (event) => this.#onKeyDown(event));
+    new ResizeObserver(() => this.#renderRows()).observe(this.#grid);
+    setInterval(() => this.#renderRows(), AGE_REFRESH_INTERVAL_MS);
+  }
+
+  /** @param {Column} column */
+  #selectSortColumn(column) {
+    this.#isDescending = column === this.#sortColumn ? !this.#isDescending : column.isHigherBetter === true;
+    this.#sortColumn = column;
+    this.#grid.scrollTop = 0;
+    this.#renderHeader();
+    this.#sortRows();
+  }
+
+  #renderHeader() {
+    const direction = this.#isDescending ? "descending" : "ascending";
+    TABLE_COLUMNS.forEach((column, index) => {
+      this.#header.children[index].ariaSort = column === this.#sortColumn ? direction : null;
+    });
+  }
+
+  #sortRows() {
+    // Starting from the previous order makes the sort nearly linear when few rows have changed.
+    const { rowsById } = this.#store.state;
+    const rows = new Set(this.#rows.map((row) => rowsById.get(row.id)).filter((row) => row !== undefined));
+    if (rows.size < rowsById.size) {
+      rowsById.forEach((row) => rows.add(row));
+    }
+    this.#rows = sortRows(rows, this.#sortColumn, this.#isDescending);
+    this.#body.style.height = `${this.#rows.length * ROW_HEIGHT}px`;
+    this.#grid.ariaRowCount = String(this.#rows.length + 1);
+    this.#renderRows();
+  }
+
+  #renderRows() {
+    const elementCount = Math.min(this.#rows.length, this.#countPageRows() + 2 * OVERSCAN_ROW_COUNT);
+    const topIndex = Math.floor(this.#grid.scrollTop / ROW_HEIGHT) - OVERSCAN_ROW_COUNT;
+    const firstIndex = clampValue(topIndex, 0, this.#rows.length - elementCount);
+    this.#rowElements.splice(elementCount).forEach((element) => element.remove());
+    while (this.#rowElements.length < elementCount) {
+      this.#rowElements.push(this.#body.appendChild(this.#createRowElement()));
+    }
+    this.#grid.removeAttribute("aria-activedescendant");
+    this.#rowElements.forEach((element, offset) => this.#renderRow(element, firstIndex + offset));
+  }
+
+  #createRowElement() {
+    const cells = TABLE_COLUMNS.map(() => createElement("div", { role: "gridcell" }));
+    cells[0].className = "truck-id";
+    const element = createElement("div", { role: "row", class: "table-row" }, ...cells);
+    // The row under the pointer can change before the button is released.
+    element.addEventListener("mousedown", () => this.#store.updateState({ selectedId: cells[0].title }));
+    return element;
+  }
+
+  /**
+   * @param {HTMLElement} element
+   * @param {number} index
+   */
+  #renderRow(element, index) {
+    const row = this.#rows[index];
+    const isSelected = row.id === this.#store.state.selectedId;
+    element.id = `row-${index}`;
+    element.style.top = `${index * ROW_HEIGHT}px`;
+    element.ariaRowIndex = String(index + 2);
+    element.ariaSelected = String(isSelected);
+    element.children[0].setAttribute("title", row.id);
+    TABLE_COLUMNS.forEach((column, columnIndex) => setText(element.children[columnIndex], column.formatCell(row)));
+    if (isSelected) {
+      this.#grid.setAttribute("aria-activedescendant", element.id);
+    }
+  }
+
+  #revealSelection() {
+    const index = this.#findSelectedIndex();
+    if (index >= 0) {
+      const top = index * ROW_HEIGHT;
+      // The sticky header covers one row of the viewport.
+      this.#grid.scrollTop = clampValue(this.#grid.scrollTop, top + 2 * ROW_HEIGHT - this.#grid.clientHeight, top);
+    }
+    this.#renderRows();
+  }
+
+  /** @param {KeyboardEvent} event */
+  #onKeyDown(event) {
+    const index = this.#findSelectedIndex();
+    const pageRowCount = Math.max(1, this.#countPageRows() - 1);
+    const targetIndex = {
+      ArrowUp: index - 1,
+      ArrowDown: index + 1,
+      PageUp: index - pageRowCount,
+      PageDown: index + pageRowCount,
+      Home: 0,
+      End: this.#rows.length - 1,
+    }[event.key];
+    if (event.key === "Escape") {
+      this.#store.updateState({ selectedId: null });
+    } else if (targetIndex !== undefined && this.#rows.length > 0) {
+      event.preventDefault();
+      this.#store.updateState({ selectedId: this.#rows[clampValue(targetIndex, 0, this.#rows.length - 1)].id });
+    }
+  }
+
+  #findSelectedIndex() {
+    return this.#rows.findIndex((row) => row.id === this.#store.state.selectedId);
+  }
+
+  #countPageRows() {
+    return Math.floor(this.#grid.clientHeight / ROW_HEIGHT);
+  }
+}
