@@ -30,8 +30,8 @@ public final class HandoffPlanner {
     private static final int MAX_BATCH_TRUCK_COUNT = 500;
 
     private static final int MAX_WAITING_TRUCK_COUNT = 4 * MAX_BATCH_TRUCK_COUNT;
-    private static final int MIN_SCAN_SLOT_COUNT = 5_000;
-    private static final int MAX_SCANS_PER_CYCLE = 20;
+    private static final int MIN_SCAN_SLOT_COUNT = 2_000;
+    private static final int MAX_SCANS_PER_CYCLE = 30;
 
     /** A truck stays while its owner's region is this close along either axis of the cube face. */
     private static final double HYSTERESIS = 500 * Direction.METRE;

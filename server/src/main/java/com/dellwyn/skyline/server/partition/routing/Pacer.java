@@ -26,7 +26,7 @@ public final class Pacer {
     }
 
     public void requestFlush() {
-        if (isScheduled.compareAndSet(false, true)) {
+        if (!isScheduled.get() && isScheduled.compareAndSet(false, true)) {
             Tasks.scheduleTask(executor, earliestNanos - System.nanoTime(), this::runFlush);
         }
     }

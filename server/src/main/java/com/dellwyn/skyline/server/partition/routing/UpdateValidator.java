@@ -33,8 +33,7 @@ final class UpdateValidator {
                     .formatted(id.size(), TruckIds.MAX_BYTE_COUNT));
         }
         // The encoder replaces an unpaired surrogate with '?', which would merge distinct ids.
-        if (truckId.chars().anyMatch(unit -> Character.isSurrogate((char) unit))
-                && !id.toStringUtf8().equals(truckId)) {
+        if (!id.toStringUtf8().equals(truckId)) {
             throw createInvalid("truck_id has an unpaired surrogate, but must be valid UTF-8");
         }
         return id;
