@@ -136,6 +136,7 @@ public final class BenchRun implements AutoCloseable {
 
     @Override
     public void close() {
+        events.close();
         monitor.close();
         client.close();
     }

@@ -13,15 +13,21 @@ final class EventLog {
 
     private final Consumer<String> log;
     private final Map<Figure, AtomicLong> counts = new ConcurrentHashMap<>();
+    private volatile boolean isClosed;
 
     EventLog(Consumer<String> log) {
         this.log = log;
     }
 
     void recordEvent(Figure figure, Supplier<String> message) {
-        if (counts.computeIfAbsent(figure, _ -> new AtomicLong()).incrementAndGet() <= MAX_LOGGED_EVENTS) {
+        if (!isClosed && counts.computeIfAbsent(figure, _ -> new AtomicLong()).incrementAndGet() <= MAX_LOGGED_EVENTS) {
             log.accept(message.get());
         }
+    }
+
+    /** Ignores later events, such as the errors that closing the connections causes. */
+    void close() {
+        isClosed = true;
     }
 
     long getCount(Figure figure) {

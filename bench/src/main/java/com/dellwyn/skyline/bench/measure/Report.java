@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The printed fields of a run, and its verdict. A field without data is null. */
 public final class Report {
     private static final double MIN_ACKNOWLEDGED_SHARE = 0.98;
+    private static final double MAX_ACK_P99_MICROS = 1_000_000;
     private static final double MAX_DRIVER_LAG_P99_MICROS = 100_000;
 
     private final RunResult result;
@@ -94,6 +95,7 @@ public final class Report {
                 && result.getFigure(Figure.QUERIES_FAILED) == 0
                 && result.getFigure(Figure.UPDATES_ACKNOWLEDGED)
                         >= MIN_ACKNOWLEDGED_SHARE * result.getFigure(Figure.UPDATES_SCHEDULED)
+                && result.decodeHistogram(Latency.ACK).getValueAtPercentile(99) <= MAX_ACK_P99_MICROS
                 && result.decodeHistogram(Latency.DRIVER_LAG).getValueAtPercentile(99) <= MAX_DRIVER_LAG_P99_MICROS;
     }
 
