@@ -43,8 +43,7 @@ final class ExplainCommand extends ClientCommand {
         out.println();
         String stale = AnswerTable.formatStale(response.getStale());
         if (response.getRivalsCount() == 0) {
-            boolean isExcluded = pickup.equipment != null && response.getProbability() == 0;
-            out.println((isExcluded ? "It does not have the requested equipment" : "No truck beats it") + stale + ".");
+            out.println("No truck beats it" + stale + ".");
             return;
         }
         out.println("Trucks that beat it, the most likely first" + stale + ":");

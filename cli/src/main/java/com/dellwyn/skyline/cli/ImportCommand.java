@@ -86,7 +86,7 @@ final class ImportCommand implements Callable<Integer> {
         }
         String template = json
                 ? "{\"applied\":%d,\"unchanged\":%d,\"failed\":%d,\"seconds\":%.1f}%n"
-                : "%,d applied, %,d unchanged (not newer than the stored state), %,d failed, in %.1f s.%n";
+                : "%,d applied, %,d unchanged (already stored, or older), %,d failed, in %.1f s.%n";
         spec.commandLine()
                 .getOut()
                 .printf(

@@ -3,18 +3,18 @@ package com.dellwyn.skyline.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dellwyn.skyline.bench.BenchCommand;
+import com.dellwyn.skyline.cli.output.StandardOutput;
 import com.dellwyn.skyline.cli.output.Terminal;
 import com.dellwyn.skyline.server.launch.LaunchException;
 import com.dellwyn.skyline.server.node.ConfigException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -32,8 +32,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** The entry point of the command line. It turns every failure into one line on standard error and an exit code. */
 @Command(
         name = "skyline",
-        description = "Finds the trucks that no other truck beats on distance, price, rating and hours left.",
-        subcommands = {
+        description = "Finds the trucks that no other truck beats on distance, price, rating and hours left.")
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
@@ -46,9 +47,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DrainCommand.class,
             CredentialsCommand.class,
             BenchCommand.class,
-            HelpCommand.class
-        })
-public final class Main {
+            HelpCommand.class);
+
     @Option(names = "--version", versionHelp = true, description = "Show the version.")
     boolean versionRequested;
 
@@ -62,9 +62,9 @@ public final class Main {
             System.setProperty("slf4j.internal.verbosity", "WARN");
             LogManager.getLogManager().reset();
         }
-        // Unlike System.out, this writer reports a closed pipe through checkError.
-        var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
-        var commandLine = new CommandLine(new Main())
+        var stdout = new StandardOutput();
+        var out = new PrintWriter(stdout, true, UTF_8);
+        CommandLine commandLine = createCommandLine(arguments.length == 0 ? "" : arguments[0])
                 .setOut(out)
                 .setErr(new PrintWriter(System.err, true, UTF_8))
                 .setExpandAtFiles(false)
@@ -79,7 +79,19 @@ public final class Main {
         addHelpOptions(commandLine);
         int exitCode = commandLine.execute(arguments);
         out.flush();
-        System.exit(exitCode);
+        stdout.getFailure().ifPresent(message -> printError(commandLine, "standard output: " + message));
+        System.exit(stdout.getFailure().isPresent() ? ExitCode.SOFTWARE : exitCode);
+    }
+
+    /** Adds only the command {@code name} if there is one, because picocli inspects each command by reflection. */
+    private static CommandLine createCommandLine(String name) {
+        List<Class<?>> namedCommands = COMMANDS.stream()
+                .filter(type -> type != HelpCommand.class
+                        && type.getAnnotation(Command.class).name().equals(name))
+                .toList();
+        var commandLine = new CommandLine(new Main());
+        (namedCommands.isEmpty() ? COMMANDS : namedCommands).forEach(commandLine::addSubcommand);
+        return commandLine;
     }
 
     private static void addHelpOptions(CommandLine command) {

@@ -2,7 +2,9 @@ package com.dellwyn.skyline.client;
 
 import com.dellwyn.skyline.api.Error;
 import io.grpc.Status;
+import io.grpc.netty.shaded.io.netty.handler.ssl.NotSslRecordException;
 import java.net.URI;
+import java.security.cert.CertificateException;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -37,8 +39,18 @@ final class RetryPolicy {
         if (cause == null) {
             return status.withDescription(url + " did not respond within the timeout");
         }
-        String prefix = cause instanceof SSLException ? ": TLS failed: " : ": ";
-        return status.withDescription(url + prefix + cause.getMessage());
+        return status.withDescription(url + ": " + describeCause(cause));
+    }
+
+    private static String describeCause(Throwable cause) {
+        if (cause instanceof NotSslRecordException) {
+            return "the gateway does not use TLS; expected an http URL";
+        }
+        if (cause instanceof SSLException && cause.getCause() instanceof CertificateException certificateFailure) {
+            return "its TLS certificate is not trusted; check the CA certificate and the host name: "
+                    + certificateFailure.getMessage();
+        }
+        return (cause instanceof SSLException ? "TLS failed: " : "") + cause.getMessage();
     }
 
     static Error toError(Status status) {

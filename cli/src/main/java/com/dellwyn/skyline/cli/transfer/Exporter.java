@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Objects;
 
 /** Writes one export of the fleet. */
 public final class Exporter {
@@ -36,7 +37,7 @@ public final class Exporter {
             }
         }
         Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
-        Path directory = target.resolveSibling(".").toRealPath();
+        Path directory = Objects.requireNonNull(target.getParent()).toRealPath();
         Path temporaryFile = Files.createTempFile(directory, ".export", ".tmp");
         temporaryFile.toFile().deleteOnExit();
         try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.cli.transfer;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses RFC 3339 and epoch times. It refuses a time that has more than one reading. Not thread-safe. */
 final class TimeParser {
     private static final Pattern NUMBER = Pattern.compile("-?\\d{1,18}([.,]\\d{1,9})?([eE]\\+?\\d{1,2})?");
+    private static final Pattern UTC_INSTANT = Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:[\\d.]{2,12}Z");
     // Smaller numbers are spreadsheet serial dates or yyyymmdd more often than times before 1973.
     private static final double MIN_EPOCH_SECONDS = 1e8;
     private static final double MIN_EPOCH_MS = 1e11;
@@ -75,6 +77,10 @@ final class TimeParser {
 
     private long parseDateTime(Column column, String text) throws BadValueException {
         try {
+            if (pattern == null && UTC_INSTANT.matcher(text).matches()) {
+                // The form that export writes. The general formatter copies its state at each optional section.
+                return Instant.parse(text).toEpochMilli();
+            }
             TemporalAccessor parsed = formatter.parse(text);
             var localTime = LocalDateTime.of(LocalDate.from(parsed), LocalTime.from(parsed));
             ZoneId zone = parsed.query(TemporalQueries.zone());

@@ -43,7 +43,7 @@ final class SecureNodeIT {
                     .contains("UNAUTHENTICATED", "--token-file");
             assertThat(runCommand(distribution, "status --timeout 5" + untrusting)
                             .stderr())
-                    .contains("TLS");
+                    .contains("TLS certificate is not trusted");
             assertThat(node.getHandle().children()).isEmpty();
         }
         Program.Result unreachable = runCommand(distribution, "status --timeout 2" + untrusting);
