@@ -85,6 +85,15 @@
           </importPaths>
         </configuration>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <environmentVariables>
+            <!-- The tests' nodes live for seconds, which the optimizing compiler would mostly spend compiling. -->
+            <SKYLINE_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</SKYLINE_JAVA_OPTS>
+          </environmentVariables>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>
