@@ -30,7 +30,7 @@ public final class Zone {
     private static final int MAX_BLOCKED_ROUND_COUNT = 6;
 
     private static final int SUSPENDED_CUT_COUNT = 100;
-    private static final int MAX_OFFERS_PER_CUT = 1_000;
+    private static final int MAX_OFFERS_PER_CUT = 4_000;
 
     /** Carries a zone's messages to the partitions. */
     public interface Upstream {
@@ -130,6 +130,11 @@ public final class Zone {
 
     public boolean isConsistent() {
         return isConsistent;
+    }
+
+    /** Returns whether the zone has a cut, and has offered filters for most of the pruned trucks in its snapshots. */
+    public boolean isSettled() {
+        return isConsistent && (prunedSlots.size() < MAX_OFFERS_PER_CUT || suspendedCutCount > 0);
     }
 
     /** Sends the whole answer to {@code sink}. The zone must be consistent, and its tile must contain the pickup. */

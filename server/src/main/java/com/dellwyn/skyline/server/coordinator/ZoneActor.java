@@ -72,6 +72,7 @@ final class ZoneActor implements Zone.Upstream {
 
     private volatile ZoneLoad load;
     private volatile boolean hasFailed;
+    private volatile boolean hasSettled;
 
     ZoneActor(ZoneKey key, int partitionCount, PartitionLinks links, Executor enginePool, MeterRegistry registry) {
         this.key = key;
@@ -95,6 +96,11 @@ final class ZoneActor implements Zone.Upstream {
     /** Returns whether a task threw. The zone's state is then unknown, so it publishes nothing more. */
     boolean hasFailed() {
         return hasFailed;
+    }
+
+    /** Returns whether the zone has passed the peak of memory that its snapshots cause. */
+    boolean hasSettled() {
+        return hasSettled;
     }
 
     void receiveBatch(CandidateBatch batch) {
@@ -184,6 +190,9 @@ final class ZoneActor implements Zone.Upstream {
         }
         runExplanations();
         updateLoad();
+        if (zone.isSettled()) {
+            hasSettled = true;
+        }
     }
 
     private void runExplanations() {

@@ -4,9 +4,12 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -24,6 +27,10 @@ final class ZoneRegistry {
     /** Equipment names are free text, so their zones cannot stay warm for ever. */
     private static final long EQUIPMENT_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(10);
 
+    /** A zone of a national fleet takes about 300 MB more while it loads than afterwards. */
+    private static final long MAX_LOADING_ZONE_COUNT =
+            Math.max(2, Runtime.getRuntime().maxMemory() / (1L << 30));
+
     private final int nodeId;
     private final Supplier<ClusterView> views;
     private final PartitionLinks links;
@@ -31,6 +38,9 @@ final class ZoneRegistry {
     private final ScheduledExecutorService timer;
     private final MeterRegistry registry;
     private final Map<ZoneKey, Entry> entries = new HashMap<>();
+
+    private final Queue<ZoneActor> waitingZones = new ArrayDeque<>();
+    private final List<ZoneActor> loadingZones = new ArrayList<>();
 
     private static final class Entry {
         final ZoneActor actor;
@@ -85,10 +95,21 @@ final class ZoneRegistry {
             boolean stops = entry.actor.hasFailed() || isExpired(entry, view);
             if (stops) {
                 entry.ticks.cancel(false);
+                waitingZones.remove(entry.actor);
+                loadingZones.remove(entry.actor);
                 links.unsubscribe(entry.actor);
             }
             return stops;
         });
+        subscribeWaitingZones();
+    }
+
+    private void subscribeWaitingZones() {
+        loadingZones.removeIf(ZoneActor::hasSettled);
+        while (loadingZones.size() < MAX_LOADING_ZONE_COUNT && !waitingZones.isEmpty()) {
+            loadingZones.add(waitingZones.remove());
+            links.subscribe(loadingZones.getLast());
+        }
     }
 
     private boolean isExpired(Entry entry, ClusterView view) {
@@ -100,7 +121,8 @@ final class ZoneRegistry {
 
     private Entry startZone(ZoneKey key) {
         ZoneActor actor = new ZoneActor(key, views.get().getPartitionCount(), links, enginePool, registry);
-        links.subscribe(actor);
+        waitingZones.add(actor);
+        subscribeWaitingZones();
         long phaseMs = ThreadLocalRandom.current().nextLong(TICK_MS);
         return new Entry(actor, timer.scheduleAtFixedRate(actor::requestTick, phaseMs, TICK_MS, TimeUnit.MILLISECONDS));
     }
