@@ -22,6 +22,8 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     private static final float MAX_SLACK = (float) (Integer.getInteger("slack", 2_000) * Direction.METRE);
     private static final float MIN_SEARCH_RADIUS = (float) (300 * Direction.METRE);
     private static final float RADIUS_GROWTH = Integer.getInteger("growth", 3);
+    private static final int FEW_DOMINATORS = Integer.getInteger("few", 4);
+    private static final int ENOUGH_DOMINATORS = Integer.getInteger("enough", 100);
     private static final int RIVAL_SIZE = 5;
 
     private final Scope scope;
@@ -37,6 +39,7 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     private float[] rivals = new float[64 * RIVAL_SIZE];
 
     private int rivalsSize;
+    private int visitedCount;
     private int ownSlot;
     private float ownRadius;
     private int openSectors;
@@ -59,11 +62,25 @@ final class CertificateBuilder implements TruckIndex.Visitor {
         long criteria = TruckRecord.getCriteria(truck);
         float searchedRadius = -1;
         float radius = Math.max(expectedRadius, MIN_SEARCH_RADIUS);
-        for (; searchedRadius < computeNeededRadius(); radius *= RADIUS_GROWTH) {
+        if (scope instanceof Scope.Inside(Area area)) {
+            // Nearly all trucks of a zone's fleet that can matter to a distant truck lie toward the zone.
+            radius = Math.max(
+                    radius,
+                    3 * (float) (area.getCentre().computeChord(ball.x(), ball.y(), ball.z()) - area.getRadius()));
+        }
+        visitedCount = 0;
+        while (searchedRadius < computeNeededRadius()) {
             radius = Math.min(radius, computeNeededRadius());
             index.searchDominators(criteria, ball.withRadius(radius), searchedRadius, this);
             searchedRadius = radius;
+            radius *= visitedCount < FEW_DOMINATORS ? RADIUS_GROWTH * RADIUS_GROWTH : RADIUS_GROWTH;
+            if (scope instanceof Scope.Everywhere
+                    && visitedCount > ENOUGH_DOMINATORS
+                    && searchedRadius > 4 * MIN_PARTITION_REACH) {
+                break;
+            }
         }
+        computeNeededRadius();
         result.reset(reusable, criteria, ball, margin, markKeptRivals());
         for (int closed = guardedSectors & ~openSectors; closed != 0; closed &= closed - 1) {
             int sector = Integer.numberOfTrailingZeros(closed);
@@ -90,6 +107,7 @@ final class CertificateBuilder implements TruckIndex.Visitor {
 
     @Override
     public boolean visitDominator(int slot, long criteria, float x, float y, float z, float radius) {
+        visitedCount++;
         addDominator(slot, x, y, z, radius);
         return openSectors != 0;
     }

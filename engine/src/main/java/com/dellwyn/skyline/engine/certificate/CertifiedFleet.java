@@ -23,7 +23,9 @@ public final class CertifiedFleet {
     private static final int MAX_SLOT_COUNT = 1 << 24;
 
     private static final float[] NO_CERTIFICATE = {0};
+    private static final float SEARCH_RADIUS_FACTOR = Float.parseFloat(System.getProperty("guess", "1.5"));
     private static final int PREFETCH_COUNT = 32;
+    private static final int FLOATS_PER_CACHE_LINE = 16;
 
     /** Observes a batch. The certificates are valid only during the call, and null where the truck is absent. */
     public interface Listener {
@@ -59,10 +61,11 @@ public final class CertifiedFleet {
     private TruckIndex index = new TruckIndex(trucks, 0, null);
     private int truckCount;
 
+    /** A typical influence among recent builds, as the first search radius of a new truck. */
+    private float lastInfluence;
+
     /** Keeps the compiler from removing the prefetching reads. */
     int prefetchedSum;
-
-    public long nBuild, nHits, nEvents, nChanges, nIndex;
 
     public CertifiedFleet(Scope scope) {
         listsAllRivals = scope instanceof Scope.Inside;
@@ -97,6 +100,10 @@ public final class CertifiedFleet {
      * loop, so that their cache misses overlap: on a large heap, one miss costs as much as 20 overlapping ones.
      */
     public void prefetchCertificates(IntArrayList slots, int position) {
+        prefetchCertificateEnds(slots, position, 6);
+    }
+
+    private void prefetchCertificateEnds(IntArrayList slots, int position, int lineCount) {
         if (position % PREFETCH_COUNT == 0) {
             int[] elements = slots.elements();
             int end = Math.min(slots.size(), position + PREFETCH_COUNT);
@@ -106,9 +113,8 @@ public final class CertifiedFleet {
             }
             for (int next = position; next < end; next++) {
                 float[] data = certificates[elements[next]];
-                int last = data.length - 1;
-                for (int offset = 15; offset < 96; offset += 16) {
-                    sum += Float.floatToRawIntBits(data[Math.min(offset, last)]);
+                for (int line = 0; line < lineCount; line++) {
+                    sum += Float.floatToRawIntBits(data[Math.max(0, data.length - 1 - line * FLOATS_PER_CACHE_LINE)]);
                 }
             }
             prefetchedSum = sum;
@@ -150,7 +156,6 @@ public final class CertifiedFleet {
         if (!unindexedSlots.isEmpty()) {
             if (index.isDegradedBy(unindexedSlots.size(), truckCount)) {
                 index = new TruckIndex(trucks, truckCount, index);
-                nIndex++;
             } else {
                 for (int position = 0; position < unindexedSlots.size(); position++) {
                     int slot = unindexedSlots.getInt(position);
@@ -189,7 +194,6 @@ public final class CertifiedFleet {
             }
         }
         listener.onBatchComplete();
-        nChanges += changedSlots.size();
         for (int position = 0; position < changedSlots.size(); position++) {
             previousTrucks[changedSlots.getInt(position)] = null;
         }
@@ -215,21 +219,16 @@ public final class CertifiedFleet {
     }
 
     private void buildCertificate(int slot, byte[] truck, float previousInfluence) {
-        nBuild++;
         builder.build(
                 index,
                 slot,
                 truck,
-                GUESS * (previousInfluence > 0 ? previousInfluence : lastInfluence / 2),
+                SEARCH_RADIUS_FACTOR * (previousInfluence > 0 ? previousInfluence : lastInfluence / 2),
                 certificates[slot],
                 after);
         storeCertificate(slot);
         lastInfluence = Math.min(after.getInfluence(), 2 * lastInfluence + Ball.MARGIN);
     }
-
-    float lastInfluence;
-
-    static final float GUESS = Float.parseFloat(System.getProperty("guess", "1.5"));
 
     private void storeCertificate(int slot) {
         if (certificates[slot] != after.getData()) {
@@ -252,9 +251,9 @@ public final class CertifiedFleet {
         long criteria = Criteria.selectBest(TruckRecord.getCriteria(first), TruckRecord.getCriteria(last));
         hits.clear();
         index.collectInfluenced(criteria, lastBall.withRadius(radius + Ball.MARGIN), hits);
-        nHits += hits.size();
         for (int position = 0; position < hits.size(); position++) {
-            prefetchCertificates(hits, position);
+            // The test needs only the header, and the slots and bounds at the end.
+            prefetchCertificateEnds(hits, position, 3);
             int slot = hits.getInt(position);
             if (!isChanged.get(slot) && isAffected(slot, rivalSlot, rival != null && listsAllRivals, lastBall)) {
                 if (firstEventLinks[slot] == 0) {
@@ -263,7 +262,6 @@ public final class CertifiedFleet {
                 eventLinks.add(rivalSlot);
                 eventLinks.add(firstEventLinks[slot]);
                 firstEventLinks[slot] = eventLinks.size();
-                nEvents++;
             }
         }
     }

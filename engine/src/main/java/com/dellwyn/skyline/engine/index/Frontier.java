@@ -33,12 +33,25 @@ final class Frontier {
         dropEmptyBlocks();
     }
 
-    /** Narrows the masks to the lanes whose ball in {@code radiusColumn} meets {@code ball}, or to the others. */
-    void keepOverlapping(Level level, int radiusColumn, Ball ball, boolean isInverted) {
-        int inversion = isInverted ? -1 : 0;
+    /** Narrows the masks to the summaries whose ball in {@code radiusField} meets {@code ball}. */
+    void keepOverlappingSummaries(Level level, int radiusField, Ball ball) {
         for (int position = 0; position < size; position++) {
-            masks[position] &= level.matchOverlap(blocks[position], radiusColumn, ball) ^ inversion;
+            masks[position] &= level.matchOverlap(blocks[position], radiusField, ball);
         }
+    }
+
+    /** Below the leaves, keeps the trucks whose ball in {@code radiusField} meets {@code ball}, or the others. */
+    void keepOverlappingTrucks(Level leaves, int radiusField, Ball ball, boolean isInverted) {
+        int inversion = isInverted ? 1 : 0;
+        int keptCount = 0;
+        for (int position = 0; position < size; position++) {
+            masks[position] = leaves.countOverlap(blocks[position], radiusField, ball) ^ inversion;
+        }
+        for (int position = 0; position < size; position++) {
+            blocks[keptCount] = blocks[position];
+            keptCount += masks[position];
+        }
+        size = keptCount;
     }
 
     /** Replaces the blocks with their matching items, which are the blocks of the level below. */
@@ -61,14 +74,6 @@ final class Frontier {
         if (masks.length < size) {
             masks = new int[blocks.length];
         }
-    }
-
-    /** Returns a reused array that starts with the value of each item. */
-    int[] mapItems(int[] valuesByItem) {
-        for (int position = 0; position < size; position++) {
-            masks[position] = valuesByItem[blocks[position]];
-        }
-        return masks;
     }
 
     private void dropEmptyBlocks() {

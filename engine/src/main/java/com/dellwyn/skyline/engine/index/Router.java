@@ -7,8 +7,8 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A k-d tree that assigns trucks to the leaves of a {@link TruckIndex}. It splits by a static criterion and by a
- * coordinate in turn, because trucks with few dominators are found fastest by criteria and the others by position.
+ * A k-d tree that assigns trucks to the leaves of a {@link TruckIndex}. It splits twice by a static criterion, then
+ * once by a coordinate, because trucks with few dominators are found fastest by criteria and the others by position.
  * Splits fall on powers of two, so that each aligned run of 32 leaves is a subtree. The slot breaks ties.
  */
 final class Router {
@@ -105,7 +105,7 @@ final class Router {
             }
             int middleLeaf = findMiddle(firstLeaf, endLeaf);
             int middle = from + (int) ((long) (to - from) * (middleLeaf - firstLeaf) / (endLeaf - firstLeaf));
-            boolean byCriteria = (PATTERN >> Integer.numberOfTrailingZeros(middleLeaf) & 1) == 1;
+            boolean byCriteria = Integer.numberOfTrailingZeros(middleLeaf) % 3 != 0;
             int dimension = selectDimension(byCriteria ? 0 : Criteria.COUNT, from, to);
             int[] column = values[dimension];
             for (int index = from; index < to; index++) {
@@ -145,6 +145,4 @@ final class Router {
             return sum / count;
         }
     }
-
-    private static final int PATTERN = Integer.parseInt(System.getProperty("pattern", "110110110110110110110"), 2);
 }

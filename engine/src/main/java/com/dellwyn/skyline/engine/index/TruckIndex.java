@@ -32,11 +32,10 @@ public final class TruckIndex {
     }
 
     private final Frontier frontier = new Frontier();
-    public static long nBlocks, nLeaves, nItems, nSearch;
     private final Level[] levels;
     private final Level leaves;
     private final Router router;
-    private final int[] slots;
+    private final int capacity;
 
     /** By slot, one more than its item in the leaves, or 0. */
     private int[] items;
@@ -55,7 +54,7 @@ public final class TruckIndex {
         }
         levels = newLevels.toArray(Level[]::new);
         leaves = levels[0];
-        slots = new int[leafCount * WIDTH];
+        capacity = leafCount * WIDTH;
         items = new int[trucks.length];
         router = new Router(leafCount);
         router.build(trucks, truckCount, (slot, leaf) -> items[slot] = occupyItem(slot, leaf) + 1);
@@ -76,10 +75,10 @@ public final class TruckIndex {
     /** Returns whether {@code changeCount} calls of {@link #put} would leave this index too full or too loose. */
     public boolean isDegradedBy(int changeCount, int newTruckCount) {
         return 4 * changeCount > truckCount + 2 * WIDTH
-                || Math.max(truckCount, newTruckCount) + changeCount / 2 > slots.length * 15L / 16
-                || truckCount + changeCount > slots.length
+                || Math.max(truckCount, newTruckCount) + changeCount / 2 > capacity * 15L / 16
+                || truckCount + changeCount > capacity
                 || 16 * misplacedCount > truckCount + WIDTH
-                || 4 * newTruckCount + WIDTH < slots.length;
+                || 4 * newTruckCount + WIDTH < capacity;
     }
 
     /** Inserts, replaces or, if {@code truck} is null, removes a truck. Its influence restarts at 0. */
@@ -111,9 +110,9 @@ public final class TruckIndex {
 
     /** Adds all slots, in an order in which neighbours have similar searches. */
     public void collectAll(IntArrayList result) {
-        for (int item = 0; item < slots.length; item++) {
+        for (int item = 0; item < capacity; item++) {
             if ((leaves.occupied[item / WIDTH] & 1 << item) != 0) {
-                result.add(slots[item]);
+                result.add(getSlot(item));
             }
         }
     }
@@ -132,24 +131,14 @@ public final class TruckIndex {
      * the smaller {@code skippedRadius} visits. A negative {@code skippedRadius} skips none.
      */
     public void searchDominators(long criteria, Ball ball, float skippedRadius, Visitor visitor) {
-        frontier.reset();
-        nSearch++;
-        for (int depth = levels.length - 1; depth >= 0; depth--) {
-            if (depth == 0) nLeaves += frontier.size;
-            else nBlocks += frontier.size;
-            frontier.keepNoWorse(levels[depth], criteria);
-            frontier.keepOverlapping(levels[depth], CLOUD, ball, false);
-            if (depth == 0 && skippedRadius >= 0) {
-                frontier.keepOverlapping(leaves, CLOUD, ball.withRadius(skippedRadius), true);
-            }
-            frontier.descend();
+        descend(criteria, true, CLOUD, ball);
+        if (skippedRadius >= 0) {
+            frontier.keepOverlappingTrucks(leaves, CLOUD, ball.withRadius(skippedRadius), true);
         }
-        nItems += frontier.size;
-        int[] foundSlots = frontier.mapItems(slots);
         for (int position = 0; position < frontier.size; position++) {
             int item = frontier.blocks[position];
             if (!visitor.visitDominator(
-                    foundSlots[position],
+                    getSlot(item),
                     leaves.best[item],
                     leaves.get(item, X),
                     leaves.get(item, Y),
@@ -162,18 +151,32 @@ public final class TruckIndex {
 
     /** Adds the slots of the trucks no better than {@code criteria} whose influence meets {@code ball}. */
     public void collectInfluenced(long criteria, Ball ball, IntArrayList result) {
-        frontier.reset();
-        for (int depth = levels.length - 1; depth >= 0; depth--) {
-            if (depth == 0) nRev += frontier.size;
-            frontier.keepNoBetter(levels[depth], criteria);
-            frontier.keepOverlapping(levels[depth], INFLUENCE, ball, false);
-            frontier.descend();
+        descend(criteria, false, INFLUENCE, ball);
+        for (int position = 0; position < frontier.size; position++) {
+            result.add(getSlot(frontier.blocks[position]));
         }
-        nRevS++;
-        result.addElements(result.size(), frontier.mapItems(slots), 0, frontier.size);
     }
 
-    public static long nRev, nRevS;
+    /** Leaves in the frontier the trucks on one side of {@code criteria} whose ball in the field meets {@code ball}. */
+    private void descend(long criteria, boolean findsDominators, int radiusField, Ball ball) {
+        frontier.reset();
+        for (int depth = levels.length - 1; depth >= 0; depth--) {
+            if (findsDominators) {
+                frontier.keepNoWorse(levels[depth], criteria);
+            } else {
+                frontier.keepNoBetter(levels[depth], criteria);
+            }
+            if (depth > 0) {
+                frontier.keepOverlappingSummaries(levels[depth], radiusField, ball);
+            }
+            frontier.descend();
+        }
+        frontier.keepOverlappingTrucks(leaves, radiusField, ball, false);
+    }
+
+    private int getSlot(int item) {
+        return (int) leaves.get(item, Level.SLOT);
+    }
 
     private boolean containsSlot(int slot) {
         return slot < items.length && items[slot] != 0;
@@ -192,7 +195,7 @@ public final class TruckIndex {
     private int occupyItem(int slot, int leaf) {
         int item = leaf * WIDTH + Integer.numberOfTrailingZeros(~leaves.occupied[leaf]);
         leaves.occupied[leaf] |= 1 << item;
-        slots[item] = slot;
+        leaves.set(item, Level.SLOT, (float) slot);
         truckCount++;
         return item;
     }
@@ -230,10 +233,10 @@ public final class TruckIndex {
         parents.best[parent] = Criteria.selectBest(parents.best[parent], children.best[child]);
         parents.worst[parent] = Criteria.selectWorst(parents.worst[parent], children.worst[child]);
         float chord = parents.computeChord(parent, x, y, z);
-        for (int column = CLOUD; column <= INFLUENCE; column += WIDTH) {
-            float radius = (chord + children.get(child, column)) * ROUNDING_FACTOR;
-            if (radius > parents.get(parent, column)) {
-                parents.set(parent, column, radius);
+        for (int field = CLOUD; field <= INFLUENCE; field++) {
+            float radius = (chord + children.get(child, field)) * ROUNDING_FACTOR;
+            if (radius > parents.get(parent, field)) {
+                parents.set(parent, field, radius);
             }
         }
     }
@@ -267,11 +270,11 @@ public final class TruckIndex {
         }
     }
 
-    private static float findMidrange(Level level, int block, int column) {
+    private static float findMidrange(Level level, int block, int field) {
         float minimum = 1;
         float maximum = -1;
         for (int mask = level.occupied[block]; mask != 0; mask &= mask - 1) {
-            float value = level.get(block * WIDTH + Integer.numberOfTrailingZeros(mask), column);
+            float value = level.get(block * WIDTH + Integer.numberOfTrailingZeros(mask), field);
             minimum = Math.min(minimum, value);
             maximum = Math.max(maximum, value);
         }

@@ -25,7 +25,6 @@ final class AnswerTracker {
     private final List<Query> queries = new ArrayList<>();
     private final ChangeLog changes = new ChangeLog();
     private @Nullable TileTree tiles;
-    public long nTiles;
 
     // The comparison in progress.
     private int slot;
@@ -86,7 +85,6 @@ final class AnswerTracker {
     }
 
     private void compareBlock(TileTree tree, int block) {
-        nTiles++;
         int reachedBefore = before == null ? 0 : before.projectTiles(tree.balls, block * FLOAT_COUNT);
         int lanes = tree.usedLanes[block];
         if (events != null && before != null) {

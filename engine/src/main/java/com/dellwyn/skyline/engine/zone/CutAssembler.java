@@ -22,6 +22,7 @@ final class CutAssembler {
     private final @Nullable StreamId[] streams;
     private final long[] blockedBytes;
     private final long[] cut;
+    private int includedCount;
 
     CutAssembler(int partitionCount) {
         queues = IntStream.range(0, partitionCount)
@@ -39,7 +40,7 @@ final class CutAssembler {
 
     /** Returns whether every partition is in the cut. */
     boolean isComplete() {
-        return Arrays.stream(cut).noneMatch(sequence -> sequence == NO_SNAPSHOT);
+        return includedCount == cut.length;
     }
 
     /** Queues a batch, unless it is from a superseded stream. Returns false if its stream must be started again. */
@@ -87,6 +88,7 @@ final class CutAssembler {
             List<CandidateBatch> released = queues.get(partition).subList(0, counts[partition]);
             for (CandidateBatch batch : released) {
                 consumer.accept(batch);
+                includedCount += cut[partition] == NO_SNAPSHOT ? 1 : 0;
                 cut[partition] = batch.sequence();
                 blockedBytes[partition] -= batch.isSnapshot() ? 0 : measureBatch(batch);
                 hasReleased = true;

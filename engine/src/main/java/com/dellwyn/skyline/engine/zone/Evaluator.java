@@ -19,7 +19,6 @@ final class Evaluator {
     private final CertifiedFleet fleet;
     private final Probability probability = new Probability();
     private final IntArrayList rivalSlots = new IntArrayList();
-    public long nEval, nRivals;
 
     Evaluator(CertifiedFleet fleet) {
         this.fleet = fleet;
@@ -39,7 +38,6 @@ final class Evaluator {
         if (verdict == Verdict.CERTAIN && parameters.maxSquaredChord() == Long.MAX_VALUE) {
             return 1;
         }
-        nEval++;
         rivalSlots.clear();
         if (verdict == Verdict.UNDECIDED) {
             Direction pickup = parameters.pickup().toDirection();
@@ -50,7 +48,6 @@ final class Evaluator {
         probability.reset(getTruck(slot, isPrevious), parameters.pickup(), parameters.maxSquaredChord());
         double value = probability.getValue();
         for (int position = 0; position < rivalSlots.size() && value >= parameters.getCutoff(); position++) {
-            nRivals++;
             probability.addRival(getTruck(rivalSlots.getInt(position), isPrevious));
             value = probability.getValue();
         }

@@ -21,8 +21,6 @@ final class PickupScanner {
     /** By position in slots, the verdict before and then the verdict after. */
     private final List<Verdict> verdicts = new ArrayList<>();
 
-    public long nReaching;
-
     PickupScanner(CertifiedFleet fleet, VerdictMap verdictMap, Evaluator evaluator) {
         this.verdictMap = verdictMap;
         this.fleet = fleet;
@@ -60,7 +58,6 @@ final class PickupScanner {
         slots.clear();
         verdicts.clear();
         verdictMap.collectUndecided(fromTile, from, toTile, to, slots);
-        nReaching += slots.size();
         int keptCount = 0;
         for (int position = 0; position < slots.size(); position++) {
             fleet.prefetchCertificates(slots, position);

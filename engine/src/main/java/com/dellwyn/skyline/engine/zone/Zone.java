@@ -43,7 +43,7 @@ public final class Zone {
 
     private final Upstream upstream;
     private final int reserveDepth;
-    public final CertifiedFleet fleet;
+    private final CertifiedFleet fleet;
     private final CutAssembler assembler;
     private final CandidateStore store;
     private final SupportFinder finder;
@@ -52,7 +52,7 @@ public final class Zone {
     private final AnswerTracker tracker;
     private final VerdictMap verdictMap;
     private final PickupScanner scanner;
-    private final Evaluator evaluator;
+
     private final CertifiedFleet.Listener listener = new CertificateListener();
     private final IntLinkedOpenHashSet prunedSlots = new IntLinkedOpenHashSet();
     private final BitSet advancedPartitions = new BitSet();
@@ -78,7 +78,7 @@ public final class Zone {
                 origin -> getMirror(origin).feedback.addEmpty((int) origin));
         store = new CandidateStore(fleet, filters::onTruckChanged);
         Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters));
-        evaluator = new Evaluator(fleet);
+        Evaluator evaluator = new Evaluator(fleet);
         tracker = new AnswerTracker(fleet, evaluator);
         verdictMap = new VerdictMap(tile, fleet);
         scanner = new PickupScanner(fleet, verdictMap, evaluator);
@@ -180,20 +180,6 @@ public final class Zone {
     /** Returns how often a cut had to wait for the retraction of a filter. */
     public long getRefetchCount() {
         return refetchCount;
-    }
-
-    public long[] stats() {
-        return new long[] {
-            fleet.nChanges,
-            fleet.nBuild,
-            fleet.nHits,
-            fleet.nEvents,
-            fleet.nIndex,
-            tracker.nTiles,
-            evaluator.nEval,
-            evaluator.nRivals,
-            scanner.nReaching
-        };
     }
 
     private void requireConsistent() {

@@ -19,6 +19,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -45,6 +47,7 @@ final class ZoneActor implements Zone.Upstream {
      */
     private static final int RESERVE_DEPTH = Integer.getInteger("skyline.reserveDepth", Zone.DEFAULT_RESERVE_DEPTH);
 
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long LOAD_WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int PICKUP_SAMPLE_COUNT = 32;
@@ -155,7 +158,8 @@ final class ZoneActor implements Zone.Upstream {
 
     private void submit(Timer timer, Runnable task) {
         executor.execute(() -> {
-            long startNs = System.nanoTime();
+            // CPU time, because on an overloaded machine wall time would make every zone look hot.
+            long startNs = THREADS.getCurrentThreadCpuTime();
             try {
                 if (!hasFailed) {
                     task.run();
@@ -164,8 +168,8 @@ final class ZoneActor implements Zone.Upstream {
                 hasFailed = true;
                 LOG.error("Zone {} failed and will be rebuilt", key, e);
             }
-            long elapsedNs = System.nanoTime() - startNs;
-            busyNs += elapsedNs;
+            long elapsedNs = THREADS.getCurrentThreadCpuTime() - startNs;
+            busyNs += hasSettled ? elapsedNs : 0;
             timer.record(elapsedNs, TimeUnit.NANOSECONDS);
         });
     }
