@@ -14,6 +14,8 @@ A log entry costs far more than an update: in the design study, Ratis took 4 cor
 
 **Answer lookups from the leader's memory.** Lookups first went through the log. With a cold cache nearly every request then took two paced commits. A grant is safe however old it is, so only a missing entry needs the log.
 
+**Screen every batch.** Redirects were expected to be rare, and stayed in the log. But a request is as slow as its slowest update, and after a bulk load the region map is redrawn: the benchmark's acknowledgement p50 was 23 ms at scale 0.03, without migration, and 76 to 78 ms at scale 0.1, about three paced commits. An fsync took about 1 ms. The leader now withdraws every operation that would change nothing, and answers it at once. The gateway acts on that only if it has not resent the batch, because another attempt could execute the operation. Skipping the delays for redirected updates was rejected on an estimate of five times as many entries during a migration.
+
 ## Measurements
 
 Three nodes and three gateways in one process over loopback with fsync, without the engine; 40 partitions, 2,000,000 trucks, uniform open-loop load of 60,000 updates/s in requests of 50; 15 s per figure. The machine was a shared 32-core AMD EPYC with a load average of 20 to 33. The harness was a throwaway, and the versions were not alternated.

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
+import com.dellwyn.skyline.server.partition.state.Screenings;
 import com.dellwyn.skyline.server.proto.partition.BatchReplies;
 import com.dellwyn.skyline.server.proto.partition.Capture;
 import com.dellwyn.skyline.server.proto.partition.CaptureRequest;
@@ -27,6 +28,7 @@ import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckRequest;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckResponse;
+import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.StepRequest;
 import com.dellwyn.skyline.server.proto.partition.StepResponse;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
@@ -40,7 +42,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
@@ -77,25 +78,22 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
         }
         ReplyStream replies =
                 new ReplyStream((ServerCallStreamObserver<BatchReplies>) observer, request.getBatchesCount(), executor);
-        List<CompletableFuture<Void>> lookups = new ArrayList<>();
+        List<CompletableFuture<Void>> screenings = new ArrayList<>();
         for (UpdateBatch batch : request.getBatchesList()) {
             HostedPartition hosted = partitions.get(batch.getPartition());
             if (hosted == null || hosted.getLeaderTerm() == HostedPartition.NOT_LEADER) {
                 replies.addReply(ReplyStream.createFailure(
                         batch,
                         HostedPartition.createNotLeader(batch.getPartition()).getStatus()));
-            } else if (batch.getOperationsList().stream().allMatch(operation -> operation.getUpdatesCount() == 0)) {
-                lookups.add(answerLookups(hosted, batch, replies));
             } else {
-                batcher.submitBatch(hosted, batch, replies::addReply);
+                screenings.add(screenAndSubmit(hosted, batch, replies));
             }
         }
-        // Lookups and rejections do not wait for the commits of the call's other batches.
+        // Redirects and rejections do not wait for the commits of the call's other operations.
         Tasks.observeFuture(
-                CompletableFuture.allOf(lookups.toArray(new CompletableFuture<?>[0])),
+                CompletableFuture.allOf(screenings.toArray(new CompletableFuture<?>[0])),
                 _ -> replies.sendHeldReplies(),
                 _ -> {});
-        batcher.requestFlush();
     }
 
     @Override
@@ -203,17 +201,19 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
         observer.onCompleted();
     }
 
-    private CompletableFuture<Void> answerLookups(HostedPartition hosted, UpdateBatch batch, ReplyStream replies) {
-        return hosted.readLocal(state -> state.answerLookups(batch))
-                .exceptionally(_ -> Optional.empty())
-                .thenAccept(result -> {
-                    if (result.isPresent()) {
-                        replies.addReply(ReplyStream.createSuccess(batch, result.get()));
-                    } else {
-                        batcher.submitBatch(hosted, batch, replies::addReply);
-                        batcher.requestFlush();
-                    }
-                });
+    private CompletableFuture<Void> screenAndSubmit(HostedPartition hosted, UpdateBatch batch, ReplyStream replies) {
+        CompletableFuture<Screening> screened = batch.getResent()
+                ? CompletableFuture.completedFuture(Screening.getDefaultInstance())
+                : hosted.readLocal(state -> state.screenBatch(batch))
+                        .exceptionally(_ -> Screening.getDefaultInstance());
+        return screened.thenAccept(screening -> {
+            if (screening.getOperationIndicesCount() > 0) {
+                replies.addScreening(batch, screening);
+            }
+            if (!Screenings.withdrawsAll(batch, screening)) {
+                batcher.submitBatch(hosted, Screenings.withdrawOperations(batch, screening), replies::addReply);
+            }
+        });
     }
 
     private HostedPartition getPartition(int partition) {

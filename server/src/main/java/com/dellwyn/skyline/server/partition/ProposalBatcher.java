@@ -46,7 +46,7 @@ final class ProposalBatcher {
         pacer = new Pacer(executor, MAX_FLUSH_DELAY, this::flushQueue);
     }
 
-    /** Queues {@code batch} until the flush that follows {@link #requestFlush}. {@code callback} must not block. */
+    /** Queues {@code batch} until the next flush. {@code callback} must not block. */
     void submitBatch(HostedPartition target, UpdateBatch batch, Consumer<BatchReply> callback) {
         AtomicLong pendingBytes = pendingBytesByPartition.computeIfAbsent(batch.getPartition(), _ -> new AtomicLong());
         if (pendingBytes.get() > MAX_PENDING_BYTES) {
@@ -66,9 +66,6 @@ final class ProposalBatcher {
             pendingBytes.addAndGet(-batch.getSerializedSize());
             callback.accept(reply);
         }));
-    }
-
-    void requestFlush() {
         pacer.requestFlush();
     }
 

@@ -1,9 +1,11 @@
 package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.partition.state.Screenings;
 import com.dellwyn.skyline.server.proto.partition.BatchReplies;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
+import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -13,7 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 
-/** Sends the replies of one call in one message, unless a partition is slow: then each is sent when it is ready. */
+/** Sends the final replies of one call in one message, unless a partition is slow: then each is sent when it is ready. */
 final class ReplyStream {
     private static final Duration MAX_HOLD = Duration.ofMillis(50);
 
@@ -40,6 +42,15 @@ final class ReplyStream {
             observer.onCompleted();
         } else if (!isHolding) {
             sendHeldReplies();
+        }
+    }
+
+    synchronized void addScreening(UpdateBatch batch, Screening screening) {
+        BatchReply reply = createReply(batch).setScreening(screening).build();
+        if (Screenings.withdrawsAll(batch, screening)) {
+            addReply(reply);
+        } else {
+            heldReplies.addReplies(reply);
         }
     }
 

@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.RowRange;
 import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.partition.state.Screenings;
 import com.dellwyn.skyline.server.partition.state.Snapshots;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.Adopt;
@@ -19,6 +20,8 @@ import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Freeze;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
+import com.dellwyn.skyline.server.proto.partition.Outcome;
+import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
@@ -58,6 +61,26 @@ class PartitionStateTest {
                 .isEmpty();
         assertThat(Rows.getVersion(partition.frames.getLast().changes().get(ID)))
                 .isEqualTo(2);
+    }
+
+    @Test
+    void screeningWithdrawsOnlyTheOperationsThatWouldChangeNothing() {
+        partition.createTruck(ID, 0);
+        Operation.Builder unknown = Operation.newBuilder().setTruckId(ByteString.copyFromUtf8("T2"));
+        UpdateBatch batch = createUnstampedBatch(1, 1)
+                .addOperations(
+                        unknown.clone().addUpdates(FieldUpdate.newBuilder().setPrice(1)))
+                .addOperations(Operation.newBuilder().setTruckId(ID))
+                .addOperations(unknown)
+                .build();
+
+        Screening screening = partition.state.screenBatch(batch);
+        BatchResult result = partition.executeBatch(Screenings.withdrawOperations(batch, screening).toBuilder());
+
+        assertThat(screening.getResult().getOutcomesList()).containsExactly(Outcome.NOT_OWNER, Outcome.REDIRECTED);
+        assertThat(result.getOutcomesList())
+                .containsExactly(Outcome.APPLIED, Outcome.WITHDRAWN, Outcome.WITHDRAWN, Outcome.NOT_REGISTERED);
+        assertThat(partition.executeBatch(batch.toBuilder().setResent(true))).isEqualTo(result);
     }
 
     @Test

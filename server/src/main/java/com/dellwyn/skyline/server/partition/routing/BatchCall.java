@@ -44,7 +44,10 @@ final class BatchCall implements StreamObserver<BatchReplies> {
         batch.nodeId = nodeId;
         batch.attemptNanos = nowNanos;
         batch.openAttemptCount++;
-        request.addBatches(batch.message);
+        request.addBatches(
+                ++batch.attemptCount == 1
+                        ? batch.message
+                        : batch.message.toBuilder().setResent(true).build());
         unansweredBatches.put(new BatchKey(batch.message.getPartition(), batch.message.getNumber()), batch);
     }
 
@@ -56,7 +59,8 @@ final class BatchCall implements StreamObserver<BatchReplies> {
     public void onNext(BatchReplies replies) {
         Tasks.scheduleTask(executor, 0, () -> {
             for (BatchReply reply : replies.getRepliesList()) {
-                PendingBatch batch = unansweredBatches.remove(new BatchKey(reply.getPartition(), reply.getNumber()));
+                BatchKey key = new BatchKey(reply.getPartition(), reply.getNumber());
+                PendingBatch batch = reply.hasScreening() ? unansweredBatches.get(key) : unansweredBatches.remove(key);
                 listener.onReply(nodeId, requireNonNull(batch), reply);
             }
         });

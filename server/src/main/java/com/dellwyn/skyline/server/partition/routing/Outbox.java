@@ -18,15 +18,11 @@ final class Outbox {
     private static final int MAX_BATCH_BYTES = 128 << 10;
 
     /** Bounds the results that the partition keeps for this gateway. */
-    private static final int WINDOW_BATCH_COUNT = 64;
+    private static final int WINDOW_BATCH_COUNT = 32;
 
     private final int partition;
     private final long sessionId;
-    private final Deque<PendingTruck> updateQueue = new ArrayDeque<>();
-
-    /** Lookups form their own batches, which a leader can usually answer without a log entry. */
-    private final Deque<PendingTruck> lookupQueue = new ArrayDeque<>();
-
+    private final Deque<PendingTruck> queue = new ArrayDeque<>();
     private final NavigableMap<Long, PendingBatch> batches = new TreeMap<>();
     private long nextNumber = 1;
 
@@ -36,21 +32,24 @@ final class Outbox {
     }
 
     boolean isEmpty() {
-        return !hasQueuedTrucks() && batches.isEmpty();
+        return queue.isEmpty() && batches.isEmpty();
     }
 
     boolean hasQueuedTrucks() {
-        return !updateQueue.isEmpty() || !lookupQueue.isEmpty();
+        return !queue.isEmpty();
     }
 
     void addTruck(PendingTruck truck) {
-        Deque<PendingTruck> queue = truck.isLookup ? lookupQueue : updateQueue;
         if (queue.size() < MAX_QUEUED_TRUCK_COUNT) {
             queue.add(truck);
         } else {
             truck.failRemaining(Status.RESOURCE_EXHAUSTED.withDescription(
                     "partition %d has %d queued trucks, which is the limit".formatted(partition, queue.size())));
         }
+    }
+
+    boolean containsBatch(PendingBatch batch) {
+        return batches.containsKey(batch.message.getNumber());
     }
 
     /** Returns whether {@code batch} was still unanswered. */
@@ -60,7 +59,7 @@ final class Outbox {
 
     /** Returns the batches to send to the partition's leader now: those due for another attempt, then new ones. */
     List<PendingBatch> collectDueBatches(int leaderNodeId, Leaders leaders, ClusterView view, long nowNanos) {
-        batches.values().removeIf(batch -> batch.trucks.stream().allMatch(PendingTruck::isFinished));
+        batches.values().removeIf(batch -> batch.streamTrucks().allMatch(PendingTruck::isFinished));
         List<PendingBatch> dueBatches = new ArrayList<>();
         boolean isDelayed = false;
         for (PendingBatch batch : batches.values()) {
@@ -75,10 +74,8 @@ final class Outbox {
         if (isDelayed) {
             leaders.reportDelay(partition);
         }
-        for (Deque<PendingTruck> queue : List.of(updateQueue, lookupQueue)) {
-            while (dropFinishedTrucks(queue) && nextNumber - getFirstPendingNumber() < WINDOW_BATCH_COUNT) {
-                dueBatches.add(createBatch(queue, view));
-            }
+        while (dropFinishedTrucks() && nextNumber - getFirstPendingNumber() < WINDOW_BATCH_COUNT) {
+            dueBatches.add(createBatch(view));
         }
         return dueBatches;
     }
@@ -87,7 +84,7 @@ final class Outbox {
     List<PendingTruck> abandonAll() {
         List<PendingTruck> unsentTrucks = new ArrayList<>();
         for (PendingBatch batch : batches.values()) {
-            for (PendingTruck truck : batch.trucks) {
+            for (PendingTruck truck : batch.streamTrucks().toList()) {
                 if (truck.isLookup || batch.openAttemptCount == 0) {
                     unsentTrucks.add(truck);
                 } else {
@@ -95,11 +92,9 @@ final class Outbox {
                 }
             }
         }
-        unsentTrucks.addAll(updateQueue);
-        unsentTrucks.addAll(lookupQueue);
+        unsentTrucks.addAll(queue);
         batches.clear();
-        updateQueue.clear();
-        lookupQueue.clear();
+        queue.clear();
         return unsentTrucks;
     }
 
@@ -108,14 +103,14 @@ final class Outbox {
     }
 
     /** Drops timed-out trucks from the head of the queue, and returns whether a truck remains. */
-    private static boolean dropFinishedTrucks(Deque<PendingTruck> queue) {
+    private boolean dropFinishedTrucks() {
         while (!queue.isEmpty() && queue.getFirst().isFinished()) {
             queue.removeFirst();
         }
         return !queue.isEmpty();
     }
 
-    private PendingBatch createBatch(Deque<PendingTruck> queue, ClusterView view) {
+    private PendingBatch createBatch(ClusterView view) {
         UpdateBatch.Builder message = UpdateBatch.newBuilder()
                 .setPartition(partition)
                 .setSessionId(sessionId)
@@ -124,7 +119,7 @@ final class Outbox {
         List<PendingTruck> trucks = new ArrayList<>();
         int updateCount = 0;
         int byteCount = 0;
-        while (updateCount < MAX_BATCH_UPDATE_COUNT && byteCount < MAX_BATCH_BYTES && dropFinishedTrucks(queue)) {
+        while (updateCount < MAX_BATCH_UPDATE_COUNT && byteCount < MAX_BATCH_BYTES && dropFinishedTrucks()) {
             PendingTruck truck = queue.removeFirst();
             Operation operation = truck.createOperation(view);
             message.addOperations(operation);

@@ -78,8 +78,11 @@ final class PendingTruck {
         return operation.build();
     }
 
-    /** Finishes the next update with APPLIED, SUPERSEDED or NOT_FOUND. */
+    /** Finishes the next update with APPLIED, SUPERSEDED or NOT_FOUND, unless the request has timed out. */
     void finishNext(Outcome outcome, int partition, long sequence) {
+        if (isFinished()) {
+            return;
+        }
         FieldUpdate update = getNextUpdate();
         int requestIndex = requestIndices.getInt(finishedCount++);
         if (outcome == Outcome.NOT_FOUND) {

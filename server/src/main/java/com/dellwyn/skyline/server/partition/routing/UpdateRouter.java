@@ -11,6 +11,7 @@ import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.Redirect;
+import com.dellwyn.skyline.server.proto.partition.Screening;
 import io.grpc.Status;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -40,8 +41,8 @@ public final class UpdateRouter implements AutoCloseable {
     private static final Duration MAX_FLUSH_DELAY = Duration.ofMillis(10);
     private static final Duration TIMER_INTERVAL = Duration.ofMillis(25);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-    private static final long HANDOFF_RETRY_NANOS = Duration.ofMillis(4).toNanos();
-    private static final int MAX_HANDOFF_RETRY_DOUBLINGS = 6;
+    private static final long HANDOFF_RETRY_NANOS = Duration.ofMillis(2).toNanos();
+    private static final int MAX_HANDOFF_RETRY_STEPS = 50;
     private static final Status TIMED_OUT = Status.UNAVAILABLE.withDescription(
             "the update was not acknowledged within " + REQUEST_TIMEOUT.toMillis() + " ms, and its outcome is unknown");
     private static final Status CLOSED = Status.UNAVAILABLE.withDescription("the gateway is shutting down");
@@ -152,7 +153,7 @@ public final class UpdateRouter implements AutoCloseable {
             for (PendingBatch batch : outbox.collectDueBatches(nodeId, leaders, view, nowNanos)) {
                 calls.computeIfAbsent(nodeId, _ -> new BatchCall(nodeId, executor, this::onReply))
                         .addBatch(batch, nowNanos);
-                operationCount += batch.trucks.size();
+                operationCount += batch.message.getOperationsCount();
             }
         }
         calls.values().forEach(call -> call.startCall(peers));
@@ -190,7 +191,11 @@ public final class UpdateRouter implements AutoCloseable {
 
     private void onReply(int nodeId, PendingBatch batch, BatchReply reply) {
         Outbox outbox = getOutbox(batch.message.getPartition());
-        if (!reply.hasResult()) {
+        if (reply.hasScreening()) {
+            if (outbox.containsBatch(batch)) {
+                onScreening(batch, reply.getScreening());
+            }
+        } else if (!reply.hasResult()) {
             onFailedAttempt(
                     nodeId, batch, Status.fromCodeValue(reply.getErrorCode()).withDescription(reply.getErrorMessage()));
         } else if (outbox.removeBatch(batch)) {
@@ -210,7 +215,7 @@ public final class UpdateRouter implements AutoCloseable {
         }
         // RESOURCE_EXHAUSTED tells the client that the update never applies, which an open attempt could contradict.
         if (isExhausted && batch.openAttemptCount == 0 && getOutbox(partition).removeBatch(batch)) {
-            batch.trucks.forEach(truck -> truck.failRemaining(status));
+            batch.streamTrucks().forEach(truck -> truck.failRemaining(status));
         } else if (batch.nodeId == nodeId) {
             batch.nodeId = PendingBatch.NO_NODE;
             batch.attemptNanos = System.nanoTime();
@@ -218,47 +223,64 @@ public final class UpdateRouter implements AutoCloseable {
         }
     }
 
+    private void onScreening(PendingBatch batch, Screening screening) {
+        Iterator<Outcome> outcomes = screening.getResult().getOutcomesList().iterator();
+        Iterator<Redirect> redirects = screening.getResult().getRedirectsList().iterator();
+        for (PendingTruck truck : batch.acceptScreening(screening)) {
+            rerouteTruck(truck, batch.message.getPartition(), outcomes.next(), redirects);
+        }
+    }
+
     private void onResult(PendingBatch batch, BatchResult result) {
         int partition = batch.message.getPartition();
         Iterator<Redirect> redirects = result.getRedirectsList().iterator();
-        int outcomeIndex = 0;
-        for (int index = 0; index < batch.trucks.size(); index++) {
-            PendingTruck truck = batch.trucks.get(index);
-            Outcome outcome = result.getOutcomes(outcomeIndex);
-            int outcomeCount = 1;
+        Iterator<Outcome> outcomes = result.getOutcomesList().iterator();
+        for (int index = 0; index < batch.message.getOperationsCount(); index++) {
+            PendingTruck truck = batch.getTruck(index);
+            Outcome outcome = outcomes.next();
+            if (truck == null) {
+                continue;
+            }
             switch (outcome) {
-                case NOT_OWNER -> routeToDirectory(truck);
-                case REDIRECTED -> {
-                    Redirect redirect = redirects.next();
-                    redirectCounter.increment();
-                    routeToOwner(truck, redirect.getOwner(), redirect.hasGrant() ? redirect.getGrant() : null);
-                }
-                case IN_HANDOFF -> retryAfterHandoff(truck, partition);
                 case NOT_REGISTERED -> {
                     while (!truck.isFinished()) {
                         truck.finishNext(Outcome.NOT_FOUND, partition, result.getSequence());
                     }
                 }
-                default -> {
-                    outcomeCount = batch.message.getOperations(index).getUpdatesCount();
-                    for (int offset = 0; offset < outcomeCount && !truck.isFinished(); offset++) {
-                        truck.finishNext(result.getOutcomes(outcomeIndex + offset), partition, result.getSequence());
+                case APPLIED, SUPERSEDED, NOT_FOUND -> {
+                    truck.finishNext(outcome, partition, result.getSequence());
+                    for (int count = 1;
+                            count < batch.message.getOperations(index).getUpdatesCount();
+                            count++) {
+                        truck.finishNext(outcomes.next(), partition, result.getSequence());
                     }
                     owners.putOwner(truck.hash, partition);
                     if (!truck.isFinished()) {
-                        routeToOwner(truck, partition, truck.grant);
+                        rerouteTruck(truck, partition, outcome, redirects);
                     }
                 }
-            }
-            outcomeIndex += outcomeCount;
-            if (!truck.isFinished()) {
-                pacer.requestFlush();
+                default -> rerouteTruck(truck, partition, outcome, redirects);
             }
         }
     }
 
+    private void rerouteTruck(PendingTruck truck, int partition, Outcome outcome, Iterator<Redirect> redirects) {
+        switch (outcome) {
+            case NOT_OWNER -> routeToDirectory(truck);
+            case REDIRECTED -> {
+                Redirect redirect = redirects.next();
+                redirectCounter.increment();
+                routeToOwner(truck, redirect.getOwner(), redirect.hasGrant() ? redirect.getGrant() : null);
+            }
+            case IN_HANDOFF -> retryAfterHandoff(truck, partition);
+            // The truck has more updates, or the attempt that committed had its operation withdrawn.
+            default -> getOutbox(partition).addTruck(truck);
+        }
+        pacer.requestFlush();
+    }
+
     private void retryAfterHandoff(PendingTruck truck, int partition) {
-        long delayNanos = HANDOFF_RETRY_NANOS << Math.min(truck.handoffRetryCount++, MAX_HANDOFF_RETRY_DOUBLINGS);
+        long delayNanos = HANDOFF_RETRY_NANOS * Math.min(truck.handoffRetryCount++, MAX_HANDOFF_RETRY_STEPS);
         Tasks.scheduleTask(executor, delayNanos, () -> resumeAtOwner(truck, partition));
     }
 

@@ -49,7 +49,8 @@ public final class Formats {
 
     public static void checkBatch(UpdateBatch batch) {
         for (Operation operation : batch.getOperationsList()) {
-            checkRange("truck_id length", operation.getTruckId().size(), 1, TruckIds.MAX_BYTE_COUNT);
+            int minIdLength = operation.getUpdatesCount() > 0 || operation.hasFirstOwner() ? 1 : 0;
+            checkRange("truck_id length", operation.getTruckId().size(), minIdLength, TruckIds.MAX_BYTE_COUNT);
             for (FieldUpdate update : operation.getUpdatesList()) {
                 checkRange("time_ms", update.getTimeMs(), 0, Long.MAX_VALUE / 2);
                 checkRange("price", update.getPrice(), 0, Criteria.MAX_PRICE);

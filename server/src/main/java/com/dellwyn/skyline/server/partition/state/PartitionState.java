@@ -11,15 +11,14 @@ import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckRequest;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckResponse;
 import com.dellwyn.skyline.server.proto.partition.Redirect;
+import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
-import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +46,7 @@ public final class PartitionState {
         Effects effects = new Effects(sequence, ageMs);
         switch (command.getStepCase()) {
             case UPDATES -> {
-                trucks.prefetchRows(computeHashes(command.getUpdates()));
+                trucks.prefetchRows(computeHashes(command.getUpdates().getBatchesList()));
                 for (UpdateBatch batch : command.getUpdates().getBatchesList()) {
                     effects.batchResults.add(sessions.executeOnce(
                             batch, ageMs, () -> executeBatch(batch, command.getTimeMs(), effects)));
@@ -90,20 +89,22 @@ public final class PartitionState {
     }
 
     /**
-     * Answers a batch of lookups without a log entry, or returns empty if a truck has no directory entry. The state
-     * need not be current, because a grant stays safe however late it arrives.
+     * Answers the operations of {@code batch} that need no log entry: redirects, locked trucks and lookups that hit.
+     * The state need not be current: a redirect is only a hint, and a grant is safe however late it arrives.
      */
-    public Optional<BatchResult> answerLookups(UpdateBatch batch) {
-        BatchResult.Builder result =
-                BatchResult.newBuilder().setNumber(batch.getNumber()).setSequence(sequence);
-        for (Operation operation : batch.getOperationsList()) {
-            Redirect redirect = directory.findOwner(operation.getTruckId(), sequence);
-            if (redirect == null) {
-                return Optional.empty();
+    public Screening screenBatch(UpdateBatch batch) {
+        trucks.prefetchRows(computeHashes(List.of(batch)));
+        Screening.Builder screening = Screening.newBuilder();
+        BatchResult.Builder result = BatchResult.newBuilder();
+        for (int index = 0; index < batch.getOperationsCount(); index++) {
+            Operation operation = batch.getOperations(index);
+            if (operation.getUpdatesCount() > 0
+                    ? refuseUpdates(operation, trucks.findSlot(operation.getTruckId()), result)
+                    : answerLookup(operation, result)) {
+                screening.addOperationIndices(index);
             }
-            result.addOutcomes(Outcome.REDIRECTED).addRedirects(redirect);
         }
-        return Optional.of(result.build());
+        return screening.setResult(result).build();
     }
 
     public List<Ownership> findOwnedTrucks(List<ByteString> ids) {
@@ -175,33 +176,49 @@ public final class PartitionState {
         BatchResult.Builder result =
                 BatchResult.newBuilder().setNumber(batch.getNumber()).setSequence(sequence);
         for (Operation operation : batch.getOperationsList()) {
-            if (operation.getUpdatesCount() == 0) {
-                executeLookup(operation, result, effects);
-            } else {
+            if (operation.getUpdatesCount() > 0) {
                 executeUpdates(operation, nowMs, result, effects);
+            } else if (operation.getTruckId().isEmpty()) {
+                result.addOutcomes(Outcome.WITHDRAWN);
+            } else if (!answerLookup(operation, result)) {
+                addRedirect(
+                        result,
+                        operation.hasFirstOwner()
+                                ? directory.registerOwner(operation.getTruckId(), operation.getFirstOwner(), effects)
+                                : null,
+                        Outcome.NOT_REGISTERED);
             }
         }
         return result.build();
     }
 
-    private void executeLookup(Operation operation, BatchResult.Builder result, Effects effects) {
+    /** Adds an outcome and returns true if the directory has an entry for the truck. */
+    private boolean answerLookup(Operation operation, BatchResult.Builder result) {
         Redirect redirect = directory.findOwner(operation.getTruckId(), sequence);
-        if (redirect == null && operation.hasFirstOwner()) {
-            redirect = directory.registerOwner(operation.getTruckId(), operation.getFirstOwner(), effects);
+        if (redirect != null) {
+            result.addOutcomes(Outcome.REDIRECTED).addRedirects(redirect);
         }
-        addRedirect(result, redirect, Outcome.NOT_REGISTERED);
+        return redirect != null;
+    }
+
+    /** Adds an outcome and returns true if this partition cannot now update the truck in {@code slot}. */
+    private boolean refuseUpdates(Operation operation, int slot, BatchResult.Builder result) {
+        if (slot == RowTable.NO_SLOT && !directory.provesAbsence(operation.getTruckId(), operation.getGrant())) {
+            addRedirect(result, directory.findForwarding(operation.getTruckId()), Outcome.NOT_OWNER);
+            return true;
+        }
+        if (slot != RowTable.NO_SLOT && handoffs.isLocked(slot)) {
+            result.addOutcomes(Outcome.IN_HANDOFF);
+            return true;
+        }
+        return false;
     }
 
     private void executeUpdates(Operation operation, long nowMs, BatchResult.Builder result, Effects effects) {
         ByteString id = operation.getTruckId();
         Grant grant = operation.getGrant();
         int slot = trucks.findSlot(id);
-        if (slot == RowTable.NO_SLOT && !directory.provesAbsence(id, grant)) {
-            addRedirect(result, directory.findForwarding(id), Outcome.NOT_OWNER);
-            return;
-        }
-        if (slot != RowTable.NO_SLOT && handoffs.isLocked(slot)) {
-            result.addOutcomes(Outcome.IN_HANDOFF);
+        if (refuseUpdates(operation, slot, result)) {
             return;
         }
         byte[] row = slot == RowTable.NO_SLOT
@@ -237,9 +254,9 @@ public final class PartitionState {
         }
     }
 
-    private static int[] computeHashes(UpdateBatches batches) {
+    private static int[] computeHashes(List<UpdateBatch> batches) {
         IntArrayList hashes = new IntArrayList();
-        for (UpdateBatch batch : batches.getBatchesList()) {
+        for (UpdateBatch batch : batches) {
             for (Operation operation : batch.getOperationsList()) {
                 hashes.add((int) TruckIds.computeHash(operation.getTruckId()));
             }
