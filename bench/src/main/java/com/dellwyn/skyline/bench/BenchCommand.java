@@ -36,6 +36,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     TargetOptions target = new TargetOptions();
 
+    @Mixin
+    FaultOptions faults = new FaultOptions();
+
     @Option(names = "--output", paramLabel = "FILE", description = "Write the histograms and counts for 'bench merge'.")
     @Nullable
     Path outputFile;
@@ -59,6 +62,10 @@ public final class BenchCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--shard %s needs --url".formatted(load.shard));
         }
         logMessage("workload %s, scale %s, seed %d".formatted(workload.kind(), workload.scale(), workload.seed()));
+        if (!faults.names.isEmpty()) {
+            return faults.runFaults(settings, target, this::logMessage)
+                    .printReport(printsJson, spec.commandLine().getOut());
+        }
         RunResult result;
         try (OwnedCluster cluster = target.createCluster()) {
             result = runLoad(settings, target.createEndpoints(cluster == null ? target.urls : cluster.startNodes()));

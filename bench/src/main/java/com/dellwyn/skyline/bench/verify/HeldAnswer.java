@@ -71,7 +71,7 @@ public final class HeldAnswer {
     }
 
     /** Returns a copy of the answer, unless its cut does not yet include {@code minCut}. */
-    synchronized Optional<AnswerSample> takeSample(long[] minCut) {
+    public synchronized Optional<AnswerSample> takeSample(long[] minCut) {
         if (revision == 0 || !Cuts.includesCut(cut, minCut)) {
             return Optional.empty();
         }

@@ -1,0 +1,245 @@
+package com.dellwyn.skyline.bench.fault;
+
+import com.dellwyn.skyline.api.PartitionStatus;
+import com.dellwyn.skyline.bench.history.History.Interval;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+
+/** Injects one fault, and holds it. The caller heals it. */
+final class FaultInjection {
+    private static final long HOLD_MS = 5_000;
+    private static final long LONG_HOLD_MS = 10_000;
+    private static final long NODE_LOSS_HOLD_MS = 25_000;
+    private static final int OVERLAP_STEP_COUNT = 6;
+    private static final List<Duration> CLOCK_OFFSETS = List.of(
+            Duration.ofSeconds(30),
+            Duration.ofSeconds(-30),
+            Duration.ofHours(1),
+            Duration.ofHours(-1),
+            Duration.ofDays(3),
+            Duration.ofDays(-3));
+
+    private final FaultyCluster cluster;
+    private final RecordedLoad load;
+    private final SplittableRandom random;
+    private final List<PartitionStatus> partitions;
+    /** All nodes in a random order. Most faults hit the first. */
+    private final List<Integer> nodeIds;
+
+    private final int nodeId;
+    private final Set<Integer> writablePartitions = new TreeSet<>();
+    private final Set<Integer> unwritablePartitions = new TreeSet<>();
+    private long startNs;
+
+    FaultInjection(FaultyCluster cluster, RecordedLoad load, SplittableRandom random) {
+        this.cluster = cluster;
+        this.load = load;
+        this.random = random;
+        partitions = load.getStatus().getPartitionsList();
+        nodeIds = new ArrayList<>(cluster.getNodeIds());
+        Collections.shuffle(nodeIds, random);
+        nodeId = nodeIds.getFirst();
+    }
+
+    Fault injectFault(FaultKind kind) throws IOException {
+        startNs = load.history.getTimeNs();
+        String description = switch (kind) {
+            case KILL -> killNodes(List.of(nodeId), HOLD_MS);
+            case PAUSE -> pauseNode();
+            case RESTART -> stopNode();
+            case PARTITION -> blockLinks(true, true);
+            case ONE_WAY_PARTITION -> random.nextBoolean() ? blockLinks(true, false) : blockLinks(false, true);
+            case LINK_LOSS -> blockOneLink();
+            case MAJORITY_LOSS -> killNodes(nodeIds.subList(0, nodeIds.size() / 2 + 1), HOLD_MS);
+            case EMPTY_DISK -> eraseDisk(HOLD_MS);
+            case OLD_DISK -> restoreOldDisk();
+            case OLD_DISK_LAGGING -> restoreOldDiskBesideLaggingReplica();
+            case CORRUPT_DISK ->
+                killNodes(List.of(nodeId), HOLD_MS) + ", "
+                        + cluster.getDisk(nodeId).corruptFile(random);
+            case FULL_DISK -> fillDisks(nodeIds.subList(0, random.nextInt(1, 4)));
+            case RESTART_ALL -> killNodes(nodeIds, 1_000);
+            case OVERLAP -> overlapFaults();
+            case CLOCK_JUMP -> shiftClock();
+            case REGION_LOSS -> killNodes(selectRegionReplicas(), LONG_HOLD_MS);
+            case NODE_LOSS ->
+                eraseDisk(NODE_LOSS_HOLD_MS) + "; " + countRemainingReplicas() + " of its replicas were not replaced";
+            case CONTROL_LOSS ->
+                killNodes(
+                        nodeIds.stream()
+                                .filter(id -> id <= FaultyCluster.CONTROL_NODE_COUNT)
+                                .limit(random.nextInt(2, 4))
+                                .toList(),
+                        LONG_HOLD_MS);
+            case OVERLOAD -> Overload.floodGateway(load, random.nextInt(load.gateways.getCount()));
+            case SLOW_CLIENT -> SlowClient.stallStream(load, random.nextInt(load.gateways.getCount()));
+            case EXTERNAL -> throw new IllegalArgumentException("--fault external needs --url, and no other fault");
+        };
+        return new Fault(
+                kind,
+                description,
+                new Interval(startNs, load.history.getTimeNs()),
+                writablePartitions,
+                unwritablePartitions);
+    }
+
+    private String killNodes(List<Integer> targetIds, long holdMs) {
+        cluster.killNodes(targetIds);
+        holdFault(targetIds, holdMs);
+        return "killed " + targetIds;
+    }
+
+    private String pauseNode() {
+        cluster.pauseNode(nodeId);
+        holdFault(List.of(nodeId), HOLD_MS);
+        return "paused " + nodeId;
+    }
+
+    private String stopNode() {
+        cluster.stopNode(nodeId);
+        return "shut down " + nodeId;
+    }
+
+    private String blockLinks(boolean blocksOutgoing, boolean blocksIncoming) {
+        cluster.blockLinks(nodeId, blocksOutgoing, blocksIncoming);
+        holdFault(List.of(nodeId), HOLD_MS);
+        return "blocked traffic %s %d"
+                .formatted(blocksOutgoing ? (blocksIncoming ? "from and to" : "from") : "to", nodeId);
+    }
+
+    private String blockOneLink() {
+        cluster.network.blockLink(nodeId, nodeIds.get(1));
+        cluster.network.blockLink(nodeIds.get(1), nodeId);
+        holdFault(List.of(nodeId), HOLD_MS);
+        return "blocked traffic between " + nodeIds.subList(0, 2);
+    }
+
+    private String eraseDisk(long holdMs) throws IOException {
+        String description = killNodes(List.of(nodeId), holdMs);
+        cluster.getDisk(nodeId).eraseFiles();
+        return description + ", erased its disk";
+    }
+
+    private String restoreOldDisk() throws IOException {
+        saveDisk();
+        Waits.sleepMs(HOLD_MS);
+        String description = killNodes(List.of(nodeId), HOLD_MS);
+        cluster.getDisk(nodeId).restoreCopy();
+        return description + ", restored its disk";
+    }
+
+    /** Updates commit on two replicas. One forgets them and the other is lost, which leaves a majority without them. */
+    private String restoreOldDiskBesideLaggingReplica() throws IOException {
+        List<Integer> replicas = new ArrayList<>(partitions.stream()
+                .map(PartitionStatus::getReplicasList)
+                .filter(list -> list.contains(nodeId))
+                .findFirst()
+                .orElse(nodeIds));
+        replicas.remove(Integer.valueOf(nodeId));
+        Collections.shuffle(replicas, random);
+        saveDisk();
+        cluster.blockLinks(replicas.get(0), true, true);
+        Waits.sleepMs(HOLD_MS);
+        cluster.killNodes(List.of(nodeId, replicas.get(1)));
+        cluster.getDisk(nodeId).restoreCopy();
+        cluster.network.healLinks(true);
+        cluster.startNode(nodeId);
+        Waits.sleepMs(LONG_HOLD_MS);
+        return "restored the disk of %d while %d lagged and %d was killed"
+                .formatted(nodeId, replicas.get(0), replicas.get(1));
+    }
+
+    private void saveDisk() {
+        cluster.pauseNode(nodeId);
+        cluster.getDisk(nodeId).saveCopy();
+        cluster.resumeNodes();
+    }
+
+    /** The first limit tears a write to the log, and the second fails every write. */
+    private String fillDisks(List<Integer> targetIds) throws IOException {
+        for (int targetId : targetIds) {
+            cluster.limitFileSize(targetId, cluster.getDisk(targetId).getLogSegmentBytes() + random.nextInt(100_000));
+        }
+        Waits.sleepMs(1_000);
+        targetIds.forEach(targetId -> cluster.limitFileSize(targetId, 0));
+        holdFault(targetIds, HOLD_MS);
+        return "failed the writes of " + targetIds;
+    }
+
+    private String shiftClock() {
+        Duration offset = CLOCK_OFFSETS.get(random.nextInt(CLOCK_OFFSETS.size()));
+        cluster.setClockOffset(nodeId, offset);
+        Waits.sleepMs(LONG_HOLD_MS);
+        return "shifted the clock of %d by %s".formatted(nodeId, offset);
+    }
+
+    /** Each fault hits the recovery from the one before. */
+    private String overlapFaults() {
+        List<String> steps = new ArrayList<>();
+        for (int step = 0; step < OVERLAP_STEP_COUNT; step++) {
+            int targetId = nodeIds.get(random.nextInt(nodeIds.size()));
+            switch (random.nextInt(4)) {
+                case 0 -> {
+                    cluster.killNodes(List.of(targetId));
+                    steps.add("killed " + targetId);
+                }
+                case 1 -> {
+                    cluster.pauseNode(targetId);
+                    steps.add("paused " + targetId);
+                }
+                default -> {
+                    cluster.blockLinks(targetId, true, random.nextBoolean());
+                    steps.add("blocked " + targetId);
+                }
+            }
+            Waits.sleepMs(random.nextInt(300, 2_500));
+            if (random.nextInt(4) > 0) {
+                cluster.healFaults(random.nextBoolean());
+                steps.add("healed");
+                Waits.sleepMs(random.nextInt(500));
+            }
+        }
+        return String.join(", ", steps);
+    }
+
+    /** Returns all replicas of a partition whose loss leaves some other partition with a majority, if there is one. */
+    private List<Integer> selectRegionReplicas() {
+        List<PartitionStatus> candidates = new ArrayList<>(partitions);
+        Collections.shuffle(candidates, random);
+        return candidates.stream()
+                .map(PartitionStatus::getReplicasList)
+                .filter(replicas -> partitions.stream().anyMatch(other -> hasMajorityWithout(other, replicas)))
+                .findFirst()
+                .orElse(candidates.getFirst().getReplicasList());
+    }
+
+    private long countRemainingReplicas() {
+        return load.getStatus().getPartitionsList().stream()
+                .filter(partition -> partition.getReplicasList().contains(nodeId))
+                .count();
+    }
+
+    /** Starts the fault's interval, in which {@code failedNodeIds} cannot store updates. */
+    private void holdFault(List<Integer> failedNodeIds, long holdMs) {
+        startNs = load.history.getTimeNs();
+        for (PartitionStatus partition : partitions) {
+            (hasMajorityWithout(partition, failedNodeIds) ? writablePartitions : unwritablePartitions)
+                    .add(partition.getPartition());
+        }
+        Waits.sleepMs(holdMs);
+    }
+
+    private static boolean hasMajorityWithout(PartitionStatus partition, List<Integer> failedNodeIds) {
+        return 2
+                        * partition.getReplicasList().stream()
+                                .filter(id -> !failedNodeIds.contains(id))
+                                .count()
+                > partition.getReplicasCount();
+    }
+}

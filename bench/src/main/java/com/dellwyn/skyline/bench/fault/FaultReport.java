@@ -1,0 +1,168 @@
+package com.dellwyn.skyline.bench.fault;
+
+import com.dellwyn.skyline.bench.history.History;
+import com.dellwyn.skyline.bench.history.History.Frame;
+import com.dellwyn.skyline.bench.history.History.Interval;
+import com.dellwyn.skyline.bench.history.History.Write;
+import com.dellwyn.skyline.bench.history.Promise;
+import com.dellwyn.skyline.bench.history.RecoveryTimes;
+import com.dellwyn.skyline.bench.history.RecoveryTimes.Recovery;
+import com.dellwyn.skyline.bench.history.Violations;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The result of a fault run: what was checked, the violations, and the recovery from each fault. */
+public final class FaultReport {
+    private static final long KILL_WRITES_TARGET_MS = 1_500;
+    private static final long KILL_FRESH_TARGET_MS = 2_000;
+    private static final Duration MIN_OUTAGE = Duration.ofMillis(500);
+
+    /** A signal is delivered shortly after it is sent. */
+    private static final long INJECTION_DELAY_NS = Duration.ofMillis(50).toNanos();
+
+    private final History history;
+    private final Violations violations;
+    private final long handoffCount;
+    private final RecoveryTimes times;
+    private final List<Map<String, Object>> rows = new ArrayList<>();
+    private int missedTargetCount;
+
+    FaultReport(History history, Violations violations, long handoffCount) {
+        this.history = history;
+        this.violations = violations;
+        this.handoffCount = handoffCount;
+        times = new RecoveryTimes(history);
+    }
+
+    public Violations getViolations() {
+        return violations;
+    }
+
+    /** Returns the totals of the run by their JSON names. */
+    public Map<String, Long> getTotals() {
+        Map<String, Long> totals = new LinkedHashMap<>();
+        totals.put("fault_count", (long) rows.size());
+        totals.put(
+                "updates_acknowledged",
+                history.writes.stream().filter(Write::isAcknowledged).count());
+        totals.put(
+                "updates_refused",
+                history.writes.stream().filter(Write::isRefused).count());
+        totals.put(
+                "updates_unknown",
+                history.writes.stream()
+                        .filter(write -> !write.isAcknowledged() && !write.isRefused())
+                        .count());
+        totals.put("handoff_count", handoffCount);
+        totals.put("reads_verified", (long) history.reads.size());
+        totals.put("frames_verified", streamFrames().count());
+        totals.put("frames_stale", streamFrames().filter(Frame::stale).count());
+        totals.put("answers_verified", (long) history.samples.size());
+        totals.put("exports_verified", (long) history.exports.size());
+        totals.put("healthy_ms", sumMillis(history.healthyIntervals));
+        totals.put("recorder_stalled_ms", sumMillis(history.recorderStalls));
+        totals.put("kill_targets_missed", (long) missedTargetCount);
+        for (Promise promise : Promise.values()) {
+            totals.put(promise + "_violations", violations.getCount(promise));
+        }
+        return totals;
+    }
+
+    /** Returns the exit code, which is 1 after any violation. */
+    public int printReport(boolean printsJson, PrintWriter out) {
+        if (printsJson) {
+            Map<String, Object> fields = new LinkedHashMap<>(getTotals());
+            fields.put("faults", rows);
+            fields.put("violations", violations.getDescriptions());
+            out.println(new ObjectMapper().valueToTree(fields).toString());
+        } else {
+            rows.forEach(out::println);
+            getTotals().forEach((name, value) -> out.printf("%-28s %d%n", name, value));
+            violations.getDescriptions().forEach(out::println);
+        }
+        out.flush();
+        return violations.getViolatedPromises().isEmpty() ? 0 : 1;
+    }
+
+    void addFault(Fault fault) {
+        var interval = new Interval(
+                fault.interval().startNs() + INJECTION_DELAY_NS,
+                fault.interval().endNs());
+        checkPartitions(fault, interval);
+        Map<String, Object> row = addRow(fault.kind().toString(), fault.interval());
+        row.put("description", fault.description());
+        Recovery recovery = times.measureRecovery(fault.interval().startNs());
+        putRecovery(row, "", recovery);
+        putRecovery(row, "_after_heal", times.measureRecovery(interval.endNs()));
+        var secondHalf = new Interval((interval.startNs() + interval.endNs()) / 2, interval.endNs());
+        row.put("answered_percent", times.getQueryPercentWithCuts(secondHalf, 1));
+        row.put("advanced_percent", times.getQueryPercentWithCuts(secondHalf, 2));
+        if (fault.kind() == FaultKind.KILL
+                && (recovery.writesMs().orElse(Long.MAX_VALUE) > KILL_WRITES_TARGET_MS
+                        || recovery.freshMs().orElse(Long.MAX_VALUE) > KILL_FRESH_TARGET_MS)) {
+            missedTargetCount++;
+        }
+    }
+
+    /** Without knowledge of the faults, each interruption of a partition's writes stands for one. */
+    void addObservedOutages(long startNs) {
+        for (Interval outage : times.findWriteOutages(startNs, MIN_OUTAGE)) {
+            putRecovery(
+                    addRow("write-outage", outage), "", times.measureRecovery(outage.startNs() + INJECTION_DELAY_NS));
+        }
+    }
+
+    private void checkPartitions(Fault fault, Interval interval) {
+        List<Integer> idle = fault.writablePartitions().stream()
+                .filter(partition -> !times.hasAppliedUpdate(partition, interval))
+                .toList();
+        if (!idle.isEmpty()) {
+            violations.addViolation(
+                    Promise.AVAILABILITY,
+                    interval.startNs(),
+                    "partitions %s had a majority, but applied no update during %s".formatted(idle, fault.kind()));
+        }
+        List<Integer> active = fault.unwritablePartitions().stream()
+                .filter(partition -> times.hasAppliedUpdate(partition, interval))
+                .toList();
+        if (!active.isEmpty()) {
+            violations.addViolation(
+                    Promise.DURABILITY,
+                    interval.startNs(),
+                    "partitions %s had no majority, but acknowledged updates during %s"
+                            .formatted(active, fault.kind()));
+        }
+    }
+
+    private Map<String, Object> addRow(String name, Interval interval) {
+        Map<String, Object> row = new LinkedHashMap<>();
+        row.put("fault", name);
+        row.put("start_ms", interval.startNs() / 1_000_000);
+        row.put("duration_ms", sumMillis(List.of(interval)));
+        rows.add(row);
+        return row;
+    }
+
+    private static void putRecovery(Map<String, Object> row, String suffix, Recovery recovery) {
+        recovery.writesMs().ifPresent(millis -> row.put("writes" + suffix + "_ms", millis));
+        recovery.freshMs().ifPresent(millis -> row.put("fresh" + suffix + "_ms", millis));
+    }
+
+    private Stream<Frame> streamFrames() {
+        return history.queries.stream().flatMap(query -> query.frames().stream());
+    }
+
+    private static long sumMillis(Collection<Interval> intervals) {
+        return intervals.stream()
+                        .mapToLong(interval -> interval.endNs() - interval.startNs())
+                        .sum()
+                / 1_000_000;
+    }
+}

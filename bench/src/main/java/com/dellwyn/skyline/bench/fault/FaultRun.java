@@ -1,0 +1,187 @@
+package com.dellwyn.skyline.bench.fault;
+
+import com.dellwyn.skyline.bench.history.History;
+import com.dellwyn.skyline.bench.history.History.Interval;
+import com.dellwyn.skyline.bench.history.HistoryChecker;
+import com.dellwyn.skyline.bench.history.Promise;
+import com.dellwyn.skyline.bench.transport.Endpoints;
+import com.dellwyn.skyline.bench.workload.Workload;
+import com.dellwyn.skyline.server.launch.LocalCluster;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** One run: a recorded load, faults with a healthy period after each, and the check of the history. */
+public final class FaultRun {
+    /** Generous for a frame between two processes whose link has no fault. */
+    public static final Duration DEFAULT_MAX_TRANSIT_TIME = Duration.ofMillis(500);
+
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** After every node is ready, the time for reconnects before the cluster counts as healthy. */
+    private static final long SETTLE_MS = 2_000;
+
+    private static final long HEALTHY_MS = 4_000;
+
+    /** The faults repeat in the order of {@code kinds} until {@code duration} has passed, and each runs at least once. */
+    public record Settings(
+            Workload workload, List<FaultKind> kinds, Duration warmup, Duration duration, Duration maxTransitTime) {}
+
+    private final Settings settings;
+    private final Endpoints endpoints;
+    private final RecordedLoad load;
+    private final History history;
+    private final Consumer<String> logger;
+    private final List<Fault> faults = new ArrayList<>();
+
+    private FaultRun(Settings settings, Endpoints endpoints, RecordedLoad load, Consumer<String> logger) {
+        this.settings = settings;
+        this.endpoints = endpoints;
+        this.load = load;
+        this.history = load.history;
+        this.logger = logger;
+    }
+
+    /** Starts the nodes of a new {@code localCluster}, injects the faults, and kills the nodes. */
+    public static FaultReport injectFaults(Settings settings, LocalCluster localCluster, Consumer<String> logger)
+            throws IOException {
+        try (var cluster = new FaultyCluster(localCluster, settings.kinds())) {
+            var endpoints = new Endpoints(cluster.startGateways(), null, null);
+            try (var load = new RecordedLoad(endpoints, settings.workload())) {
+                var run = new FaultRun(settings, endpoints, load, logger);
+                long startNs = run.startLoad();
+                run.repeatFaults(cluster, startNs);
+                return run.checkHistory(startNs);
+            }
+        }
+    }
+
+    /** Records and checks a running cluster, in which someone else injects faults and heals them. */
+    public static FaultReport observeFaults(Settings settings, Endpoints endpoints, Consumer<String> logger)
+            throws IOException {
+        try (var load = new RecordedLoad(endpoints, settings.workload())) {
+            var run = new FaultRun(settings, endpoints, load, logger);
+            long startNs = run.startLoad();
+            Waits.sleepMs(settings.duration().toMillis());
+            run.waitForFreshQueries();
+            return run.checkHistory(startNs);
+        }
+    }
+
+    private long startLoad() {
+        logEvent("loading the fleet");
+        load.startLoad();
+        waitForFreshQueries();
+        Waits.sleepMs(settings.warmup().toMillis());
+        logEvent("the warm-up has ended");
+        return history.getTimeNs();
+    }
+
+    private void repeatFaults(FaultyCluster cluster, long startNs) throws IOException {
+        SplittableRandom random = settings.workload().createRandom(104);
+        List<FaultKind> kinds = settings.kinds();
+        while (faults.size() < kinds.size()
+                || history.getTimeNs() - startNs < settings.duration().toNanos()) {
+            FaultKind kind = kinds.get(faults.size() % kinds.size());
+            logEvent("injecting " + kind);
+            Fault fault = new FaultInjection(cluster, load, random.split()).injectFault(kind);
+            faults.add(fault);
+            if (kind == FaultKind.SLOW_CLIENT) {
+                history.healthyIntervals.add(fault.interval());
+            }
+            boolean resetsConnections = random.nextBoolean();
+            logEvent("healing: " + fault.description());
+            cluster.healFaults(resetsConnections);
+            if (!waitForReadyNodes(cluster)) {
+                return;
+            }
+            logEvent("every node is ready");
+            Waits.sleepMs(SETTLE_MS);
+            long healthyNs = history.getTimeNs();
+            Waits.sleepMs(HEALTHY_MS);
+            boolean isFresh = waitForFreshQueries();
+            history.healthyIntervals.add(new Interval(healthyNs, history.getTimeNs()));
+            if (!isFresh) {
+                return;
+            }
+        }
+    }
+
+    private boolean waitForReadyNodes(FaultyCluster cluster) {
+        try (HttpClient http = endpoints.createHttpClient()) {
+            BooleanSupplier isReady = () -> {
+                for (int nodeId : cluster.collectCrashedNodeIds()) {
+                    addUnavailability("node %d ended by itself".formatted(nodeId));
+                    cluster.startNode(nodeId);
+                }
+                return endpoints.urls().stream().allMatch(url -> isGatewayReady(http, url));
+            };
+            if (Waits.waitUntil(isReady, RECOVERY_TIMEOUT)) {
+                return true;
+            }
+            addUnavailability("%s were not ready after %d s"
+                    .formatted(
+                            endpoints.urls().stream()
+                                    .filter(url -> !isGatewayReady(http, url))
+                                    .toList(),
+                            RECOVERY_TIMEOUT.toSeconds()));
+            return false;
+        }
+    }
+
+    private boolean isGatewayReady(HttpClient http, String url) {
+        return http.sendAsync(
+                        endpoints
+                                .createHttpRequest(url, "/readyz", PROBE_TIMEOUT)
+                                .build(),
+                        HttpResponse.BodyHandlers.discarding())
+                .handle((response, _) -> response != null && response.statusCode() == 200)
+                .join();
+    }
+
+    private boolean waitForFreshQueries() {
+        long startNs = history.getTimeNs();
+        if (Waits.waitUntil(() -> load.watches.findQueriesStaleSince(startNs).isEmpty(), RECOVERY_TIMEOUT)) {
+            return true;
+        }
+        List<String> names = load.watches.findQueriesStaleSince(startNs);
+        addUnavailability("%d queries, such as %s, got no fresh frame in %d s"
+                .formatted(names.size(), names.stream().limit(5).toList(), RECOVERY_TIMEOUT.toSeconds()));
+        return false;
+    }
+
+    private FaultReport checkHistory(long startNs) {
+        logEvent("reading the final state");
+        load.finishLoad();
+        logEvent("checking the history");
+        var checker = new HistoryChecker(history, load.violations);
+        checker.checkHistory(settings.maxTransitTime());
+        var report = new FaultReport(history, load.violations, checker.countHandoffs());
+        if (faults.isEmpty()) {
+            report.addObservedOutages(startNs);
+        }
+        faults.forEach(report::addFault);
+        return report;
+    }
+
+    private void addUnavailability(String description) {
+        logEvent(description);
+        load.violations.addViolation(Promise.AVAILABILITY, history.getTimeNs(), description);
+    }
+
+    private void logEvent(String message) {
+        logger.accept("%s (%s) %s"
+                .formatted(
+                        Instant.ofEpochMilli(System.currentTimeMillis()),
+                        History.formatSeconds(history.getTimeNs()),
+                        message));
+    }
+}

@@ -1,0 +1,48 @@
+package com.dellwyn.skyline.bench.fault;
+
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.bench.history.Promise;
+import io.grpc.Status;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+
+/** Sends one gateway far more updates at once than it can queue. The history checker verifies every result. */
+final class Overload {
+    private static final int REQUEST_COUNT = 100;
+    private static final int UPDATES_PER_REQUEST = 10_000;
+    private static final String SUCCESS_CODE = "OK";
+
+    private Overload() {}
+
+    /** Returns the number of results by code, as text. */
+    static String floodGateway(RecordedLoad load, int gatewayIndex) {
+        int firstIndex = load.history.writes.size() / UPDATES_PER_REQUEST;
+        List<List<Update>> requests = IntStream.range(firstIndex, firstIndex + REQUEST_COUNT)
+                .mapToObj(request -> IntStream.range(0, UPDATES_PER_REQUEST)
+                        .mapToObj(truck -> load.writes.createProbeUpdate(
+                                "flood-" + truck, truck % load.history.getPartitionCount(), request + truck))
+                        .toList())
+                .toList();
+        Map<String, Integer> counts = new ConcurrentHashMap<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            requests.forEach(updates -> executor.execute(() -> load.writes
+                    .sendUpdates(gatewayIndex, updates)
+                    .forEach(result -> counts.merge(
+                            result.hasError() ? result.getError().getCode() : SUCCESS_CODE, 1, Integer::sum))));
+        }
+        if (!counts.containsKey(Status.Code.RESOURCE_EXHAUSTED.name())
+                && !counts.keySet().equals(Set.of(SUCCESS_CODE))) {
+            load.violations.addViolation(
+                    Promise.API_RULES,
+                    load.history.getTimeNs(),
+                    "an overload gave %s; expected RESOURCE_EXHAUSTED".formatted(counts));
+        }
+        return "results " + new TreeMap<>(counts);
+    }
+}

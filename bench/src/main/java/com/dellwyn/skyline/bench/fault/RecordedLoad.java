@@ -1,0 +1,92 @@
+package com.dellwyn.skyline.bench.fault;
+
+import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.bench.history.History;
+import com.dellwyn.skyline.bench.history.History.Interval;
+import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.bench.transport.Endpoints;
+import com.dellwyn.skyline.bench.workload.Workload;
+import com.dellwyn.skyline.client.SkylineClient;
+import java.io.IOException;
+import java.time.Duration;
+
+/** All clients of a fault run, and the history that they record. */
+final class RecordedLoad implements AutoCloseable {
+    private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(90);
+    private static final int MAX_PENDING_UPDATES = 1_000_000;
+    private static final long STALL_CHECK_INTERVAL_MS = 10;
+    private static final long MIN_STALL_NS = Duration.ofMillis(100).toNanos();
+
+    final History history;
+    final Violations violations = new Violations();
+    final Gateways gateways;
+    final WriteLoad writes;
+    final WatchLoad watches;
+
+    private final Workload workload;
+    private final SkylineClient client;
+    private final LoadTasks tasks = new LoadTasks();
+    private final ReadLoad reads;
+    private final FeedLoad feeds;
+    private volatile boolean isClosed;
+
+    RecordedLoad(Endpoints endpoints, Workload workload) throws IOException {
+        this.workload = workload;
+        client = new SkylineClient(
+                endpoints.createClientOptions().setTimeout(CLIENT_TIMEOUT).setMaxPendingUpdates(MAX_PENDING_UPDATES));
+        history = new History(client.getStatus().getPartitionsCount());
+        gateways = new Gateways(endpoints);
+        writes = new WriteLoad(history, gateways, client, workload);
+        watches = new WatchLoad(history, violations, workload);
+        reads = new ReadLoad(history, violations, gateways);
+        feeds = new FeedLoad(history, violations, gateways);
+    }
+
+    StatusResponse getStatus() {
+        return client.getStatus();
+    }
+
+    /** Loads the fleet into the cluster, which must be empty, and starts every stream. */
+    void startLoad() {
+        client.exportFleet(page -> {
+            if (page.getTotalTruckCount() > 0) {
+                throw new IllegalArgumentException("the cluster has %d trucks, but --fault needs a new cluster"
+                        .formatted(page.getTotalTruckCount()));
+            }
+        });
+        Thread.ofPlatform().daemon().name("stall-recorder").start(this::recordStalls);
+        writes.loadFleet();
+        reads.startStreams(tasks, writes, workload);
+        writes.startStreams(tasks);
+        watches.startQueries(client, tasks);
+        feeds.startStreams(tasks);
+    }
+
+    /** Stops every stream, and completes the history with the final state. */
+    void finishLoad() {
+        tasks.finishTasks();
+        writes.waitForResults();
+        watches.finishQueries();
+        reads.readFinalState();
+        feeds.readFinalFeeds();
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        tasks.cancelTasks();
+        gateways.close();
+        client.close();
+    }
+
+    private void recordStalls() {
+        for (long previousNs = history.getTimeNs(); !isClosed; ) {
+            Waits.sleepMs(STALL_CHECK_INTERVAL_MS);
+            long nowNs = history.getTimeNs();
+            if (nowNs - previousNs > MIN_STALL_NS) {
+                history.recorderStalls.add(new Interval(previousNs, nowNs));
+            }
+            previousNs = nowNs;
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package com.dellwyn.skyline.bench.fault;
+
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.PackedAnswer;
+import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.bench.history.History;
+import com.dellwyn.skyline.bench.history.History.Frame;
+import com.dellwyn.skyline.bench.history.History.QueryTrace;
+import com.dellwyn.skyline.bench.history.History.Sample;
+import com.dellwyn.skyline.bench.history.Promise;
+import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.bench.transport.Requests;
+import com.dellwyn.skyline.bench.verify.HeldAnswer;
+import com.dellwyn.skyline.bench.workload.QueryGenerator;
+import com.dellwyn.skyline.bench.workload.Workload;
+import com.dellwyn.skyline.client.PackedListener;
+import com.dellwyn.skyline.client.PackedStream;
+import com.dellwyn.skyline.client.SkylineClient;
+import com.dellwyn.skyline.client.Subscription;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The workload's standing queries and moves, through the client library. Records every frame, and samples answers. */
+final class WatchLoad {
+    /** Only this many queries maintain their answers, which bounds the recorder's memory. */
+    private static final int MAX_SAMPLED_QUERY_COUNT = 300;
+
+    private static final double SAMPLES_PER_KIND_PER_SECOND = 1.5;
+    private static final double MIN_MOVES_PER_SECOND = 10;
+    private static final int SAMPLE_ATTEMPT_INTERVAL = 16;
+
+    /** Each kind has its own rate, so the rare frames around a fault are sampled as often as the ordinary ones. */
+    private enum FrameKind {
+        RESET,
+        STALE,
+        MOVED,
+        ORDINARY
+    }
+
+    private final History history;
+    private final Violations violations;
+    private final Workload workload;
+    private final QueryGenerator generator;
+    private final List<PackedStream> streams = new ArrayList<>();
+    private final List<RecordedQuery> queries = new ArrayList<>();
+    private final List<Subscription> subscriptions = new ArrayList<>();
+    private final Map<FrameKind, AtomicLong> nextSampleNs = new ConcurrentHashMap<>();
+
+    WatchLoad(History history, Violations violations, Workload workload) {
+        this.history = history;
+        this.violations = violations;
+        this.workload = workload;
+        generator = new QueryGenerator(workload);
+    }
+
+    void startQueries(SkylineClient client, LoadTasks tasks) {
+        for (int index = 0; index < workload.getConnectionCount(); index++) {
+            streams.add(client.openPackedStream());
+        }
+        for (Subscribe query : generator.getQueries()) {
+            var recorded = new RecordedQuery(query, queries.size() < MAX_SAMPLED_QUERY_COUNT);
+            subscriptions.add(
+                    streams.get(queries.size() % streams.size()).subscribe(Requests.toRequest(query), recorded));
+            queries.add(recorded);
+        }
+        tasks.repeatTask(Math.max(MIN_MOVES_PER_SECOND, workload.getMovesPerSecond()), () -> {
+            QueryGenerator.IndexedMove move = generator.createNextMove();
+            queries.get(move.queryIndex()).onMove(move.move().getPickup());
+            subscriptions.get(move.queryIndex()).move(move.move().getPickup());
+        });
+    }
+
+    /** Returns the names of the queries that have received no fresh frame since {@code timeNs}. */
+    List<String> findQueriesStaleSince(long timeNs) {
+        return queries.stream()
+                .filter(query -> query.lastFreshNs <= timeNs)
+                .map(query -> query.name)
+                .toList();
+    }
+
+    void finishQueries() {
+        streams.forEach(PackedStream::close);
+        queries.forEach(RecordedQuery::finishTrace);
+    }
+
+    private boolean acquireSample(FrameKind kind, long nowNs) {
+        AtomicLong next = nextSampleNs.computeIfAbsent(kind, _ -> new AtomicLong());
+        long dueNs = next.get();
+        // Without the random draw, the first query of each connection would get every sample.
+        return nowNs >= dueNs
+                && (kind == FrameKind.MOVED || ThreadLocalRandom.current().nextInt(SAMPLE_ATTEMPT_INTERVAL) == 0)
+                && next.compareAndSet(
+                        dueNs, Math.max(dueNs, nowNs - 5_000_000_000L) + (long) (1e9 / SAMPLES_PER_KIND_PER_SECOND));
+    }
+
+    private final class RecordedQuery implements PackedListener {
+        private final String name;
+        private final @Nullable HeldAnswer answer;
+        private final List<Frame> frames = new ArrayList<>();
+        /** The send time of revision r is at index r - 1. */
+        private final List<Long> requestTimesNs = new ArrayList<>();
+
+        private volatile long lastFreshNs;
+
+        RecordedQuery(Subscribe query, boolean isSampled) {
+            name = "query " + query.getQueryId();
+            answer = isSampled ? new HeldAnswer(query) : null;
+            requestTimesNs.add(history.getTimeNs());
+        }
+
+        synchronized void onMove(Pickup pickup) {
+            requestTimesNs.add(history.getTimeNs());
+            if (answer != null) {
+                answer.onMove(pickup);
+            }
+        }
+
+        @Override
+        public synchronized void onAnswer(PackedAnswer changes, int revision, long[] cut, boolean stale) {
+            long nowNs = history.getTimeNs();
+            if (revision < 1 || revision > requestTimesNs.size()) {
+                violations.addViolation(
+                        Promise.API_RULES,
+                        nowNs,
+                        "%s got revision %d; expected 1 to %d".formatted(name, revision, requestTimesNs.size()));
+                return;
+            }
+            FrameKind kind = classifyFrame(changes, revision, stale);
+            frames.add(new Frame(requestTimesNs.get(revision - 1), nowNs, revision, cut, stale));
+            if (!stale) {
+                lastFreshNs = nowNs;
+            }
+            if (answer != null) {
+                answer.onAnswer(changes, revision, cut);
+                if (acquireSample(kind, nowNs)) {
+                    answer.takeSample(cut)
+                            .ifPresent(sample -> history.samples.add(new Sample(
+                                    "a %s frame of %s".formatted(kind, name),
+                                    nowNs,
+                                    sample.query(),
+                                    cut,
+                                    sample.members())));
+                }
+            }
+        }
+
+        @Override
+        public void onError(Error error) {
+            violations.addViolation(
+                    Promise.API_RULES,
+                    history.getTimeNs(),
+                    "%s ended with %s: %s".formatted(name, error.getCode(), error.getMessage()));
+        }
+
+        synchronized void finishTrace() {
+            history.queries.add(new QueryTrace(name, true, new long[0], List.copyOf(frames)));
+        }
+
+        private FrameKind classifyFrame(PackedAnswer changes, int revision, boolean stale) {
+            if (changes.getReset() || frames.isEmpty()) {
+                return FrameKind.RESET;
+            }
+            if (stale) {
+                return FrameKind.STALE;
+            }
+            return revision > frames.getLast().revision() ? FrameKind.MOVED : FrameKind.ORDINARY;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package com.dellwyn.skyline.bench.history;
+
+import com.dellwyn.skyline.bench.history.History.Frame;
+import com.dellwyn.skyline.bench.history.History.Interval;
+import com.dellwyn.skyline.bench.history.History.QueryTrace;
+import com.dellwyn.skyline.bench.measure.Cuts;
+import java.time.Duration;
+import java.util.Arrays;
+
+/** Checks every frame of a query for monotonic cuts, for a false {@code stale: false}, and for freshness. */
+final class FrameCheck {
+    private static final long FRESHNESS_BOUND_NS = Duration.ofSeconds(2).toNanos();
+
+    /** A running gateway lists each query at least once a second. */
+    private static final long SILENCE_NS = Duration.ofMillis(1_500).toNanos();
+
+    private final History history;
+    private final AckIndex acks;
+    private final long maxTransitNs;
+    private final Violations violations;
+
+    FrameCheck(History history, Duration maxTransitTime, Violations violations) {
+        this.history = history;
+        this.acks = new AckIndex(history);
+        this.maxTransitNs = maxTransitTime.toNanos();
+        this.violations = violations;
+    }
+
+    void checkQuery(QueryTrace query) {
+        Frame previous = new Frame(0, 0, 1, query.minCut(), true);
+        for (Frame frame : query.frames()) {
+            checkOrder(query, previous, frame);
+            if (!frame.stale()) {
+                checkNotStale(query, previous, frame);
+            }
+            if (query.isStanding()) {
+                checkFreshness(query, previous, frame.receivedNs());
+            }
+            previous = frame;
+        }
+        if (query.isStanding()) {
+            checkFreshness(query, previous, AckIndex.NEVER_NS);
+        }
+    }
+
+    private void checkOrder(QueryTrace query, Frame previous, Frame frame) {
+        if (frame.cut().length != history.getPartitionCount() || !Cuts.includesCut(frame.cut(), previous.cut())) {
+            violations.addViolation(
+                    Promise.MONOTONIC_CUTS,
+                    frame.receivedNs(),
+                    "%s went from cut %s to %s"
+                            .formatted(query.name(), Arrays.toString(previous.cut()), Arrays.toString(frame.cut())));
+        }
+        if (frame.revision() < previous.revision()) {
+            violations.addViolation(
+                    Promise.API_RULES,
+                    frame.receivedNs(),
+                    "%s went from revision %d to %d".formatted(query.name(), previous.revision(), frame.revision()));
+        }
+    }
+
+    /**
+     * The promise is about the send time, which a client can only bound from below. A frame was sent after the request
+     * that it answers and after each update in its cut, and at most the transit time before it arrived. The first frame
+     * after a silence may have been on its way to the socket when the gateway was paused, so the frame before it gives
+     * the third bound.
+     */
+    private void checkNotStale(QueryTrace query, Frame previous, Frame frame) {
+        long missingAckNs = acks.findEarliestMissingAckNs(frame.cut());
+        if (frame.receivedNs() - missingAckNs <= FRESHNESS_BOUND_NS) {
+            return;
+        }
+        long arrivalNs =
+                frame.receivedNs() - previous.receivedNs() > SILENCE_NS ? previous.receivedNs() : frame.receivedNs();
+        long causalNs = Math.max(frame.requestedNs(), acks.findLatestIncludedSendNs(frame.cut()));
+        long sentNs = Math.max(causalNs, arrivalNs - maxTransitNs - history.getStalledNs(missingAckNs, arrivalNs));
+        if (sentNs - missingAckNs > FRESHNESS_BOUND_NS) {
+            violations.addViolation(
+                    Promise.NO_MIXING,
+                    frame.receivedNs(),
+                    "%s got stale: false with cut %s, sent at %s or later, without an update acknowledged at %s"
+                            .formatted(
+                                    query.name(),
+                                    Arrays.toString(frame.cut()),
+                                    History.formatSeconds(sentNs),
+                                    History.formatSeconds(missingAckNs)));
+        }
+    }
+
+    /** The client held {@code frame} until {@code endNs}. An update from before a healthy period counts from its start. */
+    private void checkFreshness(QueryTrace query, Frame frame, long endNs) {
+        long missingAckNs = acks.findEarliestMissingAckNs(frame.cut());
+        if (endNs - missingAckNs <= FRESHNESS_BOUND_NS) {
+            return;
+        }
+        for (Interval healthy : history.healthyIntervals) {
+            long fromNs = Math.max(missingAckNs, healthy.startNs());
+            long toNs = Math.min(endNs, healthy.endNs());
+            if (toNs > frame.receivedNs() && toNs - fromNs - history.getStalledNs(fromNs, toNs) > FRESHNESS_BOUND_NS) {
+                violations.addViolation(
+                        Promise.FRESHNESS,
+                        toNs,
+                        "%s still held cut %s, without an update acknowledged at %s"
+                                .formatted(
+                                        query.name(),
+                                        Arrays.toString(frame.cut()),
+                                        History.formatSeconds(missingAckNs)));
+            }
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package com.dellwyn.skyline.bench.history;
+
+import com.dellwyn.skyline.bench.history.History.Read;
+import com.dellwyn.skyline.bench.history.History.Write;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Checks a complete history against the guarantees. It uses only what clients can observe. */
+public final class HistoryChecker {
+    private final History history;
+    private final Violations violations;
+    private final Feed feed;
+
+    public HistoryChecker(History history, Violations violations) {
+        this.history = history;
+        this.violations = violations;
+        feed = new Feed(history, violations);
+    }
+
+    /** {@code maxTransitTime} bounds the time from a gateway's write of a frame to its recording. */
+    public void checkHistory(Duration maxTransitTime) {
+        checkTrucks();
+        new AnswerCheck(feed, violations).checkAnswers(history);
+        history.queries.parallelStream().forEach(new FrameCheck(history, maxTransitTime, violations)::checkQuery);
+    }
+
+    public long countHandoffs() {
+        return feed.countHandoffs();
+    }
+
+    private void checkTrucks() {
+        Map<String, List<Write>> writes = history.writes.stream()
+                .collect(Collectors.groupingBy(write -> write.update().getTruckId()));
+        Map<String, List<Read>> reads = history.reads.stream().collect(Collectors.groupingBy(Read::truckId));
+        Set<String> truckIds = new HashSet<>(feed.getTruckIds());
+        truckIds.addAll(writes.keySet());
+        truckIds.addAll(reads.keySet());
+        truckIds.parallelStream()
+                .forEach(truckId -> new TruckCheck(violations)
+                        .checkTruck(
+                                feed.getEntries(truckId),
+                                writes.getOrDefault(truckId, List.of()),
+                                reads.getOrDefault(truckId, List.of())));
+    }
+}

@@ -1,0 +1,21 @@
+package com.dellwyn.skyline.bench.history;
+
+import java.util.Locale;
+
+/** What a violation breaks. The first five are the guarantees of docs/guarantees.md. */
+public enum Promise {
+    DURABILITY,
+    EXACTNESS,
+    MONOTONIC_CUTS,
+    FRESHNESS,
+    NO_MIXING,
+    /** The update rules, linearizable reads, the change feed, revisions and error codes. */
+    API_RULES,
+    /** Service while a majority is available, and recovery after a fault. */
+    AVAILABILITY;
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

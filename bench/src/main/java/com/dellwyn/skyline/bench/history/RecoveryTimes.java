@@ -1,0 +1,125 @@
+package com.dellwyn.skyline.bench.history;
+
+import com.dellwyn.skyline.bench.history.History.Frame;
+import com.dellwyn.skyline.bench.history.History.Interval;
+import com.dellwyn.skyline.bench.history.History.QueryTrace;
+import com.dellwyn.skyline.bench.history.History.Write;
+import com.dellwyn.skyline.bench.measure.Cuts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Measures, from a history, how the service resumed after a point in time. */
+public final class RecoveryTimes {
+    /**
+     * Times since the start, which are empty if the history ends first.
+     *
+     * @param writesMs until each partition has applied an update that was sent after the start
+     * @param freshMs until each standing query holds a frame that includes those updates and is not stale
+     */
+    public record Recovery(OptionalLong writesMs, OptionalLong freshMs) {}
+
+    private final History history;
+    /** The applied updates of each partition, by the time of their acknowledgement. */
+    private final List<List<Write>> writesByPartition = new ArrayList<>();
+
+    private final List<QueryTrace> standingQueries;
+
+    public RecoveryTimes(History history) {
+        this.history = history;
+        for (int partition = 0; partition < history.getPartitionCount(); partition++) {
+            writesByPartition.add(new ArrayList<>());
+        }
+        history.writes.stream()
+                .filter(Write::isApplied)
+                .sorted(Comparator.comparingLong(Write::endNs))
+                .forEach(write ->
+                        writesByPartition.get(write.result().getPartition()).add(write));
+        standingQueries =
+                history.queries.stream().filter(QueryTrace::isStanding).toList();
+    }
+
+    public Recovery measureRecovery(long startNs) {
+        long[] resumeCut = new long[history.getPartitionCount()];
+        long writesNs = startNs;
+        for (int partition = 0; partition < resumeCut.length; partition++) {
+            Optional<Write> write = findFirstWrite(partition, startNs);
+            if (write.isEmpty()) {
+                return new Recovery(OptionalLong.empty(), OptionalLong.empty());
+            }
+            resumeCut[partition] = write.get().result().getSequence();
+            writesNs = Math.max(writesNs, write.get().endNs());
+        }
+        long freshNs = standingQueries.parallelStream()
+                .mapToLong(query -> query.frames().stream()
+                        .filter(frame -> frame.receivedNs() > startNs
+                                && !frame.stale()
+                                && Cuts.includesCut(frame.cut(), resumeCut))
+                        .mapToLong(Frame::receivedNs)
+                        .findFirst()
+                        .orElse(AckIndex.NEVER_NS))
+                .max()
+                .orElse(AckIndex.NEVER_NS);
+        return new Recovery(toMillis(startNs, writesNs), toMillis(startNs, freshNs));
+    }
+
+    /** Returns whether {@code partition} applied an update that was sent and acknowledged within {@code interval}. */
+    public boolean hasAppliedUpdate(int partition, Interval interval) {
+        return findFirstWrite(partition, interval.startNs())
+                .filter(write -> write.endNs() < interval.endNs())
+                .isPresent();
+    }
+
+    /** Returns the share of the standing queries that received at least {@code cutCount} different cuts. */
+    public long getQueryPercentWithCuts(Interval interval, int cutCount) {
+        long queryCount = standingQueries.parallelStream()
+                .filter(query -> query.frames().stream()
+                                .filter(frame -> frame.receivedNs() > interval.startNs()
+                                        && frame.receivedNs() < interval.endNs())
+                                .mapToLong(frame -> Arrays.stream(frame.cut()).sum())
+                                .distinct()
+                                .count()
+                        >= cutCount)
+                .count();
+        return 100 * queryCount / Math.max(1, standingQueries.size());
+    }
+
+    /** Returns the periods after {@code startNs} in which some partition applied nothing for at least {@code minGap}. */
+    public List<Interval> findWriteOutages(long startNs, Duration minGap) {
+        List<Interval> gaps = new ArrayList<>();
+        for (List<Write> writes : writesByPartition) {
+            for (int index = 1; index < writes.size(); index++) {
+                var gap = new Interval(
+                        writes.get(index - 1).endNs(), writes.get(index).endNs());
+                if (gap.startNs() > startNs && gap.endNs() - gap.startNs() >= minGap.toNanos()) {
+                    gaps.add(gap);
+                }
+            }
+        }
+        gaps.sort(Comparator.comparingLong(Interval::startNs));
+        List<Interval> outages = new ArrayList<>();
+        for (Interval gap : gaps) {
+            if (outages.isEmpty() || gap.startNs() > outages.getLast().endNs()) {
+                outages.add(gap);
+            } else {
+                Interval last = outages.removeLast();
+                outages.add(new Interval(last.startNs(), Math.max(last.endNs(), gap.endNs())));
+            }
+        }
+        return outages;
+    }
+
+    private Optional<Write> findFirstWrite(int partition, long startNs) {
+        return writesByPartition.get(partition).stream()
+                .filter(write -> write.sentNs() > startNs)
+                .findFirst();
+    }
+
+    private static OptionalLong toMillis(long startNs, long endNs) {
+        return endNs == AckIndex.NEVER_NS ? OptionalLong.empty() : OptionalLong.of((endNs - startNs) / 1_000_000);
+    }
+}
