@@ -23,7 +23,7 @@ public final class FaultRun {
     /** Generous for a frame between two processes whose link has no fault. */
     public static final Duration DEFAULT_MAX_TRANSIT_TIME = Duration.ofMillis(500);
 
-    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
     /** After every node is ready, the time for reconnects before the cluster counts as healthy. */
@@ -119,7 +119,7 @@ public final class FaultRun {
         try (HttpClient http = endpoints.createHttpClient()) {
             BooleanSupplier isReady = () -> {
                 for (int nodeId : cluster.collectCrashedNodeIds()) {
-                    addUnavailability("node %d ended by itself".formatted(nodeId));
+                    addRecoveryFailure("node %d ended by itself".formatted(nodeId));
                     cluster.startNode(nodeId);
                 }
                 return endpoints.urls().stream().allMatch(url -> isGatewayReady(http, url));
@@ -127,7 +127,7 @@ public final class FaultRun {
             if (Waits.waitUntil(isReady, RECOVERY_TIMEOUT)) {
                 return true;
             }
-            addUnavailability("%s were not ready after %d s"
+            addRecoveryFailure("%s were not ready after %d s"
                     .formatted(
                             endpoints.urls().stream()
                                     .filter(url -> !isGatewayReady(http, url))
@@ -153,7 +153,7 @@ public final class FaultRun {
             return true;
         }
         List<String> names = load.watches.findQueriesStaleSince(startNs);
-        addUnavailability("%d queries, such as %s, got no fresh frame in %d s"
+        addRecoveryFailure("%d queries, such as %s, got no fresh frame in %d s"
                 .formatted(names.size(), names.stream().limit(5).toList(), RECOVERY_TIMEOUT.toSeconds()));
         return false;
     }
@@ -172,9 +172,9 @@ public final class FaultRun {
         return report;
     }
 
-    private void addUnavailability(String description) {
+    private void addRecoveryFailure(String description) {
         logEvent(description);
-        load.violations.addViolation(Promise.AVAILABILITY, history.getTimeNs(), description);
+        load.violations.addViolation(Promise.RECOVERY, history.getTimeNs(), description);
     }
 
     private void logEvent(String message) {

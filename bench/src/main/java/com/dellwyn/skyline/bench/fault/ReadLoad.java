@@ -104,7 +104,7 @@ final class ReadLoad {
 
     private void retryCall(String name, BooleanSupplier call) {
         if (!Waits.waitUntil(call, FINAL_TIMEOUT)) {
-            violations.addViolation(Promise.AVAILABILITY, history.getTimeNs(), name + " failed after the last fault");
+            violations.addViolation(Promise.RECOVERY, history.getTimeNs(), name + " failed after the last fault");
         }
     }
 

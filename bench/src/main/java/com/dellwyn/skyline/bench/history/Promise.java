@@ -11,8 +11,10 @@ public enum Promise {
     NO_MIXING,
     /** The update rules, linearizable reads, the change feed, revisions and error codes. */
     API_RULES,
-    /** Service while a majority is available, and recovery after a fault. */
-    AVAILABILITY;
+    /** A partition that keeps a majority applies updates before the fault is healed. */
+    AVAILABILITY,
+    /** No node crashes, and the whole service returns after a fault is healed. */
+    RECOVERY;
 
     @Override
     public String toString() {

@@ -1,0 +1,345 @@
+package com.dellwyn.skyline.bench.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.api.Change;
+import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.api.Truck;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.bench.history.History.Export;
+import com.dellwyn.skyline.bench.history.History.FeedPage;
+import com.dellwyn.skyline.bench.history.History.Frame;
+import com.dellwyn.skyline.bench.history.History.Interval;
+import com.dellwyn.skyline.bench.history.History.QueryTrace;
+import com.dellwyn.skyline.bench.history.History.Read;
+import com.dellwyn.skyline.bench.history.History.Sample;
+import com.dellwyn.skyline.bench.history.History.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Plants violations in a correct history of two partitions. Truck A is created in partition 0 at 1 s and moves to
+ * partition 1, where its price drops below that of truck B at 5 s. Both trucks have the same fix.
+ */
+final class HistoryCheckerTest {
+    private static final Fix FIX = Fix.newBuilder().setLat(41).setLon(-87).build();
+    private static final Subscribe QUERY = Subscribe.newBuilder()
+            .setPickup(Pickup.newBuilder().setLat(40).setLon(-87))
+            .setThreshold(0.1)
+            .build();
+    private static final long[] OLD_CUT = {2, 0};
+    private static final long[] NEW_CUT = {2, 1};
+
+    private final History history = new History(2);
+    private final List<List<Change>> feeds = List.of(new ArrayList<>(), new ArrayList<>());
+
+    @BeforeEach
+    void recordCorrectHistory() {
+        addWrite("A", 3, 1, createAck(0, 1, true));
+        addChange(0, 1, "A", 1, 3);
+        addWrite("B", 2, 1.1, createAck(0, 2, true));
+        addChange(0, 2, "B", 1, 2);
+        addWrite("A", 1, 5, createAck(1, 1, true));
+        addChange(1, 1, "A", 2, 1);
+        addRead("A", 2, 1, 3);
+        addRead("A", 6, 2, 1);
+        addSample(OLD_CUT, createMember("B", 1));
+        addSample(NEW_CUT, createMember("A", 1));
+        addSample(OLD_CUT, createMember("B", 1));
+        addQuery(createFrame(2, OLD_CUT, false), createFrame(5.2, NEW_CUT, false));
+        history.exports.add(new Export(0, NEW_CUT, List.of(createUpdate("A", 1, 5), createUpdate("B", 2, 1))));
+    }
+
+    @Test
+    void acceptsCorrectHistory() {
+        addHealthyInterval(0, 20);
+        assertViolations();
+    }
+
+    @Test
+    void acceptsEitherOutcomeOfUnknownUpdatesAndRetries() {
+        addWrite("B", 7, 6, createError("UNAVAILABLE"));
+        addWrite("B", 8, 7, createError("DEADLINE_EXCEEDED"));
+        addChange(0, 3, "B", 2, 8);
+        addWrite("B", 9, 8, createAck(0, 5, false));
+        addChange(0, 4, "B", 3, 9);
+        assertViolations();
+    }
+
+    @Test
+    void findsAcknowledgedUpdateMissingFromFeed() {
+        addWrite("B", 9, 6, createAck(0, 3, true));
+        assertViolations(Promise.DURABILITY);
+    }
+
+    @Test
+    void findsUnappliedAcknowledgementThatNoStateIncludes() {
+        addWrite("B", 9, 6, createAck(0, 3, false));
+        assertViolations(Promise.DURABILITY);
+    }
+
+    @Test
+    void findsReadOlderThanAcknowledgement() {
+        addRead("A", 5.5, 1, 3);
+        assertViolations(Promise.DURABILITY);
+    }
+
+    @Test
+    void findsReadOlderThanEarlierRead() {
+        addWrite("B", 8, 7, createError("UNAVAILABLE"));
+        addChange(0, 3, "B", 2, 8);
+        addRead("B", 8, 2, 8);
+        addRead("B", 9, 1, 2);
+        assertViolations(Promise.DURABILITY);
+    }
+
+    @Test
+    void findsLostTruck() {
+        history.reads.add(new Read("B", toNanos(9), toNanos(9.1), null));
+        assertViolations(Promise.DURABILITY);
+    }
+
+    @Test
+    void findsRewrittenFeed() {
+        addFeedPage(0, feeds.get(0));
+        feeds.get(0).removeLast();
+        assertViolations(Promise.DURABILITY);
+    }
+
+    @Test
+    void findsTruckThatCountsTwice() {
+        addSample(NEW_CUT, createMember("A", 1), createMember("A", 1));
+        assertViolations(Promise.EXACTNESS);
+    }
+
+    @Test
+    void findsAnswerOfAnotherCut() {
+        addSample(OLD_CUT, createMember("A", 1));
+        assertViolations(Promise.EXACTNESS);
+    }
+
+    @Test
+    void findsWrongProbability() {
+        addSample(NEW_CUT, createMember("A", 1 - 1e-8));
+        assertViolations(Promise.EXACTNESS);
+    }
+
+    @Test
+    void findsUncommittedCut() {
+        addSample(new long[] {2, 99}, createMember("A", 1));
+        assertViolations(Promise.EXACTNESS);
+    }
+
+    @Test
+    void findsUpdateThatNobodySent() {
+        addChange(0, 3, "B", 2, 9);
+        assertViolations(Promise.EXACTNESS);
+    }
+
+    @Test
+    void findsUpdateAppliedTwice() {
+        addChange(1, 2, "A", 3, 1);
+        assertViolations(Promise.EXACTNESS);
+    }
+
+    @Test
+    void findsTruckMissingFromExport() {
+        history.exports.add(new Export(0, NEW_CUT, List.of(createUpdate("B", 2, 1))));
+        assertViolations(Promise.EXACTNESS);
+    }
+
+    @Test
+    void findsDecreasingCut() {
+        addQuery(createFrame(5.2, NEW_CUT, false), createFrame(5.3, OLD_CUT, true));
+        assertViolations(Promise.MONOTONIC_CUTS);
+    }
+
+    @Test
+    void findsAnswerBelowMinCut() {
+        history.queries.add(new QueryTrace("q", false, NEW_CUT, List.of(createFrame(5.2, OLD_CUT, false))));
+        assertViolations(Promise.MONOTONIC_CUTS);
+    }
+
+    @Test
+    void findsOldAnswerOnlyWhileHealthy() {
+        addQuery(createFrame(2, OLD_CUT, false), createFrame(7.1, NEW_CUT, false));
+        addHealthyInterval(0, 6.9);
+        assertViolations();
+        addHealthyInterval(0, 20);
+        assertViolations(Promise.FRESHNESS);
+    }
+
+    @Test
+    void findsQueryWithoutFrames() {
+        addQuery();
+        addHealthyInterval(0, 20);
+        assertViolations(Promise.FRESHNESS);
+    }
+
+    @Test
+    void findsFalseStaleFlagBeyondTransitTime() {
+        addQuery(createFrame(6.9, OLD_CUT, false), createFrame(7.4, OLD_CUT, false), createFrame(8, OLD_CUT, true));
+        assertViolations();
+        addQuery(createFrame(6.9, OLD_CUT, false), createFrame(7.6, OLD_CUT, false));
+        assertViolations(Promise.NO_MIXING);
+    }
+
+    @Test
+    void findsFalseStaleFlagAfterPauseFromSecondFrame() {
+        addQuery(createFrame(4, OLD_CUT, false), createFrame(10, OLD_CUT, false));
+        assertViolations();
+        addQuery(createFrame(4, OLD_CUT, false), createFrame(10, OLD_CUT, false), createFrame(10.1, OLD_CUT, false));
+        assertViolations(Promise.NO_MIXING);
+    }
+
+    @Test
+    void findsFalseStaleFlagFromRequestTimeWithoutAllowance() {
+        addQuery(new Frame(toNanos(7.01), toNanos(7.02), 1, OLD_CUT, false));
+        assertViolations(Promise.NO_MIXING);
+    }
+
+    @Test
+    void findsRefusedUpdateThatWasApplied() {
+        addWrite("B", 8, 7, createError("RESOURCE_EXHAUSTED"));
+        addChange(0, 3, "B", 2, 8);
+        assertViolations(Promise.API_RULES);
+    }
+
+    @Test
+    void findsVersionThatDoesNotRise() {
+        addWrite("B", 8, 7, createAck(1, 2, true));
+        addChange(1, 2, "B", 1, 8);
+        assertViolations(Promise.API_RULES);
+    }
+
+    @Test
+    void findsReorderedRevisions() {
+        addQuery(new Frame(0, toNanos(6), 2, NEW_CUT, false), createFrame(6.1, NEW_CUT, false));
+        assertViolations(Promise.API_RULES);
+    }
+
+    @Test
+    void measuresRecovery() {
+        var times = new RecoveryTimes(history);
+        assertThat(times.measureRecovery(toNanos(0.5)))
+                .isEqualTo(new RecoveryTimes.Recovery(OptionalLong.of(4_500), OptionalLong.of(4_700)));
+        assertThat(times.measureRecovery(toNanos(2)).writesMs()).isEmpty();
+    }
+
+    private void assertViolations(Promise... expected) {
+        addFeedPage(0, feeds.get(0));
+        addFeedPage(1, feeds.get(1));
+        var violations = new Violations();
+        new HistoryChecker(history, violations).checkHistory(Duration.ofMillis(500));
+        assertThat(violations.getViolatedPromises())
+                .as("%s", violations.getDescriptions())
+                .containsExactlyInAnyOrder(expected);
+    }
+
+    private void addFeedPage(int partition, List<Change> changes) {
+        history.feedPages.add(new FeedPage(
+                0,
+                partition,
+                0,
+                ChangesResponse.newBuilder()
+                        .addAllChanges(changes)
+                        .setThrough(10)
+                        .build()));
+    }
+
+    private void addWrite(String truckId, double price, double seconds, UpdateResult result) {
+        history.writes.add(
+                new Write(createUpdate(truckId, price, seconds), toNanos(seconds - 0.01), toNanos(seconds), result));
+    }
+
+    private void addChange(int partition, long sequence, String truckId, long version, double price) {
+        feeds.get(partition)
+                .add(Change.newBuilder()
+                        .setSequence(sequence)
+                        .setTruckId(truckId)
+                        .setVersion(version)
+                        .setTruck(createTruck(truckId, price))
+                        .build());
+    }
+
+    private void addRead(String truckId, double seconds, long version, double price) {
+        var response = GetTruckResponse.newBuilder()
+                .setTruck(createTruck(truckId, price))
+                .setVersion(version)
+                .build();
+        history.reads.add(new Read(truckId, toNanos(seconds), toNanos(seconds + 0.01), response));
+    }
+
+    private void addSample(long[] cut, Member... members) {
+        history.samples.add(new Sample("q", 0, QUERY, cut, List.of(members)));
+    }
+
+    private void addQuery(Frame... frames) {
+        history.queries.add(new QueryTrace("q", true, new long[0], List.of(frames)));
+    }
+
+    private void addHealthyInterval(double startSeconds, double endSeconds) {
+        history.healthyIntervals.add(new Interval(toNanos(startSeconds), toNanos(endSeconds)));
+    }
+
+    private static Frame createFrame(double receivedSeconds, long[] cut, boolean stale) {
+        return new Frame(0, toNanos(receivedSeconds), 1, cut, stale);
+    }
+
+    private static Update createUpdate(String truckId, double price, double seconds) {
+        return Update.newBuilder()
+                .setTruckId(truckId)
+                .setPricePerMile(price)
+                .setRating(4)
+                .setHoursLeft(8)
+                .addFixes(FIX)
+                .setObservedAtMs((long) (1_000 * seconds))
+                .build();
+    }
+
+    private static Truck createTruck(String truckId, double price) {
+        return Truck.newBuilder()
+                .setTruckId(truckId)
+                .setPricePerMile(price)
+                .setRating(4)
+                .setHoursLeft(8)
+                .addFixes(FIX)
+                .build();
+    }
+
+    private static Member createMember(String truckId, double probability) {
+        return Member.newBuilder()
+                .setTruckId(truckId)
+                .setProbability(probability)
+                .build();
+    }
+
+    private static UpdateResult createAck(int partition, long sequence, boolean applied) {
+        return UpdateResult.newBuilder()
+                .setPartition(partition)
+                .setSequence(sequence)
+                .setApplied(applied)
+                .build();
+    }
+
+    private static UpdateResult createError(String code) {
+        return UpdateResult.newBuilder()
+                .setError(Error.newBuilder().setCode(code))
+                .build();
+    }
+
+    private static long toNanos(double seconds) {
+        return Math.round(seconds * 1e9);
+    }
+}
