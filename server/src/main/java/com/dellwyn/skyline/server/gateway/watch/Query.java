@@ -42,7 +42,7 @@ final class Query {
     private int revision = 1;
     private boolean isSuspended;
 
-    private final PendingChanges pendingChanges = new PendingChanges();
+    private ByteString pendingChanges = ByteString.EMPTY;
     private boolean isResetPending;
     private int resetByteCount;
     private long resetNanos;
@@ -95,21 +95,18 @@ final class Query {
             closeOpening(source);
         }
         if (delta.getReset()) {
-            clearPendingChanges();
+            setPendingChanges(delta.getChanges());
             isResetPending = true;
-            resetByteCount = delta.getChanges().size();
+            resetByteCount = pendingChanges.size();
             resetNanos = System.nanoTime();
+        } else {
+            setPendingChanges(pendingChanges.concat(delta.getChanges()));
         }
-        int growth = pendingChanges.append(delta.getChanges());
-        if (growth > 0) {
-            session.addPendingBytes(growth);
-            // Past this size, a new reset is cheaper than the backlog.
-            boolean isOversized = pendingChanges.getByteCount() > 2L * resetByteCount + MIN_BACKLOG_LIMIT_BYTES;
-            if ((isOversized || session.isOverLimit()) && session.isBlocked()) {
-                suspend();
-            }
-        }
-        if (hasUnsentFirstAnswer()) {
+        // Past this size, a new reset is cheaper than the backlog.
+        boolean isOversized = pendingChanges.size() > 2L * resetByteCount + MIN_BACKLOG_LIMIT_BYTES;
+        if ((isOversized || session.isOverLimit()) && session.isBlocked()) {
+            suspend();
+        } else if (hasUnsentFirstAnswer()) {
             session.requestImmediateWrite(this);
         }
     }
@@ -131,7 +128,7 @@ final class Query {
         opening.link.removeOpening(opening);
         if (opening == source) {
             source = replacement;
-            clearPendingChanges();
+            setPendingChanges(ByteString.EMPTY);
             isResetPending = false;
         }
         replacement = null;
@@ -157,11 +154,11 @@ final class Query {
         Opening opening = source;
         if (opening != null && opening.progress != null && canAdvance(opening, opening.progress.cut, batch, nowNanos)) {
             Cut cut = opening.progress.cut;
-            if (cut != minCut || pendingChanges.getByteCount() > 0 || hasUnsentFirstAnswer()) {
+            if (cut != minCut || !pendingChanges.isEmpty() || hasUnsentFirstAnswer()) {
                 minCut = cut;
                 sentRevision = opening.answeredRevision;
-                addAnswer(batch, isResetPending, pendingChanges.toByteString(), nowNanos);
-                clearPendingChanges();
+                addAnswer(batch, isResetPending, pendingChanges, nowNanos);
+                setPendingChanges(ByteString.EMPTY);
                 isResetPending = false;
                 return;
             }
@@ -204,7 +201,8 @@ final class Query {
         session.onSuspended();
     }
 
-    private void clearPendingChanges() {
-        session.addPendingBytes(-pendingChanges.clear());
+    private void setPendingChanges(ByteString changes) {
+        session.addPendingBytes(changes.size() - pendingChanges.size());
+        pendingChanges = changes;
     }
 }
