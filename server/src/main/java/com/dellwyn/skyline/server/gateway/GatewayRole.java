@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
@@ -15,15 +16,18 @@ import com.linecorp.armeria.common.ServerCacheControl;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.TlsKeyPair;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.common.stream.ClosedStreamException;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.HttpStatusException;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.file.FileService;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.grpc.ServerInterceptors;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
@@ -44,6 +48,7 @@ public final class GatewayRole implements AutoCloseable {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
     private static final long HEALTH_INTERVAL_MS = 100;
     private static final long CLOSE_TIMEOUT_MS = 200;
+    private static final int MAX_STREAMS_PER_CONNECTION = 10_000;
     private static final MediaType PROMETHEUS_TEXT = MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
             + "img-src 'self' data:; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -80,20 +85,15 @@ public final class GatewayRole implements AutoCloseable {
             AccessControl access =
                     new AccessControl(options, address.getAddress().isLoopbackAddress());
             ServerBuilder builder = configureServer(options, address).decorator(access::serveSameOrigin);
-            new HttpApi(fleet, queries, admin, workers, access).addRoutes(builder);
+            RequestBudget budget = new RequestBudget(limits.maxRequestBytes());
+            new HttpApi(fleet, queries, admin, workers, access, budget).addRoutes(builder);
             builder.service(
                     "/v1/watch",
                     WebSocketWatchStream.createService(queries).decorate(access.createDecorator(AccessLevel.READ)));
             builder.service(
                     createGrpcService(new GrpcApi(fleet, queries, admin, workers), access, limits),
-                    service -> service.decorate((delegate, context, request) -> {
-                        // The limit on a request would bound the sum of a stream's commands. gRPC limits each one.
-                        if (context.path()
-                                .startsWith("/" + SkylineGrpc.getWatchMethod().getFullMethodName())) {
-                            context.setMaxRequestLength(0);
-                        }
-                        return delegate.serve(context, request);
-                    }));
+                    service -> service.decorate(
+                            (delegate, context, request) -> serveGrpc(delegate, context, request, budget)));
             addOperatorRoutes(builder, access, registry);
             server = builder.build();
             server.start().join();
@@ -136,6 +136,10 @@ public final class GatewayRole implements AutoCloseable {
                 .requestTimeout(REQUEST_TIMEOUT)
                 .idleTimeout(IDLE_TIMEOUT)
                 .errorHandler(new Errors(options.limits().maxRequestBytes()))
+
+                // Errors logs each failure that is not the client's.
+                .unloggedExceptionsReportInterval(Duration.ZERO)
+                .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
                 .disableServerHeader()
                 .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
                 .setHeader("cross-origin-resource-policy", "same-origin");
@@ -161,6 +165,22 @@ public final class GatewayRole implements AutoCloseable {
                 .maxRequestMessageLength(limits.maxRequestBytes())
                 .exceptionHandler(new Errors(limits.maxRequestBytes()))
                 .build();
+    }
+
+    private static HttpResponse serveGrpc(
+            HttpService delegate, ServiceRequestContext context, HttpRequest request, RequestBudget budget)
+            throws Exception {
+        HttpResponse response;
+        if (context.path().startsWith("/" + SkylineGrpc.getWatchMethod().getFullMethodName())) {
+            // The limits on a request would bound the sum of a stream's commands. gRPC limits each one.
+            context.setMaxRequestLength(0);
+            response = delegate.serve(context, request);
+        } else {
+            response = budget.serve(delegate, context, request);
+        }
+        // Armeria aborts a response with a status when the client disconnects, and would log that as unexpected.
+        return response.mapError(
+                failure -> failure instanceof StatusRuntimeException ? ClosedStreamException.get() : failure);
     }
 
     private void addOperatorRoutes(ServerBuilder builder, AccessControl access, PrometheusMeterRegistry registry) {

@@ -31,12 +31,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The HTTP and JSON form of the API. JSON is read and written on the workers, because a body can be large. */
 final class HttpApi {
+    private static final int MAX_DECODER_COUNT = 3;
     private static final String TRUCKS_PATH = "/v1/trucks/";
     private static final MediaType JSON_LINES = MediaType.parse("application/x-ndjson");
 
@@ -45,13 +47,24 @@ final class HttpApi {
     private final ClusterAdmin admin;
     private final Executor workers;
     private final AccessControl access;
+    private final RequestBudget budget;
 
-    HttpApi(Fleet fleet, QueryService queries, ClusterAdmin admin, Executor workers, AccessControl access) {
+    /** A JSON tree takes many times the memory of its text, so only a few requests are decoded at a time. */
+    private final Semaphore decoderPermits = new Semaphore(MAX_DECODER_COUNT, true);
+
+    HttpApi(
+            Fleet fleet,
+            QueryService queries,
+            ClusterAdmin admin,
+            Executor workers,
+            AccessControl access,
+            RequestBudget budget) {
         this.fleet = fleet;
         this.queries = queries;
         this.admin = admin;
         this.workers = workers;
         this.access = access;
+        this.budget = budget;
     }
 
     void addRoutes(ServerBuilder server) {
@@ -68,7 +81,8 @@ final class HttpApi {
 
     private void addRoute(
             ServerBuilder server, HttpMethod method, String path, AccessLevel level, HttpService service) {
-        server.route().methods(method).path(path).build(service.decorate(access.createDecorator(level)));
+        HttpService metered = method == HttpMethod.POST ? service.decorate(budget) : service;
+        server.route().methods(method).path(path).build(metered.decorate(access.createDecorator(level)));
     }
 
     private HttpResponse applyUpdates(ServiceRequestContext context, HttpRequest request) {
@@ -157,8 +171,15 @@ final class HttpApi {
             HttpRequest request, Function<JsonNode, CompletableFuture<T>> handler) {
         return createResponse(request.aggregate()
                 .thenComposeAsync(
-                        body -> handler.apply(
-                                JsonReader.parseTree(body.content().array())),
+                        body -> {
+                            decoderPermits.acquireUninterruptibly();
+                            try {
+                                return handler.apply(
+                                        JsonReader.parseTree(body.content().array()));
+                            } finally {
+                                decoderPermits.release();
+                            }
+                        },
                         workers));
     }
 

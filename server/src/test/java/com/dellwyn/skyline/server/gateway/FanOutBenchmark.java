@@ -44,8 +44,9 @@ final class FanOutBenchmark extends CoordinatorGrpc.CoordinatorImplBase {
     private static final int QUERIES_PER_CONNECTION = 5;
     private static final int ZONE_COUNT = 32;
     private static final int PARTITION_COUNT = 40;
-    private static final int MOVES_PER_SECOND = 330;
-    private static final long PUBLISH_INTERVAL_MICROS = 50_000;
+    private static final long MOVES_PER_SECOND = Long.getLong("movesPerSecond", 330);
+    private static final boolean HAS_DELTAS = !Boolean.getBoolean("noDeltas");
+    private static final long PUBLISH_INTERVAL_MICROS = Long.getLong("publishIntervalMs", 50) * 1_000;
     private static final int ROUND_SECONDS = 5;
     private static final ByteString ANSWER = encodeChanges(7_000);
     private static final ByteString MOVE_DELTA = encodeChanges(165);
@@ -106,8 +107,10 @@ final class FanOutBenchmark extends CoordinatorGrpc.CoordinatorImplBase {
             var _ = thread.scheduleAtFixedRate(
                     () -> {
                         ZoneFrame.Builder frame = createFrame(zoneIndex);
-                        revisions.forEach((key, revision) ->
-                                frame.addDeltas(createDelta(key, revision, DELTAS.get((int) (key % 2)))));
+                        if (HAS_DELTAS) {
+                            revisions.forEach((key, revision) ->
+                                    frame.addDeltas(createDelta(key, revision, DELTAS.get((int) (key % 2)))));
+                        }
                         frames.onNext(ZoneFrames.newBuilder().addFrames(frame).build());
                     },
                     zone * PUBLISH_INTERVAL_MICROS / ZONE_COUNT,

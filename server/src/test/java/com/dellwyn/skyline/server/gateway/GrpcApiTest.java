@@ -19,8 +19,13 @@ import io.grpc.health.v1.HealthGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.reflection.v1.ServiceResponse;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class GrpcApiTest {
     private static final UnknownFieldSet UNKNOWN_FIELD = UnknownFieldSet.newBuilder()
@@ -59,9 +64,10 @@ class GrpcApiTest {
                 .containsExactly("INVALID_ARGUMENT", "");
     }
 
-    @Test
-    void limitsQueriesPerStreamButNotTheSumOfCommands() {
-        WatchClient client = new WatchClient(fixture, WatchClient.Transport.GRPC_PACKED);
+    @ParameterizedTest
+    @EnumSource
+    void limitsQueriesPerStreamButNotTheSumOfCommands(WatchClient.Transport transport) {
+        WatchClient client = new WatchClient(fixture, transport);
         client.subscribe("a", 45);
         client.subscribe("b", 45);
         client.sendCommand(WatchCommand.newBuilder().setSubscribe(WatchClient.createSubscribe("c", 45)));
@@ -73,6 +79,31 @@ class GrpcApiTest {
         assertThat(client.errors)
                 .singleElement()
                 .matches(error -> error.getCode().equals("RESOURCE_EXHAUSTED"));
+    }
+
+    @Test
+    void refusesRequestsPastTheBudgetUntilEarlierOnesEnd() throws Exception {
+        String json = "{\"pickup\": {\"lat\": 45, \"lon\": -96}, \"threshold\": 1}";
+        SkylineRequest query = SkylineRequest.newBuilder()
+                .setPickup(WatchClient.createPickup(45))
+                .setThreshold(1)
+                .build();
+        fixture.coordinators.forEach(coordinator -> coordinator.coldZones = _ -> true);
+        List<Future<?>> waitingCalls = Stream.<Future<?>>generate(
+                        () -> SkylineGrpc.newFutureStub(stub.getChannel()).querySkyline(query))
+                .limit(4)
+                .toList();
+        waitUntilAsserted(() ->
+                assertThat(fixture.coordinators.getFirst().getQueryCount()).isEqualTo(4));
+
+        assertThatThrownBy(() -> stub.querySkyline(query)).hasMessageStartingWith("RESOURCE_EXHAUSTED: the gateway's");
+        assertThat(fixture.sendRequest("/v1/skyline", json).statusCode()).isEqualTo(429);
+
+        waitingCalls.forEach(call -> call.cancel(true));
+        waitUntilAsserted(() ->
+                assertThat(fixture.coordinators.getFirst().getQueryCount()).isZero());
+        fixture.coordinators.forEach(coordinator -> coordinator.coldZones = _ -> false);
+        assertThat(fixture.sendRequest("/v1/skyline", json).statusCode()).isEqualTo(200);
     }
 
     @Test

@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class WatchSession {
     private static final int MAX_QUERY_ID_BYTES = 128;
+    private static final int MAX_QUERIES_PER_GATEWAY = 200_000;
     private static final int BATCH_SPLIT_BYTES = 1 << 20;
     private static final int BACKLOG_BYTES = 4 << 20;
     private static final int MAX_PENDING_BYTES = 16 << 20;
@@ -160,7 +161,9 @@ public final class WatchSession {
             batch.addError(errors.remove());
         }
         addUrgentQueries(batch, nowNanos);
-        while (unflushedQueryCount > 0 && batch.getByteCount() < BATCH_SPLIT_BYTES) {
+        // The flush has its own share of the batch, so that a burst of first answers cannot starve it.
+        long maxByteCount = batch.getByteCount() + BATCH_SPLIT_BYTES;
+        while (unflushedQueryCount > 0 && batch.getByteCount() < maxByteCount) {
             unflushedQueryCount--;
             flushIndex = (flushIndex + 1) % queries.size();
             flushQuery(queries.get(flushIndex), batch, nowNanos);
@@ -254,6 +257,12 @@ public final class WatchSession {
         if (queries.size() >= services.maxQueriesPerStream()) {
             throw Status.RESOURCE_EXHAUSTED
                     .withDescription("the stream already has the maximum of %d queries".formatted(queries.size()))
+                    .asRuntimeException();
+        }
+        if (services.metrics().queryCount.get() >= MAX_QUERIES_PER_GATEWAY) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription(
+                            "the gateway already has the maximum of %d queries".formatted(MAX_QUERIES_PER_GATEWAY))
                     .asRuntimeException();
         }
         QueryDefinition definition = QueryDefinition.parse(request);
