@@ -1,0 +1,34 @@
+# Rejoin
+
+## Problem
+
+Raft assumes that a disk keeps what it synced. In the design study, a replica that returned with an old disk made Ratis
+lose 10 of 20 acknowledged writes. MicroRaft has no protection either.
+
+## Options
+
+- **A new member id at each start**: remove the old id, then add the new one. The design study measured about 200 ms per
+  group with Ratis. It needs a second mechanism for a whole-cluster restart, and each start costs membership changes.
+- **Follow the leader at once, and only withhold votes.** This was the first idea, and it is wrong. The replica may have
+  voted for a new leader and forgotten it. Its acknowledgements then give the old leader a majority too.
+- **Hear from a majority of the others.** With three replicas that is both of them. With five it is unsafe without more
+  bookkeeping: the candidate that holds the forgotten vote may be the one that was not heard.
+- **Chosen: hear from every other voter**, then act as if holding the highest term and the best log. One rule covers the
+  first boot, one restart and a power cut. It takes one round trip and no log entry. docs/replication.md has the argument.
+
+The price: a node that restarts while another member is down waits, even after a clean shutdown. A marker of a clean
+shutdown would not help, since a restored backup has one too.
+
+## What failed
+
+- A group founded on one node and then grown: its emptied founder has nobody to ask. The current placement now counts
+  as voters in that case.
+- MicroRaft elects a sole voter without sending a message, so filtering messages did not stop it. The first fix hid the
+  membership during the start, but left a quorum of 1, and two tests caught the election. A sole voter is now elected
+  only by `RaftGroup`.
+
+## Evidence
+
+With the wait for other voters removed, both of these tests in `RejoinTest` fail: the old disk with a lagging replica and
+a lost leader, and the forgotten vote. `RandomFaultTest` passed 210 faults (seeds 11 to 13, on 2 cores): isolation, full
+disk, power cut, and empty, old or corrupt disks. Its nodes share one process, and its power cut is a failed, torn write.
