@@ -105,13 +105,13 @@ class HandoffTest {
 
     @Test
     void plannerLimitsABatchAndSkipsABusyTarget() {
-        IntStream.range(0, 600)
+        IntStream.range(0, 100)
                 .forEach(
                         index -> source.createTruck(ByteString.copyFromUtf8("T" + index), TestUpdates.getLongitude(1)));
         HandoffPlanner planner = new HandoffPlanner(source);
 
         assertThat(planner.planHandoff(VIEW, Set.of(1))).isEmpty();
-        assertThat(planner.planHandoff(VIEW, Set.of()).orElseThrow().trucks()).hasSize(500);
+        assertThat(planner.planHandoff(VIEW, Set.of()).orElseThrow().trucks()).hasSize(64);
     }
 
     @Test

@@ -29,6 +29,9 @@ public final class HandoffPlanner {
     /** Bounds the size of an entry, the trucks that are locked at once, and the engine's work per batch. */
     private static final int MAX_BATCH_TRUCK_COUNT = 500;
 
+    /** A batch locks at most 1% of a partition's trucks, so that few requests wait for it, unless that is fewer. */
+    private static final int MIN_BATCH_TRUCK_COUNT = 64;
+
     private static final int MAX_WAITING_TRUCK_COUNT = 4 * MAX_BATCH_TRUCK_COUNT;
     private static final int MIN_SCAN_SLOT_COUNT = 2_000;
     private static final int MAX_SCANS_PER_CYCLE = 30;
@@ -50,12 +53,16 @@ public final class HandoffPlanner {
     /** Scans the next rows, and returns a batch for the longest-waiting target that is not in {@code busyTargets}. */
     public Optional<Plan> planHandoff(ClusterView view, Set<Integer> busyTargets) {
         scanRows(view);
+        int maxBatchSize = Math.clamp(
+                source.readState(state -> state.getTrucks().getTruckCount()) / 100,
+                MIN_BATCH_TRUCK_COUNT,
+                MAX_BATCH_TRUCK_COUNT);
         Optional<Integer> next = waitingTrucks.keySet().stream()
                 .filter(target -> !busyTargets.contains(target))
                 .findFirst();
         return next.map(target -> {
             List<Ownership> trucks = List.copyOf(requireNonNull(waitingTrucks.remove(target)));
-            int batchSize = Math.min(trucks.size(), MAX_BATCH_TRUCK_COUNT);
+            int batchSize = Math.min(trucks.size(), maxBatchSize);
             trucks.subList(batchSize, trucks.size()).forEach(truck -> addWaitingTruck(target, truck));
             return new Plan(target, trucks.subList(0, batchSize));
         });
