@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /** Builds a {@link Certificate} by searching the index in growing rings, until the witnesses found leave no rival outside. */
 final class CertificateBuilder implements TruckIndex.Visitor {
@@ -27,6 +28,7 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     private static final int RIVAL_SIZE = 5;
 
     private final Scope scope;
+    private final IntConsumer onListed;
     private final Frame frame = new Frame();
     private final Curve curve = new Curve();
     private final float[] bounds = new float[Sectors.COUNT];
@@ -47,7 +49,9 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     private float reach;
     private boolean isReachOutdated;
 
-    CertificateBuilder(Scope scope) {
+    /** {@code onListed} receives the slot of each rival that a new certificate lists. */
+    CertificateBuilder(Scope scope, IntConsumer onListed) {
+        this.onListed = onListed;
         this.scope = scope;
     }
 
@@ -95,6 +99,7 @@ final class CertificateBuilder implements TruckIndex.Visitor {
                 listsRivals ? Math.max(0, computeNeededRadius()) : 0);
         for (int offset = 0; offset < rivalsSize; offset += RIVAL_SIZE) {
             if (isKept(offset)) {
+                onListed.accept((int) rivals[offset + 4]);
                 result.addRival(
                         (int) rivals[offset + 4],
                         rivals[offset],

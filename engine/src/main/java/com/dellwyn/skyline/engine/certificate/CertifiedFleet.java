@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch is any number of {@link #put} calls and then {@link #recertify}. A changed truck fires an event at each
  * certificate that lists it or must now list it. Most events only replace one curve; a certificate is built again only
- * if its own truck changed or a sector lost its witness.
+ * if its own truck changed or a sector lost its witness. A closed truck need not be listed, since its witnesses are, so
+ * it looks for the certificates that must list it only when it opens.
  */
 public final class CertifiedFleet {
     /** Certificates hold slots as floats. */
@@ -49,7 +50,13 @@ public final class CertifiedFleet {
     private final BitSet isChanged = new BitSet();
     private final IntArrayList unindexedSlots = new IntArrayList();
     private final IntArrayList hits = new IntArrayList();
-    private final IntArrayList affectedSlots = new IntArrayList();
+    private final IntArrayList affectedClosedSlots = new IntArrayList();
+    private final IntArrayList affectedOpenSlots = new IntArrayList();
+
+    /** The trucks that some certificate may list, and those among the changed that one may have listed before the batch. */
+    private final BitSet isListed = new BitSet();
+
+    private final BitSet wasListed = new BitSet();
 
     /** Linked lists of fired events, as pairs of the rival's slot and the next link. A link is an end offset, or 0. */
     private final IntArrayList eventLinks = new IntArrayList();
@@ -69,7 +76,7 @@ public final class CertifiedFleet {
 
     public CertifiedFleet(Scope scope) {
         listsAllRivals = scope instanceof Scope.Inside;
-        builder = new CertificateBuilder(scope);
+        builder = new CertificateBuilder(scope, isListed::set);
     }
 
     public int getTruckCount() {
@@ -141,11 +148,7 @@ public final class CertifiedFleet {
         if (slot >= trucks.length) {
             growColumns(slot);
         }
-        if (!isChanged.get(slot)) {
-            isChanged.set(slot);
-            changedSlots.add(slot);
-            previousTrucks[slot] = trucks[slot];
-        }
+        markChanged(slot);
         truckCount += (truck != null ? 1 : 0) - (trucks[slot] != null ? 1 : 0);
         trucks[slot] = truck;
         unindexedSlots.add(slot);
@@ -181,17 +184,10 @@ public final class CertifiedFleet {
             current.collectAll(hits);
             hits.forEach(slot -> replaceCertificate(slot, listener));
         } else {
-            for (int position = 0; position < changedSlots.size(); position++) {
-                prefetchCertificates(changedSlots, position);
-                prefetchTrucks(changedSlots, position);
-                int slot = changedSlots.getInt(position);
-                fireEvents(slot);
-                replaceCertificate(slot, listener);
-            }
-            for (int position = 0; position < affectedSlots.size(); position++) {
-                prefetchCertificates(affectedSlots, position);
-                applyEvents(affectedSlots.getInt(position), listener);
-            }
+            replaceChangedCertificates(listener);
+            // Closed trucks go first: one that opens must reach the others before they are evaluated.
+            applyAllEvents(affectedClosedSlots, listener);
+            applyAllEvents(affectedOpenSlots, listener);
         }
         listener.onBatchComplete();
         for (int position = 0; position < changedSlots.size(); position++) {
@@ -199,7 +195,7 @@ public final class CertifiedFleet {
         }
         isChanged.clear();
         changedSlots.clear();
-        affectedSlots.clear();
+
         eventLinks.clear();
     }
 
@@ -216,6 +212,42 @@ public final class CertifiedFleet {
             buildCertificate(slot, truck, wasPresent ? before.getInfluence() : 0);
         }
         listener.onReplaced(slot, wasPresent ? before : null, truck == null ? null : after);
+    }
+
+    private void markChanged(int slot) {
+        if (!isChanged.get(slot)) {
+            isChanged.set(slot);
+            changedSlots.add(slot);
+            previousTrucks[slot] = trucks[slot];
+        }
+    }
+
+    private void replaceChangedCertificates(Listener listener) {
+        for (int position = 0; position < changedSlots.size(); position++) {
+            wasListed.set(position, isListed.get(changedSlots.getInt(position)));
+            isListed.clear(changedSlots.getInt(position));
+        }
+        for (int position = 0; position < changedSlots.size(); position++) {
+            prefetchCertificates(changedSlots, position);
+            prefetchTrucks(changedSlots, position);
+            int slot = changedSlots.getInt(position);
+            replaceCertificate(slot, listener);
+            boolean mayEnter = listsAllRivals && trucks[slot] != null && !after.isClosed();
+            fireEvents(slot, wasListed.get(position) ? previousTrucks[slot] : null, mayEnter ? trucks[slot] : null);
+        }
+    }
+
+    private void applyAllEvents(IntArrayList slots, Listener listener) {
+        for (int position = 0; position < slots.size(); position++) {
+            prefetchCertificates(slots, position);
+            int slot = slots.getInt(position);
+            applyEvents(slot, listener);
+            if (listsAllRivals && before.isClosed() && !after.isClosed()) {
+                markChanged(slot);
+                fireEvents(slot, null, trucks[slot]);
+            }
+        }
+        slots.clear();
     }
 
     private void buildCertificate(int slot, byte[] truck, float previousInfluence) {
@@ -237,14 +269,13 @@ public final class CertifiedFleet {
         index.setInfluence(slot, after.getInfluence());
     }
 
-    private void fireEvents(int rivalSlot) {
-        byte[] previous = previousTrucks[rivalSlot];
-        byte[] rival = trucks[rivalSlot];
+    /** Fires at the certificates that list {@code previous}, and those that need {@code rival}. Null skips either. */
+    private void fireEvents(int rivalSlot, byte @Nullable [] previous, byte @Nullable [] rival) {
         byte[] first = previous != null ? previous : rival;
-        if (first == null || (previous == null && !listsAllRivals)) {
+        if (first == null) {
             return;
         }
-        byte[] last = rival != null && listsAllRivals ? rival : first;
+        byte[] last = rival != null ? rival : first;
         Ball firstBall = Candidate.getBall(first);
         Ball lastBall = Candidate.getBall(last);
         float radius = Math.max(lastBall.radius(), firstBall.radius() + lastBall.computeChord(firstBall));
@@ -255,9 +286,9 @@ public final class CertifiedFleet {
             // The test needs only the header, and the slots and bounds at the end.
             prefetchCertificateEnds(hits, position, 3);
             int slot = hits.getInt(position);
-            if (!isChanged.get(slot) && isAffected(slot, rivalSlot, rival != null && listsAllRivals, lastBall)) {
+            if (!isChanged.get(slot) && isAffected(slot, rivalSlot, previous != null, rival != null, lastBall)) {
                 if (firstEventLinks[slot] == 0) {
-                    affectedSlots.add(slot);
+                    (after.isClosed() ? affectedClosedSlots : affectedOpenSlots).add(slot);
                 }
                 eventLinks.add(rivalSlot);
                 eventLinks.add(firstEventLinks[slot]);
@@ -266,10 +297,10 @@ public final class CertifiedFleet {
         }
     }
 
-    private boolean isAffected(int slot, int rivalSlot, boolean mayEnter, Ball rivalBall) {
+    private boolean isAffected(int slot, int rivalSlot, boolean mayLeave, boolean mayEnter, Ball rivalBall) {
         after.load(certificates[slot]);
         if (after.findRival(rivalSlot) >= 0) {
-            return true;
+            return mayLeave;
         }
         if (!mayEnter || after.isClosed()) {
             return false;
@@ -297,6 +328,7 @@ public final class CertifiedFleet {
                 int guarded = after.matchGuarded(curve);
                 lostSectors &= ~guarded;
                 if (guarded != 0 || (listsAllRivals && after.needsRival(curve))) {
+                    isListed.set(rivalSlot);
                     after.addRival(rivalSlot, curve.a, curve.b, curve.margin, curve.chord);
                 }
             }

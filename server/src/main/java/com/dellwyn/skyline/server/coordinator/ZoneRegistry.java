@@ -16,6 +16,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The zones of one coordinator. A zone starts at its first use, and stays warm while it is assigned. Thread-safe. */
 final class ZoneRegistry {
@@ -31,6 +33,11 @@ final class ZoneRegistry {
     private static final long MAX_LOADING_ZONE_COUNT =
             Math.max(2, Runtime.getRuntime().maxMemory() / (1L << 30));
 
+    private static final long BYTES_PER_CANDIDATE = 800;
+    private static final long BYTES_PER_FILTER = 100;
+    private static final double MAX_HEAP_SHARE = 0.55;
+    private static final Logger LOG = LoggerFactory.getLogger(ZoneRegistry.class);
+
     private final int nodeId;
     private final Supplier<ClusterView> views;
     private final PartitionLinks links;
@@ -41,6 +48,8 @@ final class ZoneRegistry {
 
     private final Queue<ZoneActor> waitingZones = new ArrayDeque<>();
     private final List<ZoneActor> loadingZones = new ArrayList<>();
+
+    private boolean hadMemory = true;
 
     private static final class Entry {
         final ZoneActor actor;
@@ -106,10 +115,27 @@ final class ZoneRegistry {
 
     private void subscribeWaitingZones() {
         loadingZones.removeIf(ZoneActor::hasSettled);
-        while (loadingZones.size() < MAX_LOADING_ZONE_COUNT && !waitingZones.isEmpty()) {
+        while (!waitingZones.isEmpty() && loadingZones.size() < MAX_LOADING_ZONE_COUNT && hasMemoryForZone()) {
             loadingZones.add(waitingZones.remove());
             links.subscribe(loadingZones.getLast());
         }
+    }
+
+    /** A zone that does not fit waits, and its queries stay stale. Running out of memory would end the node's replicas too. */
+    private boolean hasMemoryForZone() {
+        long usedBytes = getLoads().stream()
+                .mapToLong(load ->
+                        load.getCandidateCount() * BYTES_PER_CANDIDATE + load.getFilterCount() * BYTES_PER_FILTER)
+                .sum();
+        boolean hasMemory = usedBytes < MAX_HEAP_SHARE * Runtime.getRuntime().maxMemory();
+        if (!hasMemory && hadMemory) {
+            LOG.warn(
+                    "{} zones wait for memory: the loaded zones take about {} MB",
+                    waitingZones.size(),
+                    usedBytes >> 20);
+        }
+        hadMemory = hasMemory;
+        return hasMemory;
     }
 
     private boolean isExpired(Entry entry, ClusterView view) {
