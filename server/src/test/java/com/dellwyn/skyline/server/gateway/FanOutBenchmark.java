@@ -37,7 +37,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Measures the CPU time of a gateway's event loops at one third of the full load, with a synthetic coordinator and
- * WatchPacked clients in the same process. Run its main method on the test class path.
+ * WatchPacked clients in the same process. Run its main method on the test class path. The system properties
+ * movesPerSecond, noDeltas and publishIntervalMs vary the load.
  */
 final class FanOutBenchmark extends CoordinatorGrpc.CoordinatorImplBase {
     private static final int CONNECTION_COUNT = 2_000;
