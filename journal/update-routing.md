@@ -29,3 +29,4 @@ Three nodes and three gateways in one process over loopback with fsync, without 
 Loading the 2,000,000 trucks took 11.4 to 14.9 s. The process used 3.2 cores, Raft and the load generator included: 0.8 on the Raft threads (apply included), 0.9 on the network threads and 0.35 on the routers.
 
 These figures predate screening. With it, and handoff batches of 500, `bench --workload independent --scale 0.1` gave an acknowledgement p50 / p99 of 56 / 126 ms in one run at a load average of 93. The 76 to 78 ms before it were measured with `anticorrelated`.
+With handoff batches of 1% as well, `anticorrelated` at scale 0.1 gave 52 / 71 ms in one run of 20 s at a load average of 69, against 76 / 115 ms before both changes.
