@@ -140,6 +140,10 @@ public final class GatewayRole implements AutoCloseable {
                 // Errors logs each failure that is not the client's.
                 .unloggedExceptionsReportInterval(Duration.ZERO)
                 .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
+
+                // No limit on cancellations: timeouts in an outage would exceed it, and gRPC clients then report every
+                // call in flight as RESOURCE_EXHAUSTED, which promises that an update was not applied.
+                .http2MaxResetFramesPerWindow(0, 0)
                 .disableServerHeader()
                 .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
                 .setHeader("cross-origin-resource-policy", "same-origin");

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.api.ExportRequest;
 import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.WatchCommand;
@@ -104,6 +105,23 @@ class GrpcApiTest {
                 assertThat(fixture.coordinators.getFirst().getQueryCount()).isZero());
         fixture.coordinators.forEach(coordinator -> coordinator.coldZones = _ -> false);
         assertThat(fixture.sendRequest("/v1/skyline", json).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void keepsTheConnectionOfAClientThatCancelsManyCalls() {
+        SkylineRequest query = SkylineRequest.newBuilder()
+                .setPickup(WatchClient.createPickup(45))
+                .setThreshold(1)
+                .build();
+        fixture.coordinators.forEach(coordinator -> coordinator.coldZones = _ -> true);
+        var futureStub = SkylineGrpc.newFutureStub(stub.getChannel());
+        for (int index = 0; index < 600; index++) {
+            Future<?> call = futureStub.querySkyline(query);
+            // The response to a later call proves that the call has reached the gateway.
+            assertThat(stub.getStatus(StatusRequest.getDefaultInstance()).getNodesCount())
+                    .isEqualTo(1);
+            call.cancel(true);
+        }
     }
 
     @Test
