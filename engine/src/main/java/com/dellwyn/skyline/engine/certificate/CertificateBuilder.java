@@ -15,16 +15,21 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     static final float UNBOUNDED = 4;
 
     /** In a partition, a smaller reach would ship to the same zones and expire more often. */
-    private static final float MIN_PARTITION_REACH = (float) (Integer.getInteger("floor", 3_000) * Direction.METRE);
+    private static final float MIN_PARTITION_REACH = (float) (3_000 * Direction.METRE);
 
     /** Bounds leave a witness room to move by this share of its distance, up to MAX_SLACK, before they expire. */
-    private static final float SLACK_SHARE = Float.parseFloat(System.getProperty("share", "0.15"));
+    private static final float SLACK_SHARE = 0.15f;
 
-    private static final float MAX_SLACK = (float) (Integer.getInteger("slack", 2_000) * Direction.METRE);
+    private static final float MAX_SLACK = (float) (1_000 * Direction.METRE);
     private static final float MIN_SEARCH_RADIUS = (float) (300 * Direction.METRE);
-    private static final float RADIUS_GROWTH = Integer.getInteger("growth", 3);
-    private static final int FEW_DOMINATORS = Integer.getInteger("few", 4);
-    private static final int ENOUGH_DOMINATORS = Integer.getInteger("enough", 100);
+    private static final float RADIUS_GROWTH = 3;
+
+    /** With fewer dominators found than this, the radius grows twice as fast. */
+    private static final int FEW_DOMINATORS = 4;
+
+    /** A partition stops after this many: the truck is at the edge of its region, and loose bounds are only wasteful. */
+    private static final int ENOUGH_DOMINATORS = 40;
+
     private static final int RIVAL_SIZE = 5;
 
     private final Scope scope;

@@ -24,7 +24,7 @@ public final class CertifiedFleet {
     private static final int MAX_SLOT_COUNT = 1 << 24;
 
     private static final float[] NO_CERTIFICATE = {0};
-    private static final float SEARCH_RADIUS_FACTOR = Float.parseFloat(System.getProperty("guess", "1.5"));
+    private static final float SEARCH_RADIUS_FACTOR = 1.25f;
     private static final int PREFETCH_COUNT = 32;
     private static final int FLOATS_PER_CACHE_LINE = 16;
 

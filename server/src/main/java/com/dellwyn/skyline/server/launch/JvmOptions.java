@@ -19,8 +19,8 @@ public final class JvmOptions {
     private static final double SOFT_LIMIT_SHARE_OF_HEAP = 0.85;
     private static final long MIN_HEAP_MB = 256;
 
-    /** Three nodes that share a machine stay within 16 GB, memory outside the heap included. */
-    private static final long MAX_SHARED_MACHINE_HEAP_MB = 4608;
+    /** Room for the zones of a failed node at the full load of three nodes. */
+    private static final long MAX_SHARED_MACHINE_HEAP_MB = 9 * 1024;
 
     private static final long MAX_HEAP_MB = 24 * 1024;
 
