@@ -96,10 +96,10 @@ describe("console", () => {
 
   test("shows the answer's values, with ids as text", async () => {
     assert.deepEqual(await readRows(page), [
-      ["near", "dry_van", "2.000", "4.00", "8.00", "6.9", "1.000", "2 h"],
-      ["split", "dry_van", "2.500", "4.00", "8.00", "17.6", "0.500", "2 h"],
-      [MARKUP_ID, "flatbed", "4.000", "5.00", "11.00", "55.3", "1.000", "2 h"],
-      ["cheap", "dry_van", "1.000", "2.00", "2.00", "138.2", "1.000", "2 h"],
+      ["near", "2.000", "4.00", "8.00", "6.9", "1.000", "2 h", "dry_van"],
+      ["split", "2.500", "4.00", "8.00", "17.6", "0.500", "2 h", "dry_van"],
+      [MARKUP_ID, "4.000", "5.00", "11.00", "55.3", "1.000", "2 h", "flatbed"],
+      ["cheap", "1.000", "2.00", "2.00", "138.2", "1.000", "2 h", "dry_van"],
     ]);
     await waitForText(page, "#connection", /^Live$/);
     assert.equal(await page.locator("main img").count(), 0);
@@ -110,7 +110,7 @@ describe("console", () => {
     await waitForTrucks(page, ["best"]);
     await cluster.applyUpdates([{ truck_id: "best", price_per_mile: 1.5 }]);
     await waitForTrucks(page, ["best", "cheap"]);
-    assert.equal((await readRows(page))[0][2], "1.500");
+    assert.equal((await readRows(page))[0][1], "1.500");
     await cluster.applyUpdates([{ truck_id: "best", remove: true }]);
     await waitForTrucks(page, ANSWER_IDS);
   });

@@ -30,20 +30,33 @@ async function streamUpdates() {
 async function measureScenario(scenario, sendInput) {
   const recording = page.evaluate(async (durationMs) => {
     const timesMs = [await new Promise(requestAnimationFrame)];
+    const summaries = new Set();
     while (timesMs[timesMs.length - 1] - timesMs[0] < durationMs) {
       timesMs.push(await new Promise(requestAnimationFrame));
+      summaries.add(document.getElementById("answer-summary")?.textContent?.replace("Updating… ", ""));
     }
-    return timesMs.slice(1).map((timeMs, index) => timeMs - timesMs[index]);
+    return {
+      intervalsMs: timesMs.slice(1).map((timeMs, index) => timeMs - timesMs[index]),
+      answeredMoveCount: summaries.size - 1,
+    };
   }, SCENARIO_DURATION_MS);
   const endMs = performance.now() + SCENARIO_DURATION_MS;
   for (let stepIndex = 0; performance.now() < endMs; stepIndex++) {
     await Promise.all([sendInput(stepIndex), sleep(INPUT_INTERVAL_MS)]);
   }
-  const intervalsMs = (await recording).sort((left, right) => left - right);
+  const { intervalsMs, answeredMoveCount } = await recording;
+  intervalsMs.sort((left, right) => left - right);
   const [p50, p99, max] = [0.5, 0.99, 1].map((rank) =>
     Math.round(intervalsMs[Math.ceil(rank * intervalsMs.length) - 1]),
   );
-  return { scenario, framesPerSecond: Math.round((1000 * intervalsMs.length) / SCENARIO_DURATION_MS), p50, p99, max };
+  return {
+    scenario,
+    framesPerSecond: Math.round((1000 * intervalsMs.length) / SCENARIO_DURATION_MS),
+    p50,
+    p99,
+    max,
+    answeredMoveCount,
+  };
 }
 
 /**
@@ -74,6 +87,7 @@ try {
     await measureDrag("pan the map", "#map"),
     await measureDrag("drag the pickup", "#pickup"),
   ]);
+  await waitForText(page, "#answer-summary", /^10,000 trucks/);
   isRunning = false;
   await stream;
 } finally {

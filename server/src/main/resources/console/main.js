@@ -1,12 +1,11 @@
-/** @import {Listener} from "./api/standing-query.js" */
 import { Gateway } from "./api/gateway.js";
-import { StandingQuery } from "./api/standing-query.js";
+import { Watch } from "./api/watch.js";
 import { MapView } from "./map/map-view.js";
 import { DEFAULT_QUERY } from "./model/query.js";
-import { applyAnswer } from "./model/rows.js";
 import { Store } from "./model/store.js";
 import { AnswerTable } from "./view/answer-table.js";
 import { ClusterHealth } from "./view/cluster-health.js";
+import { mountLegend } from "./view/color-scale.js";
 import { mountConnectionStatus } from "./view/connection-status.js";
 import { getElement } from "./view/dom.js";
 import { mountExplainPanel } from "./view/explain-panel.js";
@@ -20,10 +19,13 @@ const store = new Store(DEFAULT_QUERY);
 const gateway = new Gateway((isTokenRejected) => tokenDialog.requestToken(isTokenRejected));
 const tokenDialog = new TokenDialog((token) => {
   gateway.setToken(token);
-  standingQuery.connect();
+  watch.connect();
 });
 
+// The form reads the query from the URL, so it precedes the first subscription.
 mountQueryForm(store);
+const watch = new Watch(store, gateway);
+mountLegend(store);
 mountConnectionStatus(store);
 mountPlot(store);
 mountExplainPanel(store, gateway);
@@ -40,25 +42,3 @@ for (const selectedViewId of VIEW_IDS) {
     void clusterHealth.pollStatus();
   });
 }
-
-/** @type {Listener} */
-const listener = {
-  onAnswer(answer, answeredQuery) {
-    if (applyAnswer(store.state.rowsById, answer)) {
-      store.markChanged("rowsById");
-    }
-    store.updateState({ answeredQuery });
-  },
-  onConnection(connection, error) {
-    store.updateState({ connection, error });
-    if (connection === "rejected") {
-      store.updateState({ rowsById: new Map(), answeredQuery: null });
-    } else if (connection === "disconnected") {
-      // A browser hides the status of a failed WebSocket handshake, so an HTTP call tests whether it was a 401.
-      gateway.getStatus().catch(() => undefined);
-    }
-  },
-};
-const standingQuery = new StandingQuery(() => gateway.openWatchSocket(), store.state.query, listener);
-store.observeState(["query"], () => standingQuery.setQuery(store.state.query));
-standingQuery.connect();

@@ -20,10 +20,10 @@ export class Gateway {
     sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
   }
 
-  openWatchSocket() {
+  getWatchEndpoint() {
     const url = new URL("v1/watch", location.href);
     url.protocol = url.protocol.replace("http", "ws");
-    return new WebSocket(url, this.#token === null ? [] : ["skyline", `bearer.${this.#token}`]);
+    return { url: url.href, protocols: this.#token === null ? [] : ["skyline", `bearer.${this.#token}`] };
   }
 
   /** @returns {Promise<StatusResponse>} */

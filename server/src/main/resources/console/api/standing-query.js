@@ -1,5 +1,6 @@
 /** @import {Answer, ApiError, Int64, WatchFrame} from "./types.js" */
 /** @import {Query} from "../model/query.js" */
+import { isSameQuery } from "../model/query.js";
 
 export const MOVE_INTERVAL_MS = 100;
 /** A move waits this long at most for the answer to the previous one. */
@@ -74,7 +75,12 @@ export class StandingQuery {
   #sendQuery() {
     const query = this.#query;
     const subscription = this.#subscription;
-    if (!this.#isOpen || this.#isAwaitingAnswer || this.#timers.has("interval") || query === subscription?.sentQuery) {
+    if (
+      !this.#isOpen ||
+      this.#isAwaitingAnswer ||
+      this.#timers.has("interval") ||
+      isSameQuery(query, subscription?.sentQuery)
+    ) {
       return;
     }
     if (subscription && JSON.stringify(subscription.sentQuery.limits) === JSON.stringify(query.limits)) {
@@ -144,7 +150,7 @@ export class StandingQuery {
       this.#scheduleReconnect(error);
       return;
     }
-    const isSuperseded = this.#query !== this.#subscription?.sentQuery;
+    const isSuperseded = !isSameQuery(this.#query, this.#subscription?.sentQuery);
     this.#unsubscribe();
     this.#stopTimers();
     this.#isAwaitingAnswer = false;

@@ -8,7 +8,7 @@
  * @property {boolean} [isHigherBetter]
  */
 
-/** @typedef {Column & {getValue: (row: Row) => number}} NumericColumn */
+/** @typedef {Column & {getValue: (row: Row) => number, formatValue: (value: number) => string}} NumericColumn */
 
 const TEXT_COLLATOR = new Intl.Collator("en", { numeric: true });
 
@@ -71,6 +71,7 @@ function createNumericColumn(title, getValue, formatValue, betterDirection) {
   return {
     title,
     getValue,
+    formatValue,
     isHigherBetter: betterDirection === "higher",
     formatCell: (row) => formatValue(getValue(row)),
     compareRows: (left, right) => getValue(left) - getValue(right),
@@ -95,15 +96,29 @@ export const PLOT_COLUMNS = [PRICE, RATING, HOURS, DISTANCE, PROBABILITY];
 /** @type {Column[]} */
 export const TABLE_COLUMNS = [
   createTextColumn("Truck", (row) => row.id),
-  createTextColumn("Equipment", (row) => row.equipment),
   ...PLOT_COLUMNS,
   FIX_AGE,
+  createTextColumn("Equipment", (row) => row.equipment),
 ];
 
 /** @param {Row} row */
 export function formatCriteria(row) {
   const [price, rating, hours, distance] = [PRICE, RATING, HOURS, DISTANCE].map((column) => column.formatCell(row));
   return `$${price}/mi · rating ${rating} · ${hours} h · ${distance} mi`;
+}
+
+/**
+ * @param {Iterable<Row>} rows
+ * @param {NumericColumn} column
+ */
+export function findRange(rows, { getValue }) {
+  let minimum = Infinity;
+  let maximum = -Infinity;
+  for (const row of rows) {
+    minimum = Math.min(minimum, getValue(row));
+    maximum = Math.max(maximum, getValue(row));
+  }
+  return { minimum, maximum };
 }
 
 /**

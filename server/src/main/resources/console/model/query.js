@@ -21,6 +21,14 @@ export function encodeQuery({ pickup, threshold, limits }) {
   return new URLSearchParams(entries.map(([name, value]) => [name, String(value)]));
 }
 
+/**
+ * @param {Query} query
+ * @param {Query | null | undefined} other
+ */
+export function isSameQuery(query, other) {
+  return JSON.stringify(query) === JSON.stringify(other);
+}
+
 /** @param {URLSearchParams} parameters Validated values. A limit that is absent or empty does not apply. */
 export function decodeQuery(parameters) {
   /** @type {Limits} */

@@ -32,20 +32,26 @@ export function createRow({ truck, probability, expected_distance_miles, fixes_o
   };
 }
 
+/** @typedef {{reset: boolean, removals: string[], rows: Row[]}} RowChanges */
+
 /**
- * Returns whether `answer` holds any change.
- * @param {Map<string, Row>} rowsById
  * @param {Answer} answer
+ * @returns {RowChanges}
  */
-export function applyAnswer(rowsById, { reset, removals, upserts }) {
+export function convertAnswer({ reset, removals, upserts }) {
+  return { reset, removals, rows: upserts.map(createRow) };
+}
+
+/**
+ * Returns whether `changes` holds any change.
+ * @param {Map<string, Row>} rowsById
+ * @param {RowChanges} changes
+ */
+export function applyChanges(rowsById, { reset, removals, rows }) {
   if (reset) {
     rowsById.clear();
   }
-  for (const truckId of removals) {
-    rowsById.delete(truckId);
-  }
-  for (const member of upserts) {
-    rowsById.set(member.truck.truck_id, createRow(member));
-  }
-  return reset || removals.length > 0 || upserts.length > 0;
+  removals.forEach((truckId) => rowsById.delete(truckId));
+  rows.forEach((row) => rowsById.set(row.id, row));
+  return reset || removals.length > 0 || rows.length > 0;
 }

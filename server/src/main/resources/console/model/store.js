@@ -1,7 +1,9 @@
 /** @import {Connection} from "../api/standing-query.js" */
 /** @import {ApiError} from "../api/types.js" */
+/** @import {NumericColumn} from "./columns.js" */
 /** @import {Query} from "./query.js" */
 /** @import {Row} from "./rows.js" */
+import { RATING } from "./columns.js";
 
 /**
  * @typedef {object} State
@@ -10,6 +12,7 @@
  * @property {Map<string, Row>} rowsById The answer. It is mutated in place.
  * @property {Connection} connection
  * @property {ApiError | undefined} error
+ * @property {NumericColumn} colorColumn
  * @property {string | null} selectedId
  * @property {{truck: Row, rivals: Row[]} | null} explained The latest explanation of the selected truck.
  */
@@ -30,6 +33,7 @@ export class Store {
       rowsById: new Map(),
       connection: "connecting",
       error: undefined,
+      colorColumn: RATING,
       selectedId: null,
       explained: null,
     };

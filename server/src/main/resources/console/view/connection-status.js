@@ -1,6 +1,7 @@
 /** @import {Connection} from "../api/standing-query.js" */
 /** @import {State, Store} from "../model/store.js" */
 import { formatInteger } from "../model/columns.js";
+import { isSameQuery } from "../model/query.js";
 import { getElement, setText } from "./dom.js";
 
 /** @type {Record<Connection, {label: string, severity: string, message: string}>} */
@@ -52,6 +53,6 @@ function summarizeAnswer({ query, answeredQuery, rowsById }) {
   }
   const { pickup, threshold } = answeredQuery;
   const count = `${formatInteger(rowsById.size)} ${rowsById.size === 1 ? "truck" : "trucks"}`;
-  const prefix = query === answeredQuery ? "" : "Updating… ";
+  const prefix = isSameQuery(query, answeredQuery) ? "" : "Updating… ";
   return `${prefix}${count} for ${pickup.lat}, ${pickup.lon} at threshold ${threshold}`;
 }

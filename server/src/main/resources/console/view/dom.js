@@ -1,3 +1,6 @@
+/** @import {NumericColumn} from "../model/columns.js" */
+import { PLOT_COLUMNS } from "../model/columns.js";
+
 /**
  * @template {HTMLElement} T
  * @param {string} id
@@ -51,4 +54,16 @@ export function createTable(titles, rows) {
 /** @param {unknown} error */
 export function getErrorMessage(error) {
   return error instanceof Error ? error.message : String(error);
+}
+
+/**
+ * @param {string} id
+ * @param {NumericColumn} initialColumn
+ * @param {(column: NumericColumn) => void} onChange
+ */
+export function mountColumnSelect(id, initialColumn, onChange) {
+  const select = getElement(id, HTMLSelectElement);
+  select.append(...PLOT_COLUMNS.map(({ title }) => new Option(title)));
+  select.selectedIndex = PLOT_COLUMNS.indexOf(initialColumn);
+  select.addEventListener("change", () => onChange(PLOT_COLUMNS[select.selectedIndex]));
 }

@@ -1,9 +1,9 @@
 /** @import {NumericColumn} from "../model/columns.js" */
 /** @import {Row} from "../model/rows.js" */
 /** @import {Store} from "../model/store.js" */
-import { DISTANCE, PLOT_COLUMNS, PRICE, createNumberFormat } from "../model/columns.js";
+import { DISTANCE, PRICE, createNumberFormat, findRange } from "../model/columns.js";
 import { listTicks } from "../model/geometry.js";
-import { getElement } from "./dom.js";
+import { getElement, mountColumnSelect } from "./dom.js";
 import { Surface, getColor, strokeLine } from "./surface.js";
 import { TruckLayer } from "./truck-layer.js";
 
@@ -25,11 +25,8 @@ class Axis {
    */
   constructor(selectId, column, onChange) {
     this.column = column;
-    const select = getElement(selectId, HTMLSelectElement);
-    select.append(...PLOT_COLUMNS.map(({ title }) => new Option(title)));
-    select.selectedIndex = PLOT_COLUMNS.indexOf(column);
-    select.addEventListener("change", () => {
-      this.column = PLOT_COLUMNS[select.selectedIndex];
+    mountColumnSelect(selectId, column, (selectedColumn) => {
+      this.column = selectedColumn;
       onChange();
     });
   }
@@ -40,13 +37,7 @@ class Axis {
    * @param {number} endPixel
    */
   fitRows(rows, startPixel, endPixel) {
-    let minimum = rows.length > 0 ? Infinity : 0;
-    let maximum = rows.length > 0 ? -Infinity : 1;
-    for (const row of rows) {
-      const value = this.column.getValue(row);
-      minimum = Math.min(minimum, value);
-      maximum = Math.max(maximum, value);
-    }
+    const { minimum, maximum } = rows.length > 0 ? findRange(rows, this.column) : { minimum: 0, maximum: 1 };
     const padding = Math.max(0.01, RANGE_PADDING * (maximum - minimum));
     this.#minimum = minimum - padding;
     this.#maximum = maximum + padding;
@@ -61,13 +52,10 @@ class Axis {
   }
 
   listTicks() {
-    return listTicks(this.#minimum, this.#maximum, 3)
-      .map((value) => ({
-        label: formatTick(Math.abs(value)),
-        pixel: Math.round(this.locateValue(value)) + 0.5,
-        value,
-      }))
-      .filter(({ value }) => value >= 0);
+    return listTicks(Math.max(0, this.#minimum), this.#maximum, 3).map((value) => ({
+      label: formatTick(value),
+      pixel: Math.round(this.locateValue(value)) + 0.5,
+    }));
   }
 
   formatTitle() {

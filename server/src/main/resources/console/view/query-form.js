@@ -1,5 +1,5 @@
 /** @import {Store} from "../model/store.js" */
-import { DEFAULT_QUERY, PARAMETER_NAMES, decodeQuery, encodeQuery } from "../model/query.js";
+import { DEFAULT_QUERY, PARAMETER_NAMES, decodeQuery, encodeQuery, isSameQuery } from "../model/query.js";
 import { getElement, setText } from "./dom.js";
 
 /** Browsers limit the rate of history updates. */
@@ -27,7 +27,7 @@ export function mountQueryForm(store) {
     setText(getElement("query-error", HTMLElement), message && `Not applied. ${message}`);
     if (!message) {
       const query = decodeQuery(parameters);
-      if (String(encodeQuery(query)) !== String(encodeQuery(store.state.query))) {
+      if (!isSameQuery(query, store.state.query)) {
         store.updateState({ query });
       }
     }

@@ -3,12 +3,12 @@
 /** @import {Store} from "../model/store.js" */
 /** @import {Surface} from "./surface.js" */
 import { formatCriteria } from "../model/columns.js";
+import { COLOR_COUNT, createColorScale } from "./color-scale.js";
 import { createElement, getElement } from "./dom.js";
 import { getColor } from "./surface.js";
 
-const COLOR_COUNT = 5;
 const HIT_RADIUS = 9;
-/** Above this count, markers are small squares, which rasterize several times faster than circles. */
+/** Above this count, markers are small squares, which are cheaper to rasterize than circles. */
 const MAX_CIRCLE_COUNT = 1500;
 const SQUARE_SIZE = 3;
 
@@ -27,7 +27,7 @@ export class TruckLayer {
     this.#surface = surface;
     this.#store = store;
     this.#locateRow = locateRow;
-    store.observeState(["rowsById", "selectedId", "explained"], () => surface.requestDraw());
+    store.observeState(["rowsById", "colorColumn", "selectedId", "explained"], () => surface.requestDraw());
     surface.canvas.addEventListener("pointermove", (event) => this.#showTooltip(event));
     surface.canvas.addEventListener("pointerleave", () => {
       getElement("tooltip", HTMLElement).hidden = true;
@@ -60,6 +60,7 @@ export class TruckLayer {
     const { width, height } = this.#surface;
     /** @type {Point[][]} */
     const pointsByColor = Array.from({ length: COLOR_COUNT }, () => []);
+    const getColorIndex = createColorScale(this.#store);
     let visibleCount = 0;
     for (const row of this.#store.state.rowsById.values()) {
       const point = this.#locateRow(row);
@@ -69,13 +70,13 @@ export class TruckLayer {
         point.y > -HIT_RADIUS &&
         point.y < height + HIT_RADIUS
       ) {
-        pointsByColor[Math.min(COLOR_COUNT - 1, Math.floor(row.probability * COLOR_COUNT))].push(point);
+        pointsByColor[getColorIndex(row)].push(point);
         visibleCount++;
       }
     }
     context.globalAlpha = 0.8;
     pointsByColor.forEach((points, colorIndex) => {
-      context.fillStyle = getColor(`probability-${colorIndex}`);
+      context.fillStyle = getColor(`scale-${colorIndex}`);
       for (const { x, y } of points) {
         if (visibleCount > MAX_CIRCLE_COUNT) {
           context.fillRect(Math.round(x - SQUARE_SIZE / 2), Math.round(y - SQUARE_SIZE / 2), SQUARE_SIZE, SQUARE_SIZE);
