@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.client;
 
 import com.dellwyn.skyline.api.Error;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.handler.ssl.NotSslRecordException;
 import java.net.URI;
@@ -28,6 +29,21 @@ final class RetryPolicy {
     static long computeBackoffNanos(int failureCount) {
         long limitNanos = FIRST_BACKOFF_NANOS << Math.clamp(failureCount - 1, 0, MAX_DOUBLING_COUNT);
         return ThreadLocalRandom.current().nextLong(limitNanos / 2, limitNanos);
+    }
+
+    /**
+     * Returns the status of a failed call. gRPC also reports some connection failures, such as GOAWAY with
+     * ENHANCE_YOUR_CALM, as RESOURCE_EXHAUSTED or PERMISSION_DENIED, which would mean "not applied". Those have no
+     * trailers from the gateway, and become UNAVAILABLE.
+     */
+    static Status classifyFailure(Throwable failure) {
+        Status status = Status.fromThrowable(failure);
+        Metadata trailers = Status.trailersFromThrowable(failure);
+        boolean isRefusal =
+                status.getCode() == Status.Code.RESOURCE_EXHAUSTED || status.getCode() == Status.Code.PERMISSION_DENIED;
+        return isRefusal && (trailers == null || trailers.keys().isEmpty())
+                ? Status.UNAVAILABLE.withDescription(status.getDescription()).withCause(status.getCause())
+                : status;
     }
 
     /** Adds the gateway and the cause to the description of a failure of the transport. */

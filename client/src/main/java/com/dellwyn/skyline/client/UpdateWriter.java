@@ -220,7 +220,7 @@ public final class UpdateWriter implements AutoCloseable {
             error = RetryPolicy.toError(Status.INTERNAL.withDescription(gateway.url + " returned "
                     + response.getResultsCount() + " results; expected " + request.getUpdatesCount()));
         } catch (RuntimeException e) {
-            Status status = Status.fromThrowable(e);
+            Status status = RetryPolicy.classifyFailure(e);
             gateways.recordFailure(gateway, status);
             error = RetryPolicy.toError(RetryPolicy.describeFailure(gateway.url, status));
         }

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import java.time.Duration;
 import java.time.Instant;
@@ -134,6 +135,18 @@ final class UpdateWriterTest {
             assertThat(applyOne(client).getCode()).isEqualTo("UNAVAILABLE");
             assertThat(applyOne(client).getCode()).isEqualTo("PERMISSION_DENIED");
         }
+    }
+
+    @Test
+    void onlyARefusalWithTrailersMeansNotApplied() {
+        gateway.updateHandler = _ -> {
+            throw Status.PERMISSION_DENIED.asRuntimeException();
+        };
+        try (var client = new SkylineClient(options)) {
+            assertThat(applyOne(client).getCode()).isEqualTo("PERMISSION_DENIED");
+        }
+        RuntimeException goAway = Status.RESOURCE_EXHAUSTED.asRuntimeException(new Metadata());
+        assertThat(RetryPolicy.classifyFailure(goAway).getCode()).isEqualTo(Status.Code.UNAVAILABLE);
     }
 
     @Test

@@ -7,11 +7,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Runs the demo from the distribution, outside the checkout. */
 @ExtendWith(SharedResources.class)
+@Order(SharedResources.BEFORE_SHARED_CLUSTER)
 final class DemoIT {
     private static final Pattern CONFIG_FILE = Pattern.compile("-Dskyline.config=(\\S+)");
 

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Kills, empties and drains the nodes of a cluster of its own. The drain changes its membership, so it runs last. */
 @ExtendWith(SharedResources.class)
+@Order(SharedResources.BEFORE_SHARED_CLUSTER)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class RestartIT {
     private static final int ACKNOWLEDGEMENT_COUNT = 5_000;

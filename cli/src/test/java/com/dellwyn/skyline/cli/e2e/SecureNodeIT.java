@@ -7,11 +7,13 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** The credentials and node commands, and the client's TLS and token options. */
 @ExtendWith(SharedResources.class)
+@Order(SharedResources.BEFORE_SHARED_CLUSTER)
 final class SecureNodeIT {
     @Test
     void nodeServesOnlyClientsWithItsCredentials(Distribution distribution) throws IOException {

@@ -8,6 +8,9 @@ import org.junit.jupiter.api.extension.ParameterResolver;
 
 /** Gives all tests of a run the same {@link Distribution} and the same {@link TestCluster}, with an empty fleet. */
 final class SharedResources implements ParameterResolver {
+    /** The order of a test class that starts its own nodes, so that two clusters never compete for the cores. */
+    static final int BEFORE_SHARED_CLUSTER = 1;
+
     @Override
     public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
         Class<?> type = parameter.getParameter().getType();
