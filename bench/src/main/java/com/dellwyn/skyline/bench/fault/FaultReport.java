@@ -4,6 +4,7 @@ import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.History.Frame;
 import com.dellwyn.skyline.bench.history.History.Interval;
 import com.dellwyn.skyline.bench.history.History.Write;
+import com.dellwyn.skyline.bench.history.HistoryChecker;
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.RecoveryTimes;
 import com.dellwyn.skyline.bench.history.RecoveryTimes.Recovery;
@@ -29,15 +30,15 @@ public final class FaultReport {
 
     private final History history;
     private final Violations violations;
-    private final long handoffCount;
+    private final HistoryChecker checker;
     private final RecoveryTimes times;
     private final List<Map<String, Object>> rows = new ArrayList<>();
     private int missedTargetCount;
 
-    FaultReport(History history, Violations violations, long handoffCount) {
+    FaultReport(History history, Violations violations, HistoryChecker checker) {
         this.history = history;
         this.violations = violations;
-        this.handoffCount = handoffCount;
+        this.checker = checker;
         times = new RecoveryTimes(history);
     }
 
@@ -60,10 +61,11 @@ public final class FaultReport {
                 history.writes.stream()
                         .filter(write -> !write.isAcknowledged() && !write.isRefused())
                         .count());
-        totals.put("handoff_count", handoffCount);
+        totals.put("handoff_count", checker.countHandoffs());
         totals.put("reads_verified", (long) history.reads.size());
         totals.put("frames_verified", streamFrames().count());
         totals.put("frames_stale", streamFrames().filter(Frame::stale).count());
+        totals.put("frames_late", checker.getLateFrameCount());
         totals.put("answers_verified", (long) history.samples.size());
         totals.put("exports_verified", (long) history.exports.size());
         totals.put("healthy_ms", sumMillis(history.healthyIntervals));
@@ -95,12 +97,14 @@ public final class FaultReport {
         var interval = new Interval(
                 fault.interval().startNs() + INJECTION_DELAY_NS,
                 fault.interval().endNs());
-        checkPartitions(fault, interval);
+        List<Integer> partitions = times.findActivePartitions(interval.startNs());
+        checkPartitions(fault, interval, partitions);
         Map<String, Object> row = addRow(fault.kind().toString(), fault.interval());
+        row.put("idle_partition_count", history.getPartitionCount() - partitions.size());
         row.put("description", fault.description());
-        Recovery recovery = times.measureRecovery(fault.interval().startNs());
+        Recovery recovery = times.measureRecovery(fault.interval().startNs(), partitions);
         putRecovery(row, "", recovery);
-        putRecovery(row, "_after_heal", times.measureRecovery(interval.endNs()));
+        putRecovery(row, "_after_heal", times.measureRecovery(interval.endNs(), partitions));
         var secondHalf = new Interval((interval.startNs() + interval.endNs()) / 2, interval.endNs());
         row.put("answered_percent", times.getQueryPercentWithCuts(secondHalf, 1));
         row.put("advanced_percent", times.getQueryPercentWithCuts(secondHalf, 2));
@@ -115,13 +119,17 @@ public final class FaultReport {
     void addObservedOutages(long startNs) {
         for (Interval outage : times.findWriteOutages(startNs, MIN_OUTAGE)) {
             putRecovery(
-                    addRow("write-outage", outage), "", times.measureRecovery(outage.startNs() + INJECTION_DELAY_NS));
+                    addRow("write-outage", outage),
+                    "",
+                    times.measureRecovery(
+                            outage.startNs() + INJECTION_DELAY_NS, times.findActivePartitions(outage.startNs())));
         }
     }
 
-    private void checkPartitions(Fault fault, Interval interval) {
+    private void checkPartitions(Fault fault, Interval interval, List<Integer> activePartitions) {
         List<Integer> idle = fault.writablePartitions().stream()
-                .filter(partition -> !times.hasAppliedUpdate(partition, interval))
+                .filter(partition ->
+                        activePartitions.contains(partition) && !times.hasAppliedUpdate(partition, interval))
                 .toList();
         if (!idle.isEmpty()) {
             violations.addViolation(

@@ -20,9 +20,6 @@ import java.util.function.Consumer;
 
 /** One run: a recorded load, faults with a healthy period after each, and the check of the history. */
 public final class FaultRun {
-    /** Generous for a frame between two processes whose link has no fault. */
-    public static final Duration DEFAULT_MAX_TRANSIT_TIME = Duration.ofMillis(500);
-
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -32,8 +29,7 @@ public final class FaultRun {
     private static final long HEALTHY_MS = 4_000;
 
     /** The faults repeat in the order of {@code kinds} until {@code duration} has passed, and each runs at least once. */
-    public record Settings(
-            Workload workload, List<FaultKind> kinds, Duration warmup, Duration duration, Duration maxTransitTime) {}
+    public record Settings(Workload workload, List<FaultKind> kinds, Duration warmup, Duration duration) {}
 
     private final Settings settings;
     private final Endpoints endpoints;
@@ -59,6 +55,8 @@ public final class FaultRun {
                 var run = new FaultRun(settings, endpoints, load, logger);
                 long startNs = run.startLoad();
                 run.repeatFaults(cluster, startNs);
+                run.finishLoad();
+                cluster.killNodes(cluster.getNodeIds());
                 return run.checkHistory(startNs);
             }
         }
@@ -72,6 +70,7 @@ public final class FaultRun {
             long startNs = run.startLoad();
             Waits.sleepMs(settings.duration().toMillis());
             run.waitForFreshQueries();
+            run.finishLoad();
             return run.checkHistory(startNs);
         }
     }
@@ -158,13 +157,16 @@ public final class FaultRun {
         return false;
     }
 
-    private FaultReport checkHistory(long startNs) {
+    private void finishLoad() {
         logEvent("reading the final state");
         load.finishLoad();
+    }
+
+    private FaultReport checkHistory(long startNs) {
         logEvent("checking the history");
         var checker = new HistoryChecker(history, load.violations);
-        checker.checkHistory(settings.maxTransitTime());
-        var report = new FaultReport(history, load.violations, checker.countHandoffs());
+        checker.checkHistory();
+        var report = new FaultReport(history, load.violations, checker);
         if (faults.isEmpty()) {
             report.addObservedOutages(startNs);
         }

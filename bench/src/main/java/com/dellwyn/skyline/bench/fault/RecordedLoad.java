@@ -1,19 +1,25 @@
 package com.dellwyn.skyline.bench.fault;
 
 import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.History.Interval;
 import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.bench.transport.Endpoints;
+import com.dellwyn.skyline.bench.workload.QueryGenerator;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.client.SkylineClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** All clients of a fault run, and the history that they record. */
 final class RecordedLoad implements AutoCloseable {
     private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(90);
     private static final int MAX_PENDING_UPDATES = 1_000_000;
+    private static final int MARKED_QUERY_COUNT = 12;
     private static final long STALL_CHECK_INTERVAL_MS = 10;
     private static final long MIN_STALL_NS = Duration.ofMillis(100).toNanos();
 
@@ -28,6 +34,7 @@ final class RecordedLoad implements AutoCloseable {
     private final LoadTasks tasks = new LoadTasks();
     private final ReadLoad reads;
     private final FeedLoad feeds;
+    private final List<MarkedWatch> markedWatches = new ArrayList<>();
     private volatile boolean isClosed;
 
     RecordedLoad(Endpoints endpoints, Workload workload) throws IOException {
@@ -60,6 +67,14 @@ final class RecordedLoad implements AutoCloseable {
         writes.startStreams(tasks);
         watches.startQueries(client, tasks);
         feeds.startStreams(tasks);
+        var generator = new QueryGenerator(workload);
+        for (int index = 0; index < gateways.getCount(); index++) {
+            List<Subscribe> queries = Stream.generate(generator::createQuery)
+                    .limit(MARKED_QUERY_COUNT)
+                    .toList();
+            markedWatches.add(new MarkedWatch(history, violations, gateways.getChannel(index), queries));
+            markedWatches.getLast().startStream(tasks);
+        }
     }
 
     /** Stops every stream, and completes the history with the final state. */
@@ -67,6 +82,7 @@ final class RecordedLoad implements AutoCloseable {
         tasks.finishTasks();
         writes.waitForResults();
         watches.finishQueries();
+        markedWatches.forEach(watch -> watch.finishStream("gateway " + markedWatches.indexOf(watch)));
         reads.readFinalState();
         feeds.readFinalFeeds();
     }

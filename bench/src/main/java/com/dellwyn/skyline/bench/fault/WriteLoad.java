@@ -41,7 +41,7 @@ final class WriteLoad {
     static final int CROSSING_TRUCK_COUNT = 100;
 
     private static final int JUMP_INTERVAL = 20;
-    private static final double PROBES_PER_PARTITION_PER_SECOND = 15;
+    private static final double PROBES_PER_SECOND = 100;
     private static final double BATCHES_PER_SECOND = 200;
     private static final int RECENT_WRITE_COUNT = 256;
     private static final int PROBE_OFFSET_COUNT = 10_000;
@@ -90,7 +90,7 @@ final class WriteLoad {
         });
         probePositions.keySet().forEach(partition -> {
             AtomicInteger probeCount = new AtomicInteger();
-            tasks.repeatTask(PROBES_PER_PARTITION_PER_SECOND, () -> {
+            tasks.repeatTask(PROBES_PER_SECOND / probePositions.size(), () -> {
                 int index = probeCount.incrementAndGet();
                 String truckId = "probe-%d-%d".formatted(partition, index % gateways.getCount());
                 tasks.startCall(() -> sendUpdates(index, List.of(createProbeUpdate(truckId, partition, index))));

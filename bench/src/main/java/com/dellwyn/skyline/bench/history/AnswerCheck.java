@@ -14,7 +14,7 @@ import java.util.Set;
 
 /** Compares sampled answers and exports with the fleet at their cuts. */
 final class AnswerCheck {
-    private static final int MAX_ORACLE_COUNT = 4;
+    private static final int MAX_ORACLE_COUNT = 8;
 
     private final Feed feed;
     private final Violations violations;

@@ -6,23 +6,23 @@ import com.dellwyn.skyline.bench.history.History.QueryTrace;
 import com.dellwyn.skyline.bench.measure.Cuts;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Checks every frame of a query for monotonic cuts, for a false {@code stale: false}, and for freshness. */
 final class FrameCheck {
     private static final long FRESHNESS_BOUND_NS = Duration.ofSeconds(2).toNanos();
 
-    /** A running gateway lists each query at least once a second. */
-    private static final long SILENCE_NS = Duration.ofMillis(1_500).toNanos();
+    /** A frame that takes longer than this to arrive is counted, but only its send time can break a promise. */
+    private static final long TRANSIT_NS = Duration.ofMillis(500).toNanos();
 
     private final History history;
     private final AckIndex acks;
-    private final long maxTransitNs;
+    private final AtomicLong lateFrameCount = new AtomicLong();
     private final Violations violations;
 
-    FrameCheck(History history, Duration maxTransitTime, Violations violations) {
+    FrameCheck(History history, Violations violations) {
         this.history = history;
         this.acks = new AckIndex(history);
-        this.maxTransitNs = maxTransitTime.toNanos();
         this.violations = violations;
     }
 
@@ -31,14 +31,14 @@ final class FrameCheck {
         for (Frame frame : query.frames()) {
             checkOrder(query, previous, frame);
             if (!frame.stale()) {
-                checkNotStale(query, previous, frame);
+                checkNotStale(query, frame);
             }
-            if (query.isStanding()) {
+            if (query.requiresFreshness()) {
                 checkFreshness(query, previous, frame.receivedNs());
             }
             previous = frame;
         }
-        if (query.isStanding()) {
+        if (query.requiresFreshness()) {
             checkFreshness(query, previous, AckIndex.NEVER_NS);
         }
     }
@@ -59,21 +59,21 @@ final class FrameCheck {
         }
     }
 
+    /** Returns the number of frames that arrived old and not stale, with no proof that they were old when sent. */
+    long getLateFrameCount() {
+        return lateFrameCount.get();
+    }
+
     /**
-     * The promise is about the send time, which a client can only bound from below. A frame was sent after the request
-     * that it answers and after each update in its cut, and at most the transit time before it arrived. The first frame
-     * after a silence may have been on its way to the socket when the gateway was paused, so the frame before it gives
-     * the third bound.
+     * The promise is about the send time, which a client can only bound from below: a frame was sent after the request
+     * that precedes it, and after each update in its cut.
      */
-    private void checkNotStale(QueryTrace query, Frame previous, Frame frame) {
+    private void checkNotStale(QueryTrace query, Frame frame) {
         long missingAckNs = acks.findEarliestMissingAckNs(frame.cut());
         if (frame.receivedNs() - missingAckNs <= FRESHNESS_BOUND_NS) {
             return;
         }
-        long arrivalNs =
-                frame.receivedNs() - previous.receivedNs() > SILENCE_NS ? previous.receivedNs() : frame.receivedNs();
-        long causalNs = Math.max(frame.requestedNs(), acks.findLatestIncludedSendNs(frame.cut()));
-        long sentNs = Math.max(causalNs, arrivalNs - maxTransitNs - history.getStalledNs(missingAckNs, arrivalNs));
+        long sentNs = Math.max(frame.requestedNs(), acks.findLatestIncludedSendNs(frame.cut()));
         if (sentNs - missingAckNs > FRESHNESS_BOUND_NS) {
             violations.addViolation(
                     Promise.NO_MIXING,
@@ -84,6 +84,8 @@ final class FrameCheck {
                                     Arrays.toString(frame.cut()),
                                     History.formatSeconds(sentNs),
                                     History.formatSeconds(missingAckNs)));
+        } else if (frame.receivedNs() - missingAckNs > FRESHNESS_BOUND_NS + TRANSIT_NS) {
+            lateFrameCount.incrementAndGet();
         }
     }
 

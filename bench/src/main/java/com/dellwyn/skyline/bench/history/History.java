@@ -44,11 +44,11 @@ public final class History {
             long endNs,
             @Nullable GetTruckResponse response) {}
 
-    /** {@code requestedNs} is the send time of the request, subscription or move that this frame answers. */
+    /** {@code requestedNs} is the send time of a command that the gateway handled before it sent this frame. */
     public record Frame(long requestedNs, long receivedNs, int revision, long[] cut, boolean stale) {}
 
     /** The frames of a standing query across moves and reconnects, or the one response of a one-shot query. */
-    public record QueryTrace(String name, boolean isStanding, long[] minCut, List<Frame> frames) {}
+    public record QueryTrace(String name, boolean requiresFreshness, long[] minCut, List<Frame> frames) {}
 
     /** A whole answer, to be compared with the oracle. */
     public record Sample(String name, long timeNs, Subscribe query, long[] cut, List<Member> members) {}

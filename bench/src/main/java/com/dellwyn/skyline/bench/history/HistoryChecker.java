@@ -2,7 +2,6 @@ package com.dellwyn.skyline.bench.history;
 
 import com.dellwyn.skyline.bench.history.History.Read;
 import com.dellwyn.skyline.bench.history.History.Write;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,18 +13,23 @@ public final class HistoryChecker {
     private final History history;
     private final Violations violations;
     private final Feed feed;
+    private final FrameCheck frameCheck;
 
     public HistoryChecker(History history, Violations violations) {
         this.history = history;
         this.violations = violations;
         feed = new Feed(history, violations);
+        frameCheck = new FrameCheck(history, violations);
     }
 
-    /** {@code maxTransitTime} bounds the time from a gateway's write of a frame to its recording. */
-    public void checkHistory(Duration maxTransitTime) {
+    public void checkHistory() {
         checkTrucks();
         new AnswerCheck(feed, violations).checkAnswers(history);
-        history.queries.parallelStream().forEach(new FrameCheck(history, maxTransitTime, violations)::checkQuery);
+        history.queries.parallelStream().forEach(frameCheck::checkQuery);
+    }
+
+    public long getLateFrameCount() {
+        return frameCheck.getLateFrameCount();
     }
 
     public long countHandoffs() {

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** Measures, from a history, how the service resumed after a point in time. */
 public final class RecoveryTimes {
@@ -22,6 +23,8 @@ public final class RecoveryTimes {
      * @param freshMs until each standing query holds a frame that includes those updates and is not stale
      */
     public record Recovery(OptionalLong writesMs, OptionalLong freshMs) {}
+
+    private static final Duration ACTIVITY_WINDOW = Duration.ofSeconds(5);
 
     private final History history;
     /** The applied updates of each partition, by the time of their acknowledgement. */
@@ -40,13 +43,22 @@ public final class RecoveryTimes {
                 .forEach(write ->
                         writesByPartition.get(write.result().getPartition()).add(write));
         standingQueries =
-                history.queries.stream().filter(QueryTrace::isStanding).toList();
+                history.queries.stream().filter(QueryTrace::requiresFreshness).toList();
     }
 
-    public Recovery measureRecovery(long startNs) {
+    /** Returns the partitions that applied an update shortly before {@code timeNs}. A region can have no trucks. */
+    public List<Integer> findActivePartitions(long timeNs) {
+        var interval = new Interval(timeNs - ACTIVITY_WINDOW.toNanos(), timeNs);
+        return IntStream.range(0, history.getPartitionCount())
+                .filter(partition -> hasAppliedUpdate(partition, interval))
+                .boxed()
+                .toList();
+    }
+
+    public Recovery measureRecovery(long startNs, List<Integer> partitions) {
         long[] resumeCut = new long[history.getPartitionCount()];
         long writesNs = startNs;
-        for (int partition = 0; partition < resumeCut.length; partition++) {
+        for (int partition : partitions) {
             Optional<Write> write = findFirstWrite(partition, startNs);
             if (write.isEmpty()) {
                 return new Recovery(OptionalLong.empty(), OptionalLong.empty());

@@ -4,6 +4,8 @@ import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.bench.history.History.Read;
 import com.dellwyn.skyline.bench.history.History.Write;
+import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -16,6 +18,8 @@ import java.util.function.Predicate;
  * refused; every acknowledged update must be in that replay; and the reads must be linearizable.
  */
 final class TruckCheck {
+    private static final int DESCRIBED_UPDATE_COUNT = 4;
+
     /** A change, the update that caused it, and the state after it. */
     private record Step(Feed.Entry entry, Write write, ModelTruck state) {
         long getVersion() {
@@ -72,7 +76,21 @@ final class TruckCheck {
                 }
             }
         }
-        violations.addViolation(Promise.EXACTNESS, timeNs, entry + " is not the result of any update that was sent");
+        violations.addViolation(
+                Promise.EXACTNESS,
+                timeNs,
+                "%s is not the result of any update that was sent. It is {%s}, after %s. The next updates are %s"
+                        .formatted(
+                                entry,
+                                formatMessage(entry.change()),
+                                steps.reversed().stream()
+                                        .limit(DESCRIBED_UPDATE_COUNT)
+                                        .map(step -> step.entry() + " from " + describeWrite(step.write()))
+                                        .toList(),
+                                unmatched.stream()
+                                        .limit(DESCRIBED_UPDATE_COUNT)
+                                        .map(TruckCheck::describeWrite)
+                                        .toList()));
         return false;
     }
 
@@ -154,15 +172,17 @@ final class TruckCheck {
     }
 
     private void addViolation(Promise promise, Write write, String problem) {
-        UpdateResult result = write.result();
-        String outcome = result.hasError()
-                ? result.getError().getCode() + ": " + result.getError().getMessage()
-                : "partition %d, sequence %d, applied %b"
-                        .formatted(result.getPartition(), result.getSequence(), result.getApplied());
-        violations.addViolation(
-                promise,
-                write.endNs(),
-                "the update of truck %s with observed_at_ms %d (%s) %s"
-                        .formatted(write.update().getTruckId(), write.update().getObservedAtMs(), outcome, problem));
+        violations.addViolation(promise, write.endNs(), "an update %s: %s".formatted(problem, describeWrite(write)));
+    }
+
+    private static String describeWrite(Write write) {
+        return "result {%s} of {%s}".formatted(formatMessage(write.result()), formatMessage(write.update()));
+    }
+
+    private static String formatMessage(Message message) {
+        return TextFormat.printer()
+                .emittingSingleLine(true)
+                .printToString(message)
+                .strip();
     }
 }

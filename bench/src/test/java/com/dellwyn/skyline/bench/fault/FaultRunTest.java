@@ -26,8 +26,7 @@ final class FaultRunTest {
                         FaultKind.EMPTY_DISK,
                         FaultKind.RESTART_ALL),
                 Duration.ZERO,
-                Duration.ZERO,
-                Duration.ofHours(1));
+                Duration.ZERO);
         FaultReport report;
         try (var cluster = new OwnedCluster(null, 3, 4, 0)) {
             report = FaultRun.injectFaults(settings, cluster.getCluster(), System.out::println);

@@ -21,7 +21,6 @@ import com.dellwyn.skyline.bench.history.History.QueryTrace;
 import com.dellwyn.skyline.bench.history.History.Read;
 import com.dellwyn.skyline.bench.history.History.Sample;
 import com.dellwyn.skyline.bench.history.History.Write;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -188,24 +187,27 @@ final class HistoryCheckerTest {
     }
 
     @Test
-    void findsFalseStaleFlagBeyondTransitTime() {
-        addQuery(createFrame(6.9, OLD_CUT, false), createFrame(7.4, OLD_CUT, false), createFrame(8, OLD_CUT, true));
+    void acceptsOldFrameThatIsStaleOrMayHaveBeenDelayed() {
+        addQuery(
+                new Frame(toNanos(6.99), toNanos(9), 1, OLD_CUT, false),
+                new Frame(toNanos(9), toNanos(9.1), 1, OLD_CUT, true));
         assertViolations();
-        addQuery(createFrame(6.9, OLD_CUT, false), createFrame(7.6, OLD_CUT, false));
-        assertViolations(Promise.NO_MIXING);
+        var checker = new HistoryChecker(history, new Violations());
+        checker.checkHistory();
+        assertThat(checker.getLateFrameCount()).isEqualTo(1);
     }
 
     @Test
-    void findsFalseStaleFlagAfterPauseFromSecondFrame() {
-        addQuery(createFrame(4, OLD_CUT, false), createFrame(10, OLD_CUT, false));
-        assertViolations();
-        addQuery(createFrame(4, OLD_CUT, false), createFrame(10, OLD_CUT, false), createFrame(10.1, OLD_CUT, false));
-        assertViolations(Promise.NO_MIXING);
-    }
-
-    @Test
-    void findsFalseStaleFlagFromRequestTimeWithoutAllowance() {
+    void findsFalseStaleFlagFromRequestTime() {
         addQuery(new Frame(toNanos(7.01), toNanos(7.02), 1, OLD_CUT, false));
+        assertViolations(Promise.NO_MIXING);
+    }
+
+    @Test
+    void findsFalseStaleFlagFromUpdateInCut() {
+        addWrite("B", 8, 7.1, createAck(0, 3, true));
+        addChange(0, 3, "B", 2, 8);
+        addQuery(createFrame(7.2, new long[] {3, 0}, false));
         assertViolations(Promise.NO_MIXING);
     }
 
@@ -232,16 +234,18 @@ final class HistoryCheckerTest {
     @Test
     void measuresRecovery() {
         var times = new RecoveryTimes(history);
-        assertThat(times.measureRecovery(toNanos(0.5)))
+        assertThat(times.measureRecovery(toNanos(0.5), List.of(0, 1)))
                 .isEqualTo(new RecoveryTimes.Recovery(OptionalLong.of(4_500), OptionalLong.of(4_700)));
-        assertThat(times.measureRecovery(toNanos(2)).writesMs()).isEmpty();
+        assertThat(times.measureRecovery(toNanos(2), times.findActivePartitions(toNanos(2)))
+                        .writesMs())
+                .isEmpty();
     }
 
     private void assertViolations(Promise... expected) {
         addFeedPage(0, feeds.get(0));
         addFeedPage(1, feeds.get(1));
         var violations = new Violations();
-        new HistoryChecker(history, violations).checkHistory(Duration.ofMillis(500));
+        new HistoryChecker(history, violations).checkHistory();
         assertThat(violations.getViolatedPromises())
                 .as("%s", violations.getDescriptions())
                 .containsExactlyInAnyOrder(expected);
