@@ -223,6 +223,7 @@ public final class CertifiedFleet {
     }
 
     private void replaceChangedCertificates(Listener listener) {
+        index.sortByLocality(changedSlots);
         for (int position = 0; position < changedSlots.size(); position++) {
             wasListed.set(position, isListed.get(changedSlots.getInt(position)));
             isListed.clear(changedSlots.getInt(position));

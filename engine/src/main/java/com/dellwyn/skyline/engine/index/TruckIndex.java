@@ -108,6 +108,19 @@ public final class TruckIndex {
         }
     }
 
+    /** Sorts {@code slots} so that neighbours have similar searches, which then find their blocks in the cache. */
+    public void sortByLocality(IntArrayList slots) {
+        long[] keys = new long[slots.size()];
+        for (int position = 0; position < keys.length; position++) {
+            int slot = slots.getInt(position);
+            keys[position] = (long) (slot < items.length ? items[slot] : 0) << 32 | slot;
+        }
+        Arrays.sort(keys);
+        for (int position = 0; position < keys.length; position++) {
+            slots.set(position, (int) keys[position]);
+        }
+    }
+
     /** Adds all slots, in an order in which neighbours have similar searches. */
     public void collectAll(IntArrayList result) {
         for (int item = 0; item < capacity; item++) {

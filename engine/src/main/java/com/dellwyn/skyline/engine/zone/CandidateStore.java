@@ -53,7 +53,7 @@ final class CandidateStore {
         return (int) (origin >> 32);
     }
 
-    /** Returns an origin of the truck in {@code slot}, which must be present. */
+    /** Returns an origin of the truck in {@code slot}, or an arbitrary value if it is absent. */
     long getOrigin(int slot) {
         return origins[slot];
     }

@@ -97,15 +97,15 @@ final class FilterTable {
         unsupportedIndices.clear();
         while (!uncheckedIndices.isEmpty()) {
             int index = uncheckedIndices.removeFirstInt();
-            List<SupportFinder.Supporter> supporters = finder.findSupporters(getFilter(index));
+            int[] supporters = finder.selectSupporters(origins.getLong(index), getFilter(index), reserveDepth);
             unlinkSupporters(index);
-            for (int rank = 0; rank < Math.min(reserveDepth, supporters.size()); rank++) {
-                linkSupporter(index * reserveDepth + rank, supporters.get(rank).slot());
+            for (int rank = 0; rank < supporters.length; rank++) {
+                linkSupporter(index * reserveDepth + rank, supporters[rank]);
             }
-            if (supporters.size() < reserveDepth) {
+            if (supporters.length < reserveDepth) {
                 retractFilter(index);
             }
-            if (supporters.isEmpty()) {
+            if (supporters.length == 0) {
                 unsupportedIndices.add(index);
             }
         }

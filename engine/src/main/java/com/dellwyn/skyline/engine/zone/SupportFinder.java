@@ -7,7 +7,9 @@ import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.stream.Filter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** Finds the candidates that support a filter, and designs filters that both sides can keep for long. */
 final class SupportFinder implements TruckIndex.Visitor {
     /** A candidate, with the strongest filter that it supports. */
-    record Supporter(int slot, Filter strongest) {}
+    private record Supporter(int slot, Filter strongest) {}
 
     private static final int MAX_SUPPORTER_COUNT = 6;
+    private static final int MAX_RECENT_DESIGN_COUNT = 12_000;
 
     /** How far a hidden truck may approach the zone before it escapes its filter. */
     private static final float MAX_CHORD_SLACK = (float) (15_000 * Direction.METRE);
@@ -28,6 +31,7 @@ final class SupportFinder implements TruckIndex.Visitor {
     private final Area area;
     private final CertifiedFleet fleet;
     private final List<Supporter> supporters = new ArrayList<>();
+    private final Long2ObjectLinkedOpenHashMap<int[]> recentDesigns = new Long2ObjectLinkedOpenHashMap<>();
     private Filter filter = new Filter(0, 0, 0, 0, 0);
 
     SupportFinder(Area area, CertifiedFleet fleet) {
@@ -36,7 +40,7 @@ final class SupportFinder implements TruckIndex.Visitor {
     }
 
     /** Returns a few supporters, the cheapest first, or all if there are fewer. The list is reused. */
-    List<Supporter> findSupporters(Filter newFilter) {
+    private List<Supporter> findSupporters(Filter newFilter) {
         filter = newFilter;
         int nearest = 0;
         for (int corner = 1; corner < Area.CORNER_COUNT; corner++) {
@@ -49,15 +53,42 @@ final class SupportFinder implements TruckIndex.Visitor {
         return supporters;
     }
 
+    /**
+     * Returns {@code supporterCount} supporters of the filter that {@code origin} uses, or all if there are fewer. If the
+     * filter was just offered and the supporters of its design still hold, no search is needed.
+     */
+    int[] selectSupporters(long origin, Filter newFilter, int supporterCount) {
+        int[] designed = recentDesigns.remove(origin);
+        if (designed != null && Arrays.stream(designed).allMatch(slot -> isSupporter(slot, newFilter))) {
+            return designed;
+        }
+        return copySlots(findSupporters(newFilter), supporterCount);
+    }
+
+    private boolean isSupporter(int slot, Filter newFilter) {
+        byte[] truck = fleet.getTruck(slot);
+        return truck != null && newFilter.isSupportedBy(area, truck);
+    }
+
+    private static int[] copySlots(List<Supporter> found, int maxCount) {
+        int[] slots = new int[Math.min(maxCount, found.size())];
+        Arrays.setAll(slots, rank -> found.get(rank).slot());
+        return slots;
+    }
+
     /** Returns a filter between {@code truck} and {@code supporterCount} witnesses against it, if it has that many. */
     @Nullable
-    Filter designFilter(byte[] truck, int supporterCount) {
+    Filter designFilter(long origin, byte[] truck, int supporterCount) {
         Filter weakest = Filter.createWeakest(area, truck);
         List<Supporter> found = findSupporters(weakest);
         if (found.size() < supporterCount) {
             return null;
         }
         List<Supporter> chosen = found.subList(0, supporterCount);
+        recentDesigns.putAndMoveToLast(origin, copySlots(chosen, supporterCount));
+        if (recentDesigns.size() > MAX_RECENT_DESIGN_COUNT) {
+            recentDesigns.removeFirst();
+        }
         float slack = MAX_CHORD_SLACK;
         for (Supporter supporter : chosen) {
             for (int corner = 0; corner < Area.CORNER_COUNT; corner++) {

@@ -201,9 +201,9 @@ public final class Zone {
         for (int count = 0; count < MAX_OFFERS_PER_CUT && !prunedSlots.isEmpty(); count++) {
             int slot = prunedSlots.removeLastInt();
             byte[] truck = fleet.getTruck(slot);
-            Filter filter = truck == null ? null : finder.designFilter(truck, reserveDepth);
+            long origin = store.getOrigin(slot);
+            Filter filter = truck == null ? null : finder.designFilter(origin, truck, reserveDepth);
             if (filter != null) {
-                long origin = store.getOrigin(slot);
                 getMirror(origin).feedback.addFilter((int) origin, filter);
             }
         }

@@ -33,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,7 @@ final class ZoneActor implements Zone.Upstream {
             .build();
 
     private long windowStartNs = System.nanoTime();
+    private final AtomicLong loadCpuNs = new AtomicLong();
     private long busyNs;
 
     private volatile ZoneLoad load;
@@ -104,6 +106,11 @@ final class ZoneActor implements Zone.Upstream {
     /** Returns whether the zone has passed the peak of memory that its snapshots cause. */
     boolean hasSettled() {
         return hasSettled;
+    }
+
+    /** Returns the CPU time that the zone took to settle, its last task aside. */
+    long getLoadCpuNs() {
+        return loadCpuNs.get();
     }
 
     void receiveBatch(CandidateBatch batch) {
@@ -169,7 +176,11 @@ final class ZoneActor implements Zone.Upstream {
                 LOG.error("Zone {} failed and will be rebuilt", key, e);
             }
             long elapsedNs = THREADS.getCurrentThreadCpuTime() - startNs;
-            busyNs += hasSettled ? elapsedNs : 0;
+            if (hasSettled) {
+                busyNs += elapsedNs;
+            } else {
+                loadCpuNs.addAndGet(elapsedNs);
+            }
             timer.record(elapsedNs, TimeUnit.NANOSECONDS);
         });
     }

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -33,6 +34,7 @@ final class ZoneRegistry {
     private static final long MAX_LOADING_ZONE_COUNT =
             Math.max(2, Runtime.getRuntime().maxMemory() / (1L << 30));
 
+    private static final long MAX_TAKEOVER_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long BYTES_PER_CANDIDATE = 800;
     private static final long BYTES_PER_FILTER = 100;
     private static final double MAX_HEAP_SHARE = 0.55;
@@ -46,14 +48,16 @@ final class ZoneRegistry {
     private final MeterRegistry registry;
     private final Map<ZoneKey, Entry> entries = new HashMap<>();
 
-    private final Queue<ZoneActor> waitingZones = new ArrayDeque<>();
+    private final Queue<Entry> waitingZones = new ArrayDeque<>();
     private final List<ZoneActor> loadingZones = new ArrayList<>();
 
     private boolean hadMemory = true;
+    private long loadDurationNs;
 
     private static final class Entry {
         final ZoneActor actor;
         final Future<?> ticks;
+        final long creationNs = System.nanoTime();
         int userCount;
         long lastUseNs = System.nanoTime();
 
@@ -81,7 +85,9 @@ final class ZoneRegistry {
     /** Returns the zone, which stays until it is released. */
     synchronized ZoneActor acquireZone(ZoneKey key) {
         Entry entry = entries.computeIfAbsent(key, this::startZone);
-        entry.userCount++;
+        if (entry.userCount++ == 0 && !waitingZones.isEmpty()) {
+            subscribeWaitingZones();
+        }
         return entry.actor;
     }
 
@@ -104,7 +110,7 @@ final class ZoneRegistry {
             boolean stops = entry.actor.hasFailed() || isExpired(entry, view);
             if (stops) {
                 entry.ticks.cancel(false);
-                waitingZones.remove(entry.actor);
+                waitingZones.remove(entry);
                 loadingZones.remove(entry.actor);
                 links.unsubscribe(entry.actor);
             }
@@ -114,11 +120,32 @@ final class ZoneRegistry {
     }
 
     private void subscribeWaitingZones() {
+        long nowNs = System.nanoTime();
+        loadingZones.forEach(actor -> {
+            if (actor.hasSettled()) {
+                loadDurationNs = Math.min(MAX_TAKEOVER_DELAY_NS, (loadDurationNs + actor.getLoadCpuNs()) / 2);
+            }
+        });
         loadingZones.removeIf(ZoneActor::hasSettled);
-        while (!waitingZones.isEmpty() && loadingZones.size() < MAX_LOADING_ZONE_COUNT && hasMemoryForZone()) {
-            loadingZones.add(waitingZones.remove());
-            links.subscribe(loadingZones.getLast());
+        for (Iterator<Entry> waiting = waitingZones.iterator();
+                waiting.hasNext() && loadingZones.size() < MAX_LOADING_ZONE_COUNT; ) {
+            Entry entry = waiting.next();
+            if (isWorthLoading(entry, nowNs) && hasMemoryForZone()) {
+                waiting.remove();
+                loadingZones.add(entry.actor);
+                links.subscribe(entry.actor);
+            }
         }
+    }
+
+    /**
+     * Gateways ask for another node's zones as soon as it is silent. If it was only slow, loading them would overload this
+     * node too, so they wait until control assigns them here, or for about as long as loading one takes.
+     */
+    private boolean isWorthLoading(Entry entry, long nowNs) {
+        return views.get().isZoneAssigned(entry.actor.getKey(), nodeId)
+                || views.get().getWarmingZones(nodeId).contains(entry.actor.getKey())
+                || (entry.userCount > 0 && nowNs - entry.creationNs >= loadDurationNs);
     }
 
     /** A zone that does not fit waits, and its queries stay stale. Running out of memory would end the node's replicas too. */
@@ -147,9 +174,11 @@ final class ZoneRegistry {
 
     private Entry startZone(ZoneKey key) {
         ZoneActor actor = new ZoneActor(key, views.get().getPartitionCount(), links, enginePool, registry);
-        waitingZones.add(actor);
-        subscribeWaitingZones();
+
         long phaseMs = ThreadLocalRandom.current().nextLong(TICK_MS);
-        return new Entry(actor, timer.scheduleAtFixedRate(actor::requestTick, phaseMs, TICK_MS, TimeUnit.MILLISECONDS));
+        Entry entry = new Entry(
+                actor, timer.scheduleAtFixedRate(actor::requestTick, phaseMs, TICK_MS, TimeUnit.MILLISECONDS));
+        waitingZones.add(entry);
+        return entry;
     }
 }

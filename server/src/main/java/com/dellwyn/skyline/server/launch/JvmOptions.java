@@ -16,13 +16,20 @@ public final class JvmOptions {
     private static final String EXTRA_FLAGS_VARIABLE = "SKYLINE_JAVA_OPTS";
 
     private static final double HEAP_SHARE_OF_MEMORY = 0.65;
-    private static final double SOFT_LIMIT_SHARE_OF_HEAP = 0.85;
+
     private static final long MIN_HEAP_MB = 256;
 
     /** Room for the zones of a failed node at the full load of three nodes. */
     private static final long MAX_SHARED_MACHINE_HEAP_MB = 9 * 1024;
 
     private static final long MAX_HEAP_MB = 24 * 1024;
+
+    /**
+     * The engine is bound by cache and TLB misses, so it gains from compressed references and huge pages, which ZGC
+     * lacks. An object that survives one collection is almost always a truck's new state. See journal/memory.md.
+     */
+    private static final List<String> COLLECTOR_FLAGS = List.of(
+            "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=25", "-XX:MaxTenuringThreshold=1", "-XX:+UseCompactObjectHeaders");
 
     private JvmOptions() {}
 
@@ -60,10 +67,12 @@ public final class JvmOptions {
             flags.add("-Xmx" + heapMb + "m");
         }
         if (!hasCollector) {
-            flags.add("-XX:+UseZGC");
+            flags.addAll(COLLECTOR_FLAGS);
+            flags.add("-XX:ParallelGCThreads="
+                    + Math.max(1, Runtime.getRuntime().availableProcessors() / settings.getNodesPerMachine()));
         }
-        if (!hasCollector && !hasHeapSize) {
-            flags.add("-XX:SoftMaxHeapSize=" + (long) (heapMb * SOFT_LIMIT_SHARE_OF_HEAP) + "m");
+        if (System.getProperty("os.name").equals("Linux")) {
+            flags.add("-XX:+UseTransparentHugePages");
         }
         flags.addAll(extraFlags);
         return flags;

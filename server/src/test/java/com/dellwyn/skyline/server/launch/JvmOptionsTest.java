@@ -11,7 +11,7 @@ final class JvmOptionsTest {
     void sizesTheHeapForTheMachine() {
         assertThat(createFlags(1, 4000, "")).contains("-Xmx2600m");
         assertThat(createFlags(3, 6000, "")).contains("-Xmx1300m");
-        assertThat(createFlags(3, 128_000, "")).contains("-Xmx4608m");
+        assertThat(createFlags(3, 128_000, "")).contains("-Xmx9216m");
     }
 
     @Test

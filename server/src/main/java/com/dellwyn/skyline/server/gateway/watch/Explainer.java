@@ -31,7 +31,8 @@ final class Explainer {
 
     /** Blocks the calling thread. */
     ExplainResponse explainTruck(ExplainRequest request) {
-        QueryDefinition definition = QueryDefinition.parse(request.getPickup(), request.getEquipment());
+        QueryDefinition definition = services.equipmentQuota()
+                .admitQuery(QueryDefinition.parse(request.getPickup(), request.getEquipment()));
         Cut minCut =
                 Cut.parseMinCut(request.getMinCutList(), services.views().get().getPartitionCount());
         Cut confirmed = services.freshness().confirmCut().join();

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.google.common.base.Ticker;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -42,7 +43,12 @@ public final class QueryService implements AutoCloseable {
         this.workers = workers;
         FreshnessMonitor freshness = new FreshnessMonitor(fleet::confirmSequences, System::nanoTime);
         this.services = new WatchServices(
-                channels, views, freshness, new WatchMetrics(registry, freshness), maxQueriesPerStream);
+                channels,
+                views,
+                freshness,
+                new WatchMetrics(registry, freshness),
+                new EquipmentQuota(Ticker.systemTicker()),
+                maxQueriesPerStream);
         this.explainer = new Explainer(fleet, services);
         eventLoops.forEach(eventLoop -> loops.put(eventLoop, new WatchLoop(eventLoop, services)));
         this.prober = eventLoops.scheduleWithFixedDelay(

@@ -10,4 +10,5 @@ record WatchServices(
         Supplier<ClusterView> views,
         FreshnessMonitor freshness,
         WatchMetrics metrics,
+        EquipmentQuota equipmentQuota,
         int maxQueriesPerStream) {}

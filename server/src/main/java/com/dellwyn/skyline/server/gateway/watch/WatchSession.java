@@ -265,7 +265,7 @@ public final class WatchSession {
                             "the gateway already has the maximum of %d queries".formatted(MAX_QUERIES_PER_GATEWAY))
                     .asRuntimeException();
         }
-        QueryDefinition definition = QueryDefinition.parse(request);
+        QueryDefinition definition = services.equipmentQuota().admitQuery(QueryDefinition.parse(request));
         Cut minCut =
                 Cut.parseMinCut(request.getMinCutList(), services.views().get().getPartitionCount());
         addQuery(new Query(this, queryId, definition, minCut, Cut.EMPTY), OpeningWindow.Priority.BULK);
