@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Reads the cluster's status and the metrics of its nodes. Not thread-safe. */
 final class ClusterMonitor implements AutoCloseable {
@@ -57,7 +58,7 @@ final class ClusterMonitor implements AutoCloseable {
                 .sum();
     }
 
-    /** Waits until the zones, and the truck count within 1%, have been constant for 3 s. Returns false on a timeout. */
+    /** Waits until the zones, and the partitions' truck counts within 0.5%, have been constant for 3 s. Returns false on a timeout. */
     boolean awaitStableZones() throws InterruptedException {
         long deadlineNanos = System.nanoTime() + STABLE_TIMEOUT.toNanos();
         long stableSinceNanos = System.nanoTime();
@@ -69,12 +70,19 @@ final class ClusterMonitor implements AutoCloseable {
             Thread.sleep(POLL_INTERVAL);
             refreshStatus();
             if (!listZones(status).equals(listZones(reference))
-                    || Math.abs(countTrucks(status) - countTrucks(reference)) > countTrucks(status) / 100) {
+                    || countMovedTrucks(reference, status) > countTrucks(status) / 200) {
                 reference = status;
                 stableSinceNanos = System.nanoTime();
             }
         }
         return true;
+    }
+
+    private static long countMovedTrucks(StatusResponse earlier, StatusResponse later) {
+        return IntStream.range(0, later.getPartitionsCount())
+                .mapToLong(partition -> Math.abs(later.getPartitions(partition).getTruckCount()
+                        - earlier.getPartitions(partition).getTruckCount()))
+                .sum();
     }
 
     /** Reads the metrics of every node, and returns the cores that the nodes used since the previous call. */

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,9 +72,15 @@ final class CutAssembler {
         return true;
     }
 
-    /** Passes on the batches of the highest closed cut, in order per partition, and returns whether there were any. */
-    boolean releaseBatches(Consumer<CandidateBatch> consumer) {
-        int[] counts = queues.stream().mapToInt(List::size).toArray();
+    /**
+     * Passes on, in order per partition, the batches of the highest closed cut that advances only the partitions for which
+     * {@code mayAdvance} holds. Returns whether there were any.
+     */
+    boolean releaseBatches(IntPredicate mayAdvance, Consumer<CandidateBatch> consumer) {
+        int[] counts = new int[cut.length];
+        Arrays.setAll(
+                counts,
+                partition -> mayAdvance.test(partition) ? queues.get(partition).size() : 0);
         boolean isShortened;
         do {
             isShortened = false;

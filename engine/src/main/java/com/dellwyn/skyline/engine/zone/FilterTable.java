@@ -5,6 +5,8 @@ import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.stream.Filter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -32,11 +34,13 @@ final class FilterTable {
     private final IntArrayList freeIndices = new IntArrayList();
     private final BitSet isRetracted = new BitSet();
     private final IntLinkedOpenHashSet uncheckedIndices = new IntLinkedOpenHashSet();
-    private final IntArrayList unsupportedIndices = new IntArrayList();
+    private final BitSet blockingPartitions = new BitSet();
     private final IntArrayList supporterSlots = new IntArrayList();
     private final IntArrayList nextLinks = new IntArrayList();
     private final IntArrayList previousLinks = new IntArrayList();
     private final IntArrayList firstLinksBySlot = new IntArrayList();
+    private IntSet unsupportedIndices = new IntOpenHashSet();
+    private boolean hasNewlyUnsupported;
 
     /** {@code onRetraction} receives the origin of each filter that its partition must stop using. */
     FilterTable(Area area, CertifiedFleet fleet, SupportFinder finder, int reserveDepth, LongConsumer onRetraction) {
@@ -94,7 +98,10 @@ final class FilterTable {
 
     /** Replaces lost supporters, retracts the filters with too few, and returns whether every filter has support. */
     boolean checkSupport() {
-        unsupportedIndices.clear();
+        IntSet previouslyUnsupported = unsupportedIndices;
+        unsupportedIndices = new IntOpenHashSet();
+        blockingPartitions.clear();
+        hasNewlyUnsupported = false;
         while (!uncheckedIndices.isEmpty()) {
             int index = uncheckedIndices.removeFirstInt();
             int[] supporters = finder.selectSupporters(origins.getLong(index), getFilter(index), reserveDepth);
@@ -107,6 +114,8 @@ final class FilterTable {
             }
             if (supporters.length == 0) {
                 unsupportedIndices.add(index);
+                blockingPartitions.set(CandidateStore.getPartition(origins.getLong(index)));
+                hasNewlyUnsupported |= !previouslyUnsupported.contains(index);
             }
         }
         uncheckedIndices.addAll(unsupportedIndices);
@@ -122,11 +131,14 @@ final class FilterTable {
         }
     }
 
-    /** Returns whether the last check found a filter without support in a partition that {@code partitions} holds. */
-    boolean isUnsupportedIn(BitSet partitions) {
-        return unsupportedIndices
-                .intStream()
-                .anyMatch(index -> partitions.get(CandidateStore.getPartition(origins.getLong(index))));
+    /** Returns whether the last check found a filter of {@code partition} without support. */
+    boolean isBlockedBy(int partition) {
+        return blockingPartitions.get(partition);
+    }
+
+    /** Returns whether the last check found a filter without support that had some at the check before. */
+    boolean hasNewlyUnsupported() {
+        return hasNewlyUnsupported;
     }
 
     private void retractFilter(int index) {

@@ -20,7 +20,7 @@ final class SupportFinder implements TruckIndex.Visitor {
     private record Supporter(int slot, Filter strongest) {}
 
     private static final int MAX_SUPPORTER_COUNT = 6;
-    private static final int MAX_RECENT_DESIGN_COUNT = 12_000;
+    private static final int MAX_RECENT_DESIGN_COUNT = 64_000;
 
     /** How far a hidden truck may approach the zone before it escapes its filter. */
     private static final float MAX_CHORD_SLACK = (float) (15_000 * Direction.METRE);

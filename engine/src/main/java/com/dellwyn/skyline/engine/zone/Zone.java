@@ -12,7 +12,6 @@ import com.dellwyn.skyline.engine.stream.Filter;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.Arrays;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,7 @@ public final class Zone {
     private static final int MAX_BLOCKED_ROUND_COUNT = 6;
 
     private static final int SUSPENDED_CUT_COUNT = 100;
-    private static final int MAX_OFFERS_PER_CUT = 4_000;
+    private static final int BASE_OFFERS_PER_CUT = 4_000;
 
     /** Carries a zone's messages to the partitions. */
     public interface Upstream {
@@ -55,7 +54,7 @@ public final class Zone {
 
     private final CertifiedFleet.Listener listener = new CertificateListener();
     private final IntLinkedOpenHashSet prunedSlots = new IntLinkedOpenHashSet();
-    private final BitSet advancedPartitions = new BitSet();
+
     private boolean isConsistent;
     private int blockedRoundCount;
     private int suspendedCutCount;
@@ -96,11 +95,9 @@ public final class Zone {
      * answers to their sinks, and returns the cut. Otherwise returns null, and the answers are unchanged.
      */
     public long @Nullable [] advanceCut() {
-        advancedPartitions.clear();
-        boolean hasAdvanced = assembler.releaseBatches(batch -> {
-            advancedPartitions.set(batch.stream().partition());
-            mirrors[batch.stream().partition()].applyBatch(batch);
-        });
+        // A blocked cut first takes only the batches that can unblock it, since others could break more filters.
+        boolean hasAdvanced = assembler.releaseBatches(filters::isBlockedBy, this::applyBatch)
+                || assembler.releaseBatches(partition -> true, this::applyBatch);
         if (!hasAdvanced || !assembler.isComplete()) {
             return null;
         }
@@ -114,8 +111,8 @@ public final class Zone {
             offerFilters();
         } else {
             refetchCount += wasConsistent ? 1 : 0;
-            // Waiting for a silent partition is not a round: retracting the other filters would not end the wait.
-            if (filters.isUnsupportedIn(advancedPartitions) && ++blockedRoundCount >= MAX_BLOCKED_ROUND_COUNT) {
+            // Waiting for a slow partition is not a round: retracting the other filters would not end the wait.
+            if (filters.hasNewlyUnsupported() && ++blockedRoundCount >= MAX_BLOCKED_ROUND_COUNT) {
                 filters.retractAll();
                 suspendedCutCount = SUSPENDED_CUT_COUNT;
             }
@@ -134,7 +131,7 @@ public final class Zone {
 
     /** Returns whether the zone has a cut, and has offered filters for most of the pruned trucks in its snapshots. */
     public boolean isSettled() {
-        return isConsistent && (prunedSlots.size() < MAX_OFFERS_PER_CUT || suspendedCutCount > 0);
+        return isConsistent && (prunedSlots.size() < BASE_OFFERS_PER_CUT || suspendedCutCount > 0);
     }
 
     /** Sends the whole answer to {@code sink}. The zone must be consistent, and its tile must contain the pickup. */
@@ -182,6 +179,10 @@ public final class Zone {
         return refetchCount;
     }
 
+    private void applyBatch(CandidateBatch batch) {
+        mirrors[batch.stream().partition()].applyBatch(batch);
+    }
+
     private void requireConsistent() {
         if (!isConsistent) {
             throw new IllegalStateException("the zone's trucks are not those of a published cut");
@@ -198,7 +199,7 @@ public final class Zone {
             suspendedCutCount--;
             return;
         }
-        for (int count = 0; count < MAX_OFFERS_PER_CUT && !prunedSlots.isEmpty(); count++) {
+        for (int count = BASE_OFFERS_PER_CUT + prunedSlots.size() / 4; count > 0 && !prunedSlots.isEmpty(); count--) {
             int slot = prunedSlots.removeLastInt();
             byte[] truck = fleet.getTruck(slot);
             long origin = store.getOrigin(slot);

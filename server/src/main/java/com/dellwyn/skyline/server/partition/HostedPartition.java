@@ -44,6 +44,8 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     /** A replica completes its futures sooner, unless it is closed. */
     private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(10);
 
+    private static final long IDLE_DURATION_MS = 1_000;
+
     private final int partition;
     private final ChangeFeed feed;
     private final Environment environment;
@@ -56,6 +58,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private @Nullable LeaderTasks leaderTasks;
     private volatile long leaderTerm = NOT_LEADER;
     private volatile long appliedSequence;
+    private volatile long lastUpdateMs = readMonotonicMs();
 
     HostedPartition(int partition, ChangeFeed feed, Environment environment) {
         this.partition = partition;
@@ -151,6 +154,9 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         appliedSequence = index;
         if (leaderTerm != NOT_LEADER) {
             int[] slots = effects.copySlots();
+            if (!effects.getUpdatedRows().isEmpty()) {
+                lastUpdateMs = readMonotonicMs();
+            }
             entryCounter.increment();
             appliedCounter.increment(effects.getUpdatedRows().size());
             adoptedCounter.increment(command.hasAdopt() ? slots.length : 0);
@@ -188,7 +194,11 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         environment
                 .observer()
                 .onLeadershipAcquired(partition, term, state.getSequence(), records, state.copyDependencies());
-        leaderTasks = new LeaderTasks(this, environment.remotes(), environment.views());
+        leaderTasks = new LeaderTasks(
+                this,
+                environment.remotes(),
+                environment.views(),
+                () -> readMonotonicMs() - lastUpdateMs > IDLE_DURATION_MS);
         leaderTasks.startTasks();
     }
 

@@ -45,6 +45,7 @@ public final class HandoffPlanner {
     private final Map<Integer, Set<Ownership>> waitingTrucks = new LinkedHashMap<>();
 
     private int nextSlot;
+    private int lastFoundCount;
 
     public HandoffPlanner(LedPartition source) {
         this.source = source;
@@ -68,7 +69,13 @@ public final class HandoffPlanner {
         });
     }
 
+    /** Returns whether the last scan found at least a small batch of rows that belong elsewhere. */
+    boolean hasBacklog() {
+        return lastFoundCount >= MIN_BATCH_TRUCK_COUNT;
+    }
+
     private void scanRows(ClusterView view) {
+        lastFoundCount = 0;
         record Scan(RowRange rows, int slotCount, long ageMs) {}
         int firstSlot = nextSlot;
         Scan scan = source.readState(state -> {
@@ -82,6 +89,7 @@ public final class HandoffPlanner {
             byte[] row = scan.rows().getRow(index);
             int target = row == null ? source.getPartition() : selectOwner(row, view, scan.ageMs());
             if (target != source.getPartition()) {
+                lastFoundCount++;
                 addWaitingTruck(target, scan.rows().toOwnership(index));
             }
         }

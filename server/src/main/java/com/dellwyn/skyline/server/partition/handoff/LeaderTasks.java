@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,17 +22,23 @@ public final class LeaderTasks {
     /** One handoff per interval means three entries with a dependency, each of which ends a candidate batch. */
     private static final Duration HANDOFF_INTERVAL = Duration.ofSeconds(1);
 
+    /** While a partition takes no updates, as after an import, it works off a backlog of handoffs faster. */
+    private static final Duration IDLE_HANDOFF_INTERVAL = Duration.ofMillis(60);
+
     private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(2);
 
     private final LedPartition local;
     private final Supplier<ClusterView> views;
+    private final BooleanSupplier isIdle;
     private final HandoffProtocol protocol;
     private final HandoffPlanner planner;
     private final RowCollector collector;
     private final Set<Integer> busyTargets = ConcurrentHashMap.newKeySet();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
-    public LeaderTasks(LedPartition local, RemotePartitions remotes, Supplier<ClusterView> views) {
+    public LeaderTasks(
+            LedPartition local, RemotePartitions remotes, Supplier<ClusterView> views, BooleanSupplier isIdle) {
+        this.isIdle = isIdle;
         this.local = local;
         this.views = views;
         this.protocol = new HandoffProtocol(local, remotes);
@@ -42,9 +49,11 @@ public final class LeaderTasks {
     public void startTasks() {
         executor.execute(() -> {
             runAttempt(this::resumeHandoffs);
-            repeatUntilStopped(HANDOFF_INTERVAL, this::startHandoffs);
+            repeatUntilStopped(
+                    () -> planner.hasBacklog() && isIdle.getAsBoolean() ? IDLE_HANDOFF_INTERVAL : HANDOFF_INTERVAL,
+                    this::startHandoffs);
         });
-        executor.execute(() -> repeatUntilStopped(COLLECTION_INTERVAL, this::collectRows));
+        executor.execute(() -> repeatUntilStopped(() -> COLLECTION_INTERVAL, this::collectRows));
     }
 
     /** Interrupts the tasks without waiting for them. */
@@ -79,11 +88,12 @@ public final class LeaderTasks {
         }
     }
 
-    private void repeatUntilStopped(Duration meanInterval, Runnable task) {
+    private void repeatUntilStopped(Supplier<Duration> meanInterval, Runnable task) {
         while (!executor.isShutdown()) {
             runAttempt(() -> {
                 // The jitter keeps partitions from acting at the same time.
                 Tasks.sleepFor(meanInterval
+                        .get()
                         .multipliedBy(ThreadLocalRandom.current().nextLong(75, 125))
                         .dividedBy(100));
                 task.run();
