@@ -44,10 +44,10 @@ public final class HistoryChecker {
         truckIds.addAll(writes.keySet());
         truckIds.addAll(reads.keySet());
         truckIds.parallelStream()
-                .forEach(truckId -> new TruckCheck(violations)
-                        .checkTruck(
-                                feed.getEntries(truckId),
-                                writes.getOrDefault(truckId, List.of()),
-                                reads.getOrDefault(truckId, List.of())));
+                .forEach(truckId -> TruckCheck.checkTruck(
+                        feed.getEntries(truckId),
+                        writes.getOrDefault(truckId, List.of()),
+                        reads.getOrDefault(truckId, List.of()),
+                        violations));
     }
 }

@@ -46,13 +46,15 @@ public final class RecoveryTimes {
                 history.queries.stream().filter(QueryTrace::requiresFreshness).toList();
     }
 
-    /** Returns the partitions that applied an update shortly before {@code timeNs}. A region can have no trucks. */
+    /** Returns the partitions that applied an update just before {@code timeNs}, or else all. A region can be empty. */
     public List<Integer> findActivePartitions(long timeNs) {
         var interval = new Interval(timeNs - ACTIVITY_WINDOW.toNanos(), timeNs);
-        return IntStream.range(0, history.getPartitionCount())
+        List<Integer> all =
+                IntStream.range(0, history.getPartitionCount()).boxed().toList();
+        List<Integer> active = all.stream()
                 .filter(partition -> hasAppliedUpdate(partition, interval))
-                .boxed()
                 .toList();
+        return active.isEmpty() ? all : active;
     }
 
     public Recovery measureRecovery(long startNs, List<Integer> partitions) {

@@ -1,17 +1,24 @@
 package com.dellwyn.skyline.bench.history;
 
 import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.bench.history.History.Read;
 import com.dellwyn.skyline.bench.history.History.Write;
+import com.google.common.collect.Sets;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Checks one truck. Its feed must be a replay of the updates that were sent, each at most once and none that was
@@ -30,15 +37,68 @@ final class TruckCheck {
     /** From {@code timeNs} on, a read must return at least {@code version}. */
     private record VersionBound(long timeNs, long version) {}
 
-    private final Violations violations;
+    private record Problem(Promise promise, long timeNs, String description) {}
+
+    /** The assumption that {@code write} caused {@code entry}. */
+    private record Match(Feed.Entry entry, Write write) {}
+
+    private final Set<Match> excludedMatches;
+    private final List<Problem> problems = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
     private final List<VersionBound> bounds = new ArrayList<>();
 
-    TruckCheck(Violations violations) {
-        this.violations = violations;
+    private TruckCheck(Set<Match> excludedMatches) {
+        this.excludedMatches = excludedMatches;
     }
 
-    void checkTruck(List<Feed.Entry> entries, List<Write> writes, List<Read> reads) {
+    /**
+     * Updates that differ only in their time explain the same record, so a replay can pick the wrong one. One replay
+     * without a problem proves the truck correct, and the search excludes such picks for as long as that helps.
+     */
+    static void checkTruck(List<Feed.Entry> entries, List<Write> writes, List<Read> reads, Violations violations) {
+        Function<Set<Match>, TruckCheck> replay = excluded -> {
+            var check = new TruckCheck(excluded);
+            check.replayHistory(entries, writes, reads);
+            return check;
+        };
+        TruckCheck best = replay.apply(Set.of());
+        while (!best.problems.isEmpty()) {
+            Optional<TruckCheck> better = best.findAlternatives(writes)
+                    .map(replay)
+                    .filter(best::isWorseThan)
+                    .findFirst();
+            if (better.isEmpty()) {
+                break;
+            }
+            best = better.get();
+        }
+        best.problems.forEach(
+                problem -> violations.addViolation(problem.promise(), problem.timeNs(), problem.description()));
+    }
+
+    private Stream<Set<Match>> findAlternatives(List<Write> writes) {
+        Map<Update, Long> counts =
+                writes.stream().collect(Collectors.groupingBy(TruckCheck::getContent, Collectors.counting()));
+        return steps.reversed().stream()
+                .filter(step -> counts.getOrDefault(getContent(step.write()), 0L) > 1)
+                .map(step -> Set.copyOf(Sets.union(excludedMatches, Set.of(new Match(step.entry(), step.write())))));
+    }
+
+    private static Update getContent(Write write) {
+        return write.update().toBuilder().clearObservedAtMs().build();
+    }
+
+    private boolean isWorseThan(TruckCheck other) {
+        return steps.size() == other.steps.size()
+                ? problems.size() > other.problems.size()
+                : steps.size() < other.steps.size();
+    }
+
+    private void addProblem(Promise promise, long timeNs, String description) {
+        problems.add(new Problem(promise, timeNs, description));
+    }
+
+    private void replayHistory(List<Feed.Entry> entries, List<Write> writes, List<Read> reads) {
         List<Write> unmatched = new ArrayList<>(writes);
         unmatched.sort(Comparator.comparingLong(write -> write.update().getObservedAtMs()));
         for (Feed.Entry entry : entries) {
@@ -55,7 +115,7 @@ final class TruckCheck {
         Step previous = steps.isEmpty() ? null : steps.getLast();
         long timeNs = previous == null ? 0 : previous.write().endNs();
         if (previous != null && !followsEntry(entry, previous.entry())) {
-            violations.addViolation(Promise.API_RULES, timeNs, "%s follows %s".formatted(entry, previous.entry()));
+            addProblem(Promise.API_RULES, timeNs, "%s follows %s".formatted(entry, previous.entry()));
             return false;
         }
         ModelTruck state = previous == null ? ModelTruck.ABSENT : previous.state();
@@ -69,14 +129,17 @@ final class TruckCheck {
             for (Iterator<Write> iterator = unmatched.iterator(); iterator.hasNext(); ) {
                 Write write = iterator.next();
                 ModelTruck next = preference.test(write) ? state.applyUpdate(write.update()) : null;
-                if (next != null && next != state && next.matchesRecord(entry.getRecord())) {
+                if (next != null
+                        && next != state
+                        && next.matchesRecord(entry.getRecord())
+                        && (excludedMatches.isEmpty() || !excludedMatches.contains(new Match(entry, write)))) {
                     iterator.remove();
                     addStep(new Step(entry, write, next));
                     return true;
                 }
             }
         }
-        violations.addViolation(
+        addProblem(
                 Promise.EXACTNESS,
                 timeNs,
                 "%s is not the result of any update that was sent. It is {%s}, after %s. The next updates are %s"
@@ -98,9 +161,9 @@ final class TruckCheck {
         steps.add(step);
         Write write = step.write();
         if (write.isRefused()) {
-            addViolation(Promise.API_RULES, write, "was refused, but is " + step.entry());
+            addWriteProblem(Promise.API_RULES, write, "was refused, but is " + step.entry());
         } else if (write.isApplied() && !namesEntry(write.result(), step.entry())) {
-            addViolation(Promise.DURABILITY, write, "was acknowledged, but is " + step.entry());
+            addWriteProblem(Promise.DURABILITY, write, "was acknowledged, but is " + step.entry());
         } else if (write.isAcknowledged()) {
             checkInclusion(write);
         }
@@ -108,7 +171,7 @@ final class TruckCheck {
 
     private void checkUnmatchedWrite(Write write) {
         if (write.isApplied()) {
-            addViolation(Promise.DURABILITY, write, "was acknowledged, but is not in the feed");
+            addWriteProblem(Promise.DURABILITY, write, "was acknowledged, but is not in the feed");
         } else {
             checkInclusion(write);
         }
@@ -123,13 +186,13 @@ final class TruckCheck {
                         .findFirst()
                         .orElse(null);
         if (step == null) {
-            addViolation(Promise.DURABILITY, write, "was acknowledged, but no state of the truck includes it");
+            addWriteProblem(Promise.DURABILITY, write, "was acknowledged, but no state of the truck includes it");
             return;
         }
         bounds.add(new VersionBound(write.endNs(), step.getVersion()));
         if (step.entry().partition() == write.result().getPartition()
                 && step.entry().change().getSequence() > write.result().getSequence()) {
-            addViolation(Promise.API_RULES, write, "is first included in " + step.entry());
+            addWriteProblem(Promise.API_RULES, write, "is first included in " + step.entry());
         }
     }
 
@@ -150,7 +213,7 @@ final class TruckCheck {
                 .findFirst();
         match.ifPresentOrElse(
                 step -> bounds.add(new VersionBound(read.endNs(), step.getVersion())),
-                () -> violations.addViolation(
+                () -> addProblem(
                         response == null || response.getVersion() < minVersion ? Promise.DURABILITY : Promise.API_RULES,
                         read.sentNs(),
                         "a read of truck %s returned %s; expected a record of the feed with at least version %d"
@@ -171,8 +234,8 @@ final class TruckCheck {
                 && result.getSequence() == entry.change().getSequence();
     }
 
-    private void addViolation(Promise promise, Write write, String problem) {
-        violations.addViolation(promise, write.endNs(), "an update %s: %s".formatted(problem, describeWrite(write)));
+    private void addWriteProblem(Promise promise, Write write, String problem) {
+        addProblem(promise, write.endNs(), "an update %s: %s".formatted(problem, describeWrite(write)));
     }
 
     private static String describeWrite(Write write) {

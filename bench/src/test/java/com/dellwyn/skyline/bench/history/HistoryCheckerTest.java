@@ -77,6 +77,18 @@ final class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsUpdatesThatDifferOnlyInTimeUnlessAppliedTooOften() {
+        addWrite("B", 7, 6, createError("DEADLINE_EXCEEDED"));
+        addChange(0, 3, "B", 2, 7);
+        addWrite("B", 7, 7, createAck(0, 5, false));
+        addChange(0, 4, "B", 3, 7);
+        assertViolations();
+        history.feedPages.clear();
+        addChange(0, 5, "B", 4, 7);
+        assertViolations(Promise.EXACTNESS);
+    }
+
+    @Test
     void findsAcknowledgedUpdateMissingFromFeed() {
         addWrite("B", 9, 6, createAck(0, 3, true));
         assertViolations(Promise.DURABILITY);
