@@ -56,6 +56,7 @@ public final class Zone {
     private final IntLinkedOpenHashSet prunedSlots = new IntLinkedOpenHashSet();
 
     private boolean isConsistent;
+    private boolean usesEvents = true;
     private int blockedRoundCount;
     private int suspendedCutCount;
     private long refetchCount;
@@ -106,7 +107,7 @@ public final class Zone {
         isConsistent = filters.checkSupport();
         if (isConsistent) {
             blockedRoundCount = 0;
-            fleet.recertify(listener, verdictMap.replanTiles());
+            fleet.recertify(listener, verdictMap.replanTiles() || !usesEvents);
             store.freeRemovedSlots();
             offerFilters();
         } else {
@@ -123,6 +124,14 @@ public final class Zone {
             }
         }
         return isConsistent ? assembler.copyCut() : null;
+    }
+
+    /**
+     * From now on, builds every certificate again at each cut, and offers no new filters. It is off because it gains
+     * nothing: turn it on only to measure what events save. See journal/comparisons.md.
+     */
+    public void disableEvents() {
+        usesEvents = false;
     }
 
     public boolean isConsistent() {
@@ -215,7 +224,7 @@ public final class Zone {
         public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
             tracker.compareCertificates(slot, before, after, null);
             verdictMap.recordTruck(slot, after);
-            if (after != null && after.isClosed() && reserveDepth > 0) {
+            if (after != null && after.isClosed() && reserveDepth > 0 && usesEvents) {
                 prunedSlots.addAndMoveToLast(slot);
             }
         }

@@ -1,0 +1,5 @@
+package jdk.incubator.vector;
+
+public interface VectorSpecies<E> {
+    int length();
+}

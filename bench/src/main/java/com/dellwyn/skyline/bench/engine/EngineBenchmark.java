@@ -1,0 +1,141 @@
+package com.dellwyn.skyline.bench.engine;
+
+import com.dellwyn.skyline.bench.workload.Workload;
+import com.dellwyn.skyline.bench.workload.WorkloadKind;
+import com.dellwyn.skyline.engine.zone.Zone;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+
+/** The command line of {@code bench/engine/run}. Each result is one line of JSON. */
+@Command(
+        name = "bench/engine/run",
+        description = "Measure the engine on one thread, with a virtual clock and no network.",
+        showDefaultValues = true,
+        sortOptions = false)
+public final class EngineBenchmark {
+    enum Mode {
+        STEADY,
+        NAIVE,
+        SINGLE
+    }
+
+    @Option(
+            names = "--mode",
+            description = "steady (the engine), naive (per-query forwarding) or single (first answers).")
+    Mode mode = Mode.STEADY;
+
+    @Option(names = "--workload", description = "One of ${COMPLETION-CANDIDATES}.")
+    WorkloadKind kind = WorkloadKind.ANTICORRELATED;
+
+    @Option(names = "--scale", description = "1.0 is 2,000,000 trucks, 60,000 updates/s and 30,000 queries.")
+    double scale = 0.2;
+
+    @Option(names = "--seed", description = "The seed of the workload.")
+    long seed = 101;
+
+    @Option(names = "--partitions", description = "The number of partitions.")
+    int partitionCount = 40;
+
+    @Option(names = "--zones", description = "The number of zones.")
+    int zoneCount = 25;
+
+    @Option(names = "--reserve-depth", description = "The supporters of each filter; 0 turns feedback off.")
+    int reserveDepth = Zone.DEFAULT_RESERVE_DEPTH;
+
+    @Option(names = "--partition-tick-ms", description = "The virtual time between a partition's batches.")
+    int partitionTickMs = 25;
+
+    @Option(names = "--zone-tick-ms", description = "The virtual time between a zone's cuts.")
+    int zoneTickMs = 50;
+
+    @Option(
+            names = "--intervals",
+            split = ",",
+            paramLabel = "SECONDS",
+            description = "Consecutive intervals, with one result each. The first is the warm-up.")
+    int[] intervalSeconds = {10, 10};
+
+    @Option(
+            names = "--recompute-ticks",
+            description =
+                    "After the intervals, two results of this many zone ticks each without events. The first is the warm-up.")
+    int recomputeTickCount;
+
+    @Option(names = "--samples", description = "The queries that naive runs, or that single verifies and exports.")
+    int sampleCount = 16;
+
+    @Option(names = "--output-directory", description = "Where single exports the points and members of its samples.")
+    @Nullable
+    Path outputDirectory;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help.")
+    boolean isHelpRequested;
+
+    public static void main(String[] arguments) throws IOException {
+        EngineBenchmark benchmark = new EngineBenchmark();
+        CommandLine commandLine = new CommandLine(benchmark).setCaseInsensitiveEnumValuesAllowed(true);
+        try {
+            if (!CommandLine.printHelpIfRequested(commandLine.parseArgs(arguments))) {
+                benchmark.runMode();
+            }
+        } catch (ParameterException | IllegalArgumentException e) {
+            System.err.println("bench/engine/run: " + e.getMessage());
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
+    }
+
+    private void runMode() throws IOException {
+        requireRange("--reserve-depth", reserveDepth, 0, 8);
+        requireRange("--partition-tick-ms", partitionTickMs, 1, 1_000);
+        requireRange("--zone-tick-ms", zoneTickMs, 1, 1_000);
+        requireRange("--recompute-ticks", recomputeTickCount, 0, 1_000);
+        requireRange("--samples", sampleCount, 1, 200);
+        Arrays.stream(intervalSeconds).forEach(seconds -> requireRange("--intervals", seconds, 1, 3_600));
+        Workload workload = new Workload(kind, scale, seed);
+        switch (mode) {
+            case STEADY -> runSteady(workload);
+            case NAIVE -> {
+                NaiveRun run = new NaiveRun(workload, partitionCount, sampleCount);
+                for (int seconds : intervalSeconds) {
+                    printResult(run.runSeconds(seconds));
+                }
+            }
+            case SINGLE ->
+                printResult(SingleQueryRun.measureQueries(
+                        workload, partitionCount, zoneCount, sampleCount, outputDirectory));
+        }
+    }
+
+    private void runSteady(Workload workload) throws IOException {
+        SteadyRun run = new SteadyRun(
+                workload, new SteadyRun.Settings(partitionCount, zoneCount, reserveDepth, partitionTickMs, zoneTickMs));
+        for (int seconds : intervalSeconds) {
+            printResult(run.runTicks(seconds * 1000 / zoneTickMs));
+        }
+        if (recomputeTickCount > 0) {
+            run.disableEvents();
+            printResult(run.runTicks(recomputeTickCount));
+            printResult(run.runTicks(recomputeTickCount));
+        }
+    }
+
+    private static void printResult(Record result) throws IOException {
+        System.out.println(new ObjectMapper().writeValueAsString(result));
+    }
+
+    private static void requireRange(String option, int value, int min, int max) {
+        if (value < min || value > max) {
+            throw new IllegalArgumentException("%s is %d, but must be in [%d, %d]".formatted(option, value, min, max));
+        }
+    }
+}

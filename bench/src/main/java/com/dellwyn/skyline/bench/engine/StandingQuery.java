@@ -1,0 +1,84 @@
+package com.dellwyn.skyline.bench.engine;
+
+import com.dellwyn.skyline.api.PackedChanges;
+import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.bench.simulation.SimulatedQuery;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.zone.AnswerSink;
+import com.dellwyn.skyline.engine.zone.Query;
+import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.engine.zone.Zone;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A query whose changes are encoded as a coordinator does, without details. A sampled query also holds its answer. */
+final class StandingQuery implements AnswerSink {
+    private final EngineCluster cluster;
+    private final PackedChanges encoder;
+    private final boolean isSampled;
+    private final Map<String, Double> members = new HashMap<>();
+    private Subscribe request;
+    private Zone zone;
+    private Query query;
+
+    /** Opens the query in its zone, which must be consistent. All queries may share {@code encoder}. */
+    StandingQuery(EngineCluster cluster, Subscribe request, PackedChanges encoder, boolean isSampled) {
+        this.cluster = cluster;
+        this.request = request;
+        this.encoder = encoder;
+        this.isSampled = isSampled;
+        QueryParameters parameters = SimulatedQuery.toParameters(request);
+        zone = cluster.findZone(parameters.pickup());
+        query = zone.openQuery(parameters, this);
+    }
+
+    /** Returns false, with no change, if the zone of {@code pickup} is not consistent. */
+    boolean tryMove(Pickup pickup) {
+        Subscribe newRequest = request.toBuilder().setPickup(pickup).build();
+        QueryParameters parameters = SimulatedQuery.toParameters(newRequest);
+        Zone newZone = cluster.findZone(parameters.pickup());
+        if (!newZone.isConsistent()) {
+            return false;
+        }
+        request = newRequest;
+        if (newZone.equals(zone)) {
+            zone.moveQuery(query, parameters);
+        } else {
+            zone.closeQuery(query);
+            members.clear();
+            zone = newZone;
+            query = zone.openQuery(parameters, this);
+        }
+        return true;
+    }
+
+    /** Verifies the answer of a sampled query. Returns false, with no check, if its zone holds an earlier cut. */
+    boolean tryVerify(PartitionedFleet fleet) {
+        if (zone.isConsistent()) {
+            fleet.verifyAnswer(request, members);
+        }
+        return zone.isConsistent();
+    }
+
+    @Override
+    public void onUpsert(byte[] truck, double probability) {
+        encoder.addUpsert(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), probability);
+        if (isSampled) {
+            members.put(TruckRecord.getId(truck), probability);
+        }
+    }
+
+    @Override
+    public void onRemoval(byte[] truck) {
+        encoder.addRemoval(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck));
+        if (isSampled) {
+            members.remove(TruckRecord.getId(truck));
+        }
+    }
+
+    @Override
+    public void onChangesComplete() {
+        encoder.drain();
+    }
+}

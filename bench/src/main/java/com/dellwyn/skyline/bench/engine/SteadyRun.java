@@ -1,0 +1,130 @@
+package com.dellwyn.skyline.bench.engine;
+
+import com.dellwyn.skyline.api.PackedChanges;
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.bench.workload.QueryGenerator;
+import com.dellwyn.skyline.bench.workload.Workload;
+import com.dellwyn.skyline.engine.zone.Zone;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.UnaryOperator;
+
+/** Runs the updates, queries and moves of a workload through an {@link EngineCluster}, and verifies sampled answers. */
+final class SteadyRun {
+    private static final int SAMPLED_QUERY_COUNT = 8;
+    private static final int VERIFY_INTERVAL_MS = 2_000;
+
+    record Settings(int partitionCount, int zoneCount, int reserveDepth, int partitionTickMs, int zoneTickMs) {}
+
+    /**
+     * The figures of one interval. Cores are seconds of CPU time per virtual second.
+     *
+     * @param maxHoldMs the longest virtual time for which a zone held its cut for a refetch
+     */
+    record Result(
+            long endTimeMs,
+            double partitionCores,
+            double zoneCores,
+            double moveCores,
+            double shippedPerUpdate,
+            double meanCandidateCount,
+            int maxCandidateCount,
+            long refetchCount,
+            long maxHoldMs,
+            int verifiedCount) {}
+
+    private final Workload workload;
+    private final Settings settings;
+    private final PartitionedFleet fleet;
+    private final EngineCluster cluster;
+    private final QueryGenerator queryGenerator;
+    private final List<StandingQuery> queries = new ArrayList<>();
+    private final Queue<StandingQuery> sampledQueries = new ArrayDeque<>();
+    private final Queue<QueryGenerator.IndexedMove> pendingMoves = new ArrayDeque<>();
+    private final CpuTimer partitionTimer = new CpuTimer();
+    private final CpuTimer zoneTimer = new CpuTimer();
+    private final CpuTimer moveTimer = new CpuTimer();
+    private final long[] holdsMs;
+    private long timeMs;
+    private long moveCount;
+
+    SteadyRun(Workload workload, Settings settings) {
+        this.workload = workload;
+        this.settings = settings;
+        fleet = new PartitionedFleet(workload, settings.partitionCount(), UnaryOperator.identity());
+        cluster = new EngineCluster(fleet, settings.zoneCount(), settings.reserveDepth());
+        holdsMs = new long[settings.zoneCount()];
+        queryGenerator = new QueryGenerator(workload);
+        PackedChanges encoder = new PackedChanges();
+        for (Subscribe request : queryGenerator.getQueries()) {
+            boolean isSampled = queries.size() < SAMPLED_QUERY_COUNT;
+            queries.add(new StandingQuery(cluster, request, encoder, isSampled));
+            if (isSampled) {
+                sampledQueries.add(queries.getLast());
+            }
+        }
+    }
+
+    void disableEvents() {
+        cluster.getZones().forEach(Zone::disableEvents);
+    }
+
+    /** Advances the virtual clock by {@code tickCount} zone ticks. Throws an AssertionError for a wrong answer. */
+    Result runTicks(int tickCount) {
+        long firstUpdateCount = fleet.getUpdateCount();
+        long firstShippedCount = cluster.countShippedChanges();
+        long firstRefetchCount = cluster.countRefetches();
+        long maxHoldMs = 0;
+        int verifiedCount = 0;
+        for (int tick = 1; tick <= tickCount; tick++) {
+            runTick();
+            maxHoldMs = Math.max(maxHoldMs, measureHoldMs());
+            if (tick == tickCount || timeMs % VERIFY_INTERVAL_MS < settings.zoneTickMs()) {
+                StandingQuery query = sampledQueries.remove();
+                sampledQueries.add(query);
+                verifiedCount += query.tryVerify(fleet) ? 1 : 0;
+            }
+        }
+        double seconds = tickCount * (settings.zoneTickMs() / 1e3);
+        var candidateCounts =
+                cluster.getZones().stream().mapToInt(Zone::getCandidateCount).summaryStatistics();
+        return new Result(
+                timeMs,
+                partitionTimer.drainSeconds() / seconds,
+                zoneTimer.drainSeconds() / seconds,
+                moveTimer.drainSeconds() / seconds,
+                (double) (cluster.countShippedChanges() - firstShippedCount)
+                        / (fleet.getUpdateCount() - firstUpdateCount),
+                candidateCounts.getAverage(),
+                candidateCounts.getMax(),
+                cluster.countRefetches() - firstRefetchCount,
+                maxHoldMs,
+                verifiedCount);
+    }
+
+    private void runTick() {
+        do {
+            if (++timeMs % settings.partitionTickMs() == 0) {
+                List<PartitionedFleet.Entry> entries = fleet.advanceClock(timeMs);
+                partitionTimer.timeTask(() -> cluster.tickPartitions(entries));
+            }
+        } while (timeMs % settings.zoneTickMs() != 0);
+        zoneTimer.timeTask(cluster::tickZones);
+        for (; moveCount < workload.getMovesPerSecond() * timeMs / 1e3; moveCount++) {
+            pendingMoves.add(queryGenerator.createNextMove());
+        }
+        moveTimer.timeTask(() -> pendingMoves.removeIf(
+                move -> queries.get(move.queryIndex()).tryMove(move.move().getPickup())));
+    }
+
+    /** Returns the longest time for which one of the inconsistent zones has held its cut. */
+    private long measureHoldMs() {
+        Arrays.setAll(
+                holdsMs,
+                zone -> cluster.getZones().get(zone).isConsistent() ? 0 : holdsMs[zone] + settings.zoneTickMs());
+        return Arrays.stream(holdsMs).max().orElseThrow();
+    }
+}

@@ -1,0 +1,96 @@
+package com.dellwyn.skyline.bench.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.bench.workload.QueryGenerator;
+import com.dellwyn.skyline.bench.workload.Workload;
+import com.dellwyn.skyline.bench.workload.WorkloadKind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each run also verifies its own sampled answers against the oracle. */
+final class EngineBenchmarkTest {
+    private static final Workload WORKLOAD = new Workload(WorkloadKind.ANTICORRELATED, 0.002, 11);
+
+    @Test
+    void feedbackReducesShippedChangesAndCandidates() {
+        SteadyRun.Result without = measureSteadyRun(0);
+        SteadyRun.Result with = measureSteadyRun(2);
+
+        assertThat(with.verifiedCount()).isPositive();
+        assertThat(without.verifiedCount()).isPositive();
+        assertThat(without.refetchCount()).isZero();
+        assertThat(with.shippedPerUpdate()).isPositive().isLessThan(without.shippedPerUpdate());
+        assertThat(with.meanCandidateCount()).isLessThan(without.meanCandidateCount());
+    }
+
+    @Test
+    void answersStayExactWithoutEvents() {
+        SteadyRun run = new SteadyRun(WORKLOAD, new SteadyRun.Settings(8, 4, 0, 100, 50));
+        run.disableEvents();
+
+        assertThat(run.runTicks(10).verifiedCount()).isOne();
+    }
+
+    @Test
+    void naiveForwardingShipsAnUpdateToSeveralQueries() {
+        NaiveRun.Result result = new NaiveRun(WORKLOAD, 8, 4).runSeconds(30);
+
+        assertThat(result.candidatesPerQuery()).isBetween(1.0, 3_999.0);
+        assertThat(result.extrapolatedShippedPerUpdate()).isGreaterThan(2);
+    }
+
+    @Test
+    void exportedMembersAreTheSkylineOfTheExportedPoints(@TempDir Path directory) throws IOException {
+        String queryId = SingleQueryRun.measureQueries(WORKLOAD, 8, 4, 1, directory)
+                .samples()
+                .getFirst()
+                .queryId();
+
+        List<double[]> points = Files.readAllLines(directory.resolve(queryId + ".points.csv")).stream()
+                .map(line -> Arrays.stream(line.split(",", -1))
+                        .mapToDouble(Double::parseDouble)
+                        .toArray())
+                .toList();
+        List<String> expectedRows = IntStream.range(0, points.size())
+                .filter(row -> points.stream().noneMatch(rival -> isDominating(rival, points.get(row))))
+                .mapToObj(Integer::toString)
+                .toList();
+        assertThat(points).hasSize(4_000);
+        assertThat(Files.readAllLines(directory.resolve(queryId + ".members.txt")))
+                .containsExactlyInAnyOrderElementsOf(expectedRows);
+    }
+
+    @Test
+    void verificationRejectsAWrongAnswer() {
+        PartitionedFleet fleet = new PartitionedFleet(WORKLOAD, 8, UnaryOperator.identity());
+        Subscribe request = new QueryGenerator(WORKLOAD).createQuery();
+
+        assertThatThrownBy(() -> fleet.verifyAnswer(request, Map.of())).hasMessageContaining("wrong answer");
+    }
+
+    private static SteadyRun.Result measureSteadyRun(int reserveDepth) {
+        SteadyRun run = new SteadyRun(WORKLOAD, new SteadyRun.Settings(16, 8, reserveDepth, 25, 50));
+        run.runTicks(20);
+        return run.runTicks(100);
+    }
+
+    private static boolean isDominating(double[] rival, double[] point) {
+        for (int index = 0; index < point.length; index++) {
+            if (rival[index] > point[index]) {
+                return false;
+            }
+        }
+        return !Arrays.equals(rival, point);
+    }
+}
