@@ -265,6 +265,12 @@ public final class Certificate {
         return rivalCount > 1.5f * data[trailer + INITIAL_RIVAL_COUNT] + 4;
     }
 
+    void collectRivals(IntArrayList slots) {
+        for (int index = 0; index < rivalCount; index++) {
+            slots.add((int) data[HEADER_SIZE + 3 * capacity + index]);
+        }
+    }
+
     /** Returns the index of {@code slot} in the list, or -1. */
     int findRival(int slot) {
         for (int first = 0; first < rivalCount; first += FLOATS.length()) {

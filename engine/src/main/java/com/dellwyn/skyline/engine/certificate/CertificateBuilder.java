@@ -6,8 +6,10 @@ import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link Certificate} by searching the index in growing rings, until the witnesses found leave no rival outside. */
 final class CertificateBuilder implements TruckIndex.Visitor {
@@ -30,11 +32,14 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     /** A partition stops after this many: the truck is at the edge of its region, and loose bounds are only wasteful. */
     private static final int ENOUGH_DOMINATORS = 40;
 
+    private static final float REUSED_REACH_GROWTH = 1.5f;
+    private static final float MAX_REUSED_REACH = (float) (300_000 * Direction.METRE);
     private static final int RIVAL_SIZE = 5;
 
     private final Scope scope;
     private final IntConsumer onListed;
     private final Frame frame = new Frame();
+    private final IntArrayList previousSlots = new IntArrayList();
     private final Curve curve = new Curve();
     private final float[] bounds = new float[Sectors.COUNT];
     private final float[] negatedEntries = new float[Sectors.COUNT];
@@ -61,7 +66,14 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     }
 
     /** Loads a new certificate into {@code result}. {@code expectedRadius} is a guess that only affects speed. */
-    void build(TruckIndex index, int slot, byte[] truck, float expectedRadius, float[] reusable, Certificate result) {
+    void build(
+            TruckIndex index,
+            int slot,
+            byte[] truck,
+            float expectedRadius,
+            @Nullable Certificate previous,
+            float[] reusable,
+            Certificate result) {
         Ball ball = Candidate.getBall(truck);
         float margin = scope.getMargin(ball);
         ownSlot = slot;
@@ -78,7 +90,9 @@ final class CertificateBuilder implements TruckIndex.Visitor {
                     3 * (float) (area.getCentre().computeChord(ball.x(), ball.y(), ball.z()) - area.getRadius()));
         }
         visitedCount = 0;
-        while (searchedRadius < computeNeededRadius()) {
+        boolean isGoodEnough =
+                previous != null && scope instanceof Scope.Everywhere && reuseWitnesses(index, criteria, previous);
+        while (!isGoodEnough && searchedRadius < computeNeededRadius()) {
             radius = Math.min(radius, computeNeededRadius());
             index.searchDominators(criteria, ball.withRadius(radius), searchedRadius, this);
             searchedRadius = radius;
@@ -120,6 +134,19 @@ final class CertificateBuilder implements TruckIndex.Visitor {
         visitedCount++;
         addDominator(slot, x, y, z, radius);
         return openSectors != 0;
+    }
+
+    /** A partition needs only some witnesses. Returns whether the previous ones still bound the reach about as well. */
+    private boolean reuseWitnesses(TruckIndex index, long criteria, Certificate previous) {
+        previousSlots.clear();
+        previous.collectRivals(previousSlots);
+        index.visitDominatorsAmong(previousSlots, criteria, this);
+        computeNeededRadius();
+        if (reach <= Math.min(MAX_REUSED_REACH, REUSED_REACH_GROWTH * previous.getReach())) {
+            return true;
+        }
+        resetSectors();
+        return false;
     }
 
     private void addDominator(int slot, float x, float y, float z, float radius) {

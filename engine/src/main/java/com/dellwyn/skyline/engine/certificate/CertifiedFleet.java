@@ -209,7 +209,11 @@ public final class CertifiedFleet {
         if (truck == null) {
             certificates[slot] = NO_CERTIFICATE;
         } else {
-            buildCertificate(slot, truck, wasPresent ? before.getInfluence() : 0);
+            buildCertificate(
+                    slot,
+                    truck,
+                    wasPresent ? before.getInfluence() : 0,
+                    wasPresent && isChanged.get(slot) ? before : null);
         }
         listener.onReplaced(slot, wasPresent ? before : null, truck == null ? null : after);
     }
@@ -251,12 +255,13 @@ public final class CertifiedFleet {
         slots.clear();
     }
 
-    private void buildCertificate(int slot, byte[] truck, float previousInfluence) {
+    private void buildCertificate(int slot, byte[] truck, float previousInfluence, @Nullable Certificate reusable) {
         builder.build(
                 index,
                 slot,
                 truck,
                 SEARCH_RADIUS_FACTOR * (previousInfluence > 0 ? previousInfluence : lastInfluence / 2),
+                reusable,
                 certificates[slot],
                 after);
         storeCertificate(slot);
@@ -337,7 +342,7 @@ public final class CertifiedFleet {
         firstEventLinks[slot] = 0;
         boolean isRebuilt = !after.isGuarded(lostSectors) || after.isOvergrown();
         if (isRebuilt) {
-            buildCertificate(slot, Objects.requireNonNull(trucks[slot]), before.getInfluence());
+            buildCertificate(slot, Objects.requireNonNull(trucks[slot]), before.getInfluence(), null);
         } else if (after.getData() != certificates[slot] || after.getInfluence() > before.getInfluence()) {
             storeCertificate(slot);
         }

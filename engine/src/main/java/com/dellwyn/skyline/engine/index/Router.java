@@ -7,12 +7,15 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A k-d tree that assigns trucks to the leaves of a {@link TruckIndex}. It splits twice by a static criterion, then
- * once by a coordinate, because trucks with few dominators are found fastest by criteria and the others by position.
+ * A k-d tree that assigns trucks to the leaves of a {@link TruckIndex}. Trucks with few dominators are found fastest by
+ * their static criteria, and the others by position. So every third split is by a coordinate, or every second if dominance
+ * is common.
  * Splits fall on powers of two, so that each aligned run of 32 leaves is a subtree. The slot breaks ties.
  */
 final class Router {
     private static final int DIMENSION_COUNT = 6;
+    private static final int DOMINANCE_SAMPLE_COUNT = 500;
+    private static final double COMMON_DOMINANCE_SHARE = 0.04;
     private static final int SPREAD_SAMPLE_COUNT = 24;
     private static final float COORDINATE_SCALE = 1 << 29;
 
@@ -85,12 +88,14 @@ final class Router {
         private final int[][] values;
         private final long[] keys;
         private final Assignments assignments;
+        private final int spatialPeriod;
         private final double[] scales = {1, 1, 1, 1, 1, 1};
 
         Builder(int[][] values, long[] keys, Assignments assignments) {
             this.values = values;
             this.keys = keys;
             this.assignments = assignments;
+            spatialPeriod = estimateDominanceShare() > COMMON_DOMINANCE_SHARE ? 2 : 3;
             for (int dimension = 0; dimension < Criteria.COUNT; dimension++) {
                 scales[dimension] = 1 / (1 + estimateSpread(dimension, 0, keys.length));
             }
@@ -105,7 +110,7 @@ final class Router {
             }
             int middleLeaf = findMiddle(firstLeaf, endLeaf);
             int middle = from + (int) ((long) (to - from) * (middleLeaf - firstLeaf) / (endLeaf - firstLeaf));
-            boolean byCriteria = Integer.numberOfTrailingZeros(middleLeaf) % 3 != 0;
+            boolean byCriteria = Integer.numberOfTrailingZeros(middleLeaf) % spatialPeriod != 0;
             int dimension = selectDimension(byCriteria ? 0 : Criteria.COUNT, from, to);
             int[] column = values[dimension];
             for (int index = from; index < to; index++) {
@@ -117,6 +122,21 @@ final class Router {
             splitKeys[middleLeaf] = middle < to ? keys[middle] : 0;
             split(firstLeaf, middleLeaf, from, middle);
             split(middleLeaf, endLeaf, middle, to);
+        }
+
+        /** Returns the share of pairs in which one truck is no worse than the other on the static criteria. */
+        private double estimateDominanceShare() {
+            int pairCount = Math.min(DOMINANCE_SAMPLE_COUNT, keys.length / 2);
+            int dominatingCount = 0;
+            for (int pair = 0; pair < pairCount; pair++) {
+                int noWorseCount = 0;
+                for (int dimension = 0; dimension < Criteria.COUNT; dimension++) {
+                    int[] column = values[dimension];
+                    noWorseCount += column[(int) keys[pair]] <= column[(int) keys[keys.length - 1 - pair]] ? 1 : 0;
+                }
+                dominatingCount += noWorseCount % Criteria.COUNT == 0 ? 1 : 0;
+            }
+            return dominatingCount / (1.0 + pairCount);
         }
 
         private int selectDimension(int firstDimension, int from, int to) {

@@ -148,6 +148,22 @@ public final class TruckIndex {
         if (skippedRadius >= 0) {
             frontier.keepOverlappingTrucks(leaves, CLOUD, ball.withRadius(skippedRadius), true);
         }
+        visitFrontier(visitor);
+    }
+
+    /** Visits those of {@code slots} that hold a truck no worse than {@code criteria}. */
+    public void visitDominatorsAmong(IntArrayList slots, long criteria, Visitor visitor) {
+        frontier.size = 0;
+        for (int position = 0; position < Math.min(slots.size(), WIDTH); position++) {
+            int item = items[slots.getInt(position)] - 1;
+            if (item >= 0 && Criteria.isNoWorse(leaves.best[item], criteria)) {
+                frontier.blocks[frontier.size++] = item;
+            }
+        }
+        visitFrontier(visitor);
+    }
+
+    private void visitFrontier(Visitor visitor) {
         for (int position = 0; position < frontier.size; position++) {
             int item = frontier.blocks[position];
             if (!visitor.visitDominator(
