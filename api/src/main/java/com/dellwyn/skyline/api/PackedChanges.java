@@ -21,7 +21,7 @@ public final class PackedChanges {
     private static final int DETAILED = 3;
     private static final int KIND_SHIFT = 6;
     private static final int INITIAL_CAPACITY = 256;
-    private static final int RETAINED_CAPACITY = 4096;
+    private static final int RETAINED_CAPACITY = 1 << 18;
 
     /** Receives decoded changes. The id is {@code bytes[idOffset, idOffset + idLength)}, valid during the call. */
     public interface Visitor {
@@ -68,7 +68,7 @@ public final class PackedChanges {
         return size;
     }
 
-    /** Returns the encoding and empties this buffer. A buffer that grew for a whole answer is released. */
+    /** Returns the encoding and empties this buffer. A buffer that grew very large is released. */
     public ByteString drain() {
         ByteString changes = ByteString.copyFrom(bytes, 0, size);
         if (bytes.length > RETAINED_CAPACITY) {

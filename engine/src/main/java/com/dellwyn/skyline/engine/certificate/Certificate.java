@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable view of the certificate of one truck, which is stored as one float array.
@@ -43,12 +44,6 @@ public final class Certificate {
     private int capacity;
     private int trailer = HEADER_SIZE;
     private int rivalCount;
-
-    // The pickup that was last projected, in the frame's coordinates.
-    private float pickupX;
-    private float pickupY;
-    private float pickupZ;
-    private float pickupSine;
 
     void load(float[] newData) {
         data = newData;
@@ -103,33 +98,39 @@ public final class Certificate {
         return Sectors.matchNegativeSum(exits, negatedEntries) != 0;
     }
 
-    /** Classifies the truck for the pickup at the unit vector (x, y, z). */
-    public Verdict classify(double x, double y, double z) {
-        projectPickup(x, y, z);
-        long witnesses = 0;
-        long undecided = 0;
-        for (int first = 0; first < rivalCount && witnesses == 0; first += FLOATS.length()) {
-            FloatVector side = computeSides(first);
-            FloatVector tolerance = computeTolerances(first);
-            witnesses = side.compare(VectorOperators.GT, tolerance).toLong() & maskListed(first);
-            undecided |= side.compare(VectorOperators.GE, tolerance.neg()).toLong() & maskListed(first);
-        }
-        return witnesses != 0 ? Verdict.PRUNED : undecided != 0 ? Verdict.UNDECIDED : Verdict.CERTAIN;
-    }
-
-    /** Adds the slots of the rivals that may dominate a fix for the pickup at the unit vector (x, y, z). */
-    public void collectUndecided(double x, double y, double z, IntArrayList slots) {
-        projectPickup(x, y, z);
+    /**
+     * Classifies the truck for the pickup at the unit vector (x, y, z). Unless the truck is pruned, adds to a non-null
+     * {@code undecidedSlots} the rivals that may dominate a fix.
+     */
+    public Verdict classify(double x, double y, double z, @Nullable IntArrayList undecidedSlots) {
+        float dx = (float) (x - frame.centreX);
+        float dy = (float) (y - frame.centreY);
+        float dz = (float) (z - frame.centreZ);
+        float pickupX = frame.firstX * dx + frame.firstY * dy + frame.firstZ * dz;
+        float pickupY = frame.firstY * dx + frame.secondY * dy + frame.secondZ * dz;
+        float pickupZ = 1 - (dx * dx + dy * dy + dz * dz) / 2;
+        // The constant keeps an overlapping rival undecided at the truck's very centre.
+        float sine = (float) Math.sqrt(pickupX * pickupX + pickupY * pickupY) + 1e-12f;
+        long anyUndecided = 0;
         for (int first = 0; first < rivalCount; first += FLOATS.length()) {
-            long mask = computeSides(first)
-                            .compare(
-                                    VectorOperators.GE, computeTolerances(first).neg())
-                            .toLong()
-                    & maskListed(first);
-            for (; mask != 0; mask &= mask - 1) {
-                slots.add((int) data[HEADER_SIZE + 3 * capacity + first + Long.numberOfTrailingZeros(mask)]);
+            FloatVector side = FloatVector.fromArray(FLOATS, data, HEADER_SIZE + first)
+                    .mul(pickupX)
+                    .add(FloatVector.fromArray(FLOATS, data, HEADER_SIZE + capacity + first)
+                            .mul(pickupY))
+                    .sub(pickupZ);
+            FloatVector tolerance = FloatVector.fromArray(FLOATS, data, HEADER_SIZE + 2 * capacity + first)
+                    .mul(sine);
+            if ((side.compare(VectorOperators.GT, tolerance).toLong() & maskListed(first)) != 0) {
+                return Verdict.PRUNED;
+            }
+            long undecided = side.compare(VectorOperators.GE, tolerance.neg()).toLong() & maskListed(first);
+            anyUndecided |= undecided;
+            for (; undecidedSlots != null && undecided != 0; undecided &= undecided - 1) {
+                undecidedSlots.add(
+                        (int) data[HEADER_SIZE + 3 * capacity + first + Long.numberOfTrailingZeros(undecided)]);
             }
         }
+        return anyUndecided != 0 ? Verdict.UNDECIDED : Verdict.CERTAIN;
     }
 
     /** Loads a {@link TileBlock} for the next three methods, and returns its tiles that may be within the reach. */
@@ -165,30 +166,6 @@ public final class Certificate {
             return Verdict.PRUNED;
         }
         return (verdicts & 1 << (TileBlock.WIDTH + lane)) != 0 ? Verdict.CERTAIN : Verdict.UNDECIDED;
-    }
-
-    private void projectPickup(double x, double y, double z) {
-        float dx = (float) (x - frame.centreX);
-        float dy = (float) (y - frame.centreY);
-        float dz = (float) (z - frame.centreZ);
-        pickupX = frame.firstX * dx + frame.firstY * dy + frame.firstZ * dz;
-        pickupY = frame.firstY * dx + frame.secondY * dy + frame.secondZ * dz;
-        pickupZ = 1 - (dx * dx + dy * dy + dz * dz) / 2;
-        // The constant keeps an overlapping rival undecided at the truck's very centre.
-        pickupSine = (float) Math.sqrt(pickupX * pickupX + pickupY * pickupY) + 1e-12f;
-    }
-
-    private FloatVector computeSides(int first) {
-        return FloatVector.fromArray(FLOATS, data, HEADER_SIZE + first)
-                .mul(pickupX)
-                .add(FloatVector.fromArray(FLOATS, data, HEADER_SIZE + capacity + first)
-                        .mul(pickupY))
-                .sub(pickupZ);
-    }
-
-    private FloatVector computeTolerances(int first) {
-        return FloatVector.fromArray(FLOATS, data, HEADER_SIZE + 2 * capacity + first)
-                .mul(pickupSine);
     }
 
     private long maskListed(int first) {

@@ -49,6 +49,7 @@ public final class CertifiedFleet {
     private final IntArrayList changedSlots = new IntArrayList();
     private final BitSet isChanged = new BitSet();
     private final IntArrayList unindexedSlots = new IntArrayList();
+    private final BitSet isUnindexed = new BitSet();
     private final IntArrayList hits = new IntArrayList();
     private final IntArrayList affectedClosedSlots = new IntArrayList();
     private final IntArrayList affectedOpenSlots = new IntArrayList();
@@ -151,7 +152,10 @@ public final class CertifiedFleet {
         markChanged(slot);
         truckCount += (truck != null ? 1 : 0) - (trucks[slot] != null ? 1 : 0);
         trucks[slot] = truck;
-        unindexedSlots.add(slot);
+        if (!isUnindexed.get(slot)) {
+            isUnindexed.set(slot);
+            unindexedSlots.add(slot);
+        }
     }
 
     /** Returns the index of the current trucks. Its influences are valid between batches. */
@@ -166,6 +170,7 @@ public final class CertifiedFleet {
                 }
             }
             unindexedSlots.clear();
+            isUnindexed.clear();
         }
         return index;
     }

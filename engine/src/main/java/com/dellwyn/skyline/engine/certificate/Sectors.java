@@ -2,7 +2,6 @@ package com.dellwyn.skyline.engine.certificate;
 
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -33,43 +32,19 @@ final class Sectors {
 
     private Sectors() {}
 
-    /** Returns the sectors in which {@code (a, b) . e + shift} is at least the bound for every direction e. */
+    /** Returns the sectors in which {@code (a, b) . e + shift} exceeds the bound for every direction e. */
     static int matchEverywhere(float a, float b, float shift, float[] bounds, int offset) {
-        long mask = 0;
-        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
-            mask |= computeMinimum(a, b, sector)
-                            .add(shift)
-                            .compare(VectorOperators.GE, FloatVector.fromArray(FLOATS, bounds, offset + sector))
-                            .toLong()
-                    << sector;
-        }
-        return (int) mask;
+        return compareMinima(a, b, shift, bounds, offset, 1, false);
     }
 
     /** Returns the sectors in which {@code (a, b) . e + shift} may reach the bound for some direction e. */
     static int matchSomewhere(float a, float b, float shift, float[] bounds, int offset) {
-        long mask = 0;
-        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
-            mask |= computeMinimum(-a, -b, sector)
-                            .add(FloatVector.fromArray(FLOATS, bounds, offset + sector))
-                            .compare(VectorOperators.LE, shift)
-                            .toLong()
-                    << sector;
-        }
-        return (int) mask;
+        return ALL ^ compareMinima(-a, -b, -shift, bounds, offset, -1, false);
     }
 
     /** Raises each bound to the sector's minimum of {@code (a, b) . e + shift}, and returns the sectors raised. */
     static int raiseBounds(float a, float b, float shift, float[] bounds) {
-        long mask = 0;
-        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
-            FloatVector minimum = computeMinimum(a, b, sector).add(shift);
-            FloatVector bound = FloatVector.fromArray(FLOATS, bounds, sector);
-            VectorMask<Float> raised = bound.lt(minimum);
-            bound.blend(minimum, raised).intoArray(bounds, sector);
-            mask |= raised.toLong() << sector;
-        }
-        return (int) mask;
+        return compareMinima(a, b, shift, bounds, 0, 1, true);
     }
 
     /** Returns the sectors in which {@code left + right} is negative. */
@@ -84,16 +59,26 @@ final class Sectors {
         return (int) mask;
     }
 
-    private static FloatVector computeMinimum(float a, float b, int sector) {
-        FloatVector first = evaluateRays(a, b, sector);
-        FloatVector second = evaluateRays(a, b, sector + 1);
-        FloatVector lower = first.blend(second, second.lt(first));
-        return lower.blend(lower.mul(BULGE), lower.lt(0));
-    }
-
-    private static FloatVector evaluateRays(float a, float b, int ray) {
-        return FloatVector.fromArray(FLOATS, COSINES, ray)
-                .mul(a)
-                .add(FloatVector.fromArray(FLOATS, SINES, ray).mul(b));
+    /** No vector crosses a method boundary here: where the JIT does not inline such a call, it allocates the vector. */
+    private static int compareMinima(
+            float a, float b, float shift, float[] bounds, int offset, float boundSign, boolean raises) {
+        long mask = 0;
+        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
+            FloatVector first = FloatVector.fromArray(FLOATS, COSINES, sector)
+                    .mul(a)
+                    .add(FloatVector.fromArray(FLOATS, SINES, sector).mul(b));
+            FloatVector second = FloatVector.fromArray(FLOATS, COSINES, sector + 1)
+                    .mul(a)
+                    .add(FloatVector.fromArray(FLOATS, SINES, sector + 1).mul(b));
+            FloatVector lower = first.blend(second, second.lt(first));
+            FloatVector minimum = lower.blend(lower.mul(BULGE), lower.lt(0)).add(shift);
+            FloatVector bound = FloatVector.fromArray(FLOATS, bounds, offset + sector);
+            VectorMask<Float> exceeds = bound.mul(boundSign).lt(minimum);
+            if (raises) {
+                bound.blend(minimum, exceeds).intoArray(bounds, offset + sector);
+            }
+            mask |= exceeds.toLong() << sector;
+        }
+        return (int) mask;
     }
 }

@@ -29,11 +29,22 @@ public record Filter(long criteria, float chord0, float chord1, float chord2, fl
     }
 
     public boolean isSupportedBy(Area area, byte[] truck) {
-        return createStrongest(area, TruckRecord.getCriteria(truck), Candidate.getBall(truck))
-                .isNoWeakerThan(this);
+        Ball ball = Candidate.getBall(truck);
+        return Criteria.isNoWorse(TruckRecord.getCriteria(truck), criteria)
+                && isWithinChords(area, ball.x(), ball.y(), ball.z(), ball.radius());
     }
 
-    public boolean isNoWeakerThan(Filter other) {
+    /** Returns whether a cloud is near enough to every corner to support this filter. */
+    public boolean isWithinChords(Area area, float x, float y, float z, float radius) {
+        for (int corner = 0; corner < Area.CORNER_COUNT; corner++) {
+            if ((float) area.getCorner(corner).computeChord(x, y, z) + radius > getChord(corner)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isNoWeakerThan(Filter other) {
         return Criteria.isNoWorse(criteria, other.criteria)
                 && chord0 <= other.chord0
                 && chord1 <= other.chord1

@@ -6,7 +6,7 @@ import java.util.Arrays;
 /** Collects the changed entries of one cut, which arise truck by truck, and sends them query by query. */
 final class ChangeLog {
     private static final int INITIAL_CAPACITY = 1 << 12;
-    private static final int RETAINED_CAPACITY = 1 << 16;
+    private static final int RETAINED_CAPACITY = 1 << 17;
 
     private int[] queryIndices = new int[INITIAL_CAPACITY];
     private int[] slots = new int[INITIAL_CAPACITY];

@@ -41,7 +41,9 @@ final class Evaluator {
         rivalSlots.clear();
         if (verdict == Verdict.UNDECIDED) {
             Direction pickup = parameters.pickup().toDirection();
-            rivals.collectUndecided(pickup.x(), pickup.y(), pickup.z(), rivalSlots);
+            if (rivals.classify(pickup.x(), pickup.y(), pickup.z(), rivalSlots) == Verdict.PRUNED) {
+                return 0;
+            }
             // A fixed order of the factors makes the rounding independent of the certificate's history.
             Arrays.sort(rivalSlots.elements(), 0, rivalSlots.size());
         }

@@ -63,8 +63,9 @@ final class PickupScanner {
             fleet.prefetchCertificates(slots, position);
             int slot = slots.getInt(position);
             fleet.loadCertificate(slot, certificate);
-            Verdict before = previous == null ? Verdict.PRUNED : certificate.classify(from.x(), from.y(), from.z());
-            Verdict after = certificate.classify(to.x(), to.y(), to.z());
+            Verdict before =
+                    previous == null ? Verdict.PRUNED : certificate.classify(from.x(), from.y(), from.z(), null);
+            Verdict after = certificate.classify(to.x(), to.y(), to.z(), null);
             if (before != after || after == Verdict.UNDECIDED || (!isPlain && after == Verdict.CERTAIN)) {
                 slots.set(keptCount++, slot);
                 verdicts.add(before);

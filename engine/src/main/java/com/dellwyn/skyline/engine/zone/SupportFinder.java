@@ -112,9 +112,8 @@ final class SupportFinder implements TruckIndex.Visitor {
 
     @Override
     public boolean visitDominator(int slot, long criteria, float x, float y, float z, float radius) {
-        Filter strongest = Filter.createStrongest(area, criteria, new Ball(x, y, z, radius));
-        if (strongest.isNoWeakerThan(filter)) {
-            supporters.add(new Supporter(slot, strongest));
+        if (filter.isWithinChords(area, x, y, z, radius)) {
+            supporters.add(new Supporter(slot, Filter.createStrongest(area, criteria, new Ball(x, y, z, radius))));
         }
         return supporters.size() < MAX_SUPPORTER_COUNT;
     }

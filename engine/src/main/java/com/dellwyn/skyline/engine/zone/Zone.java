@@ -99,10 +99,11 @@ public final class Zone {
         // A blocked cut first takes only the batches that can unblock it, since others could break more filters.
         boolean hasAdvanced = assembler.releaseBatches(filters::isBlockedBy, this::applyBatch)
                 || assembler.releaseBatches(partition -> true, this::applyBatch);
+        store.removeVacatedTrucks();
         if (!hasAdvanced || !assembler.isComplete()) {
             return null;
         }
-        store.removeVacatedTrucks();
+
         boolean wasConsistent = isConsistent;
         isConsistent = filters.checkSupport();
         if (isConsistent) {

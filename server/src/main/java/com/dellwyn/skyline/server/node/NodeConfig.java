@@ -28,7 +28,7 @@ public final class NodeConfig {
             .setPartitionCount(40)
             .setNodesPerMachine(1)
             .setPolicy(ControlPolicy.newBuilder()
-                    .setZoneTruckLimit(110_000)
+                    .setZoneTruckLimit(90_000)
                     .setZoneUtilizationLimit(0.6)
                     .setRegionSkewLimit(2)
                     .setReplacementDelaySeconds(120))
