@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.fault;
 
+import com.dellwyn.skyline.bench.workload.Workload;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -9,10 +10,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The threads of an open-loop load: periodic tasks, and the blocking calls that they start. */
 final class LoadTasks {
+    private static final double FULL_RATE_SCALE = 0.01;
+
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             3, Thread.ofPlatform().daemon().name("fault-load-", 0).factory());
     private final ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+
+    private final double rateFactor;
+
+    LoadTasks(Workload workload) {
+        rateFactor = Math.min(1, workload.scale() / FULL_RATE_SCALE);
+    }
+
+    /** Like {@link #repeatTask}, for a stream on top of the workload, whose rate is lower at a small scale. */
+    void repeatScaledTask(double fullRatePerSecond, Runnable task) {
+        repeatTask(fullRatePerSecond * rateFactor, task);
+    }
 
     /** Runs {@code task}, which must not block, at a fixed rate. */
     void repeatTask(double ratePerSecond, Runnable task) {

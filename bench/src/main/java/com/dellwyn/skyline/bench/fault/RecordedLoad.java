@@ -31,7 +31,7 @@ final class RecordedLoad implements AutoCloseable {
 
     private final Workload workload;
     private final SkylineClient client;
-    private final LoadTasks tasks = new LoadTasks();
+    private final LoadTasks tasks;
     private final ReadLoad reads;
     private final FeedLoad feeds;
     private final List<MarkedWatch> markedWatches = new ArrayList<>();
@@ -39,6 +39,7 @@ final class RecordedLoad implements AutoCloseable {
 
     RecordedLoad(Endpoints endpoints, Workload workload) throws IOException {
         this.workload = workload;
+        tasks = new LoadTasks(workload);
         client = new SkylineClient(
                 endpoints.createClientOptions().setTimeout(CLIENT_TIMEOUT).setMaxPendingUpdates(MAX_PENDING_UPDATES));
         history = new History(client.getStatus().getPartitionsCount());

@@ -32,7 +32,6 @@ final class WatchLoad {
     private static final int MAX_SAMPLED_QUERY_COUNT = 300;
 
     private static final double SAMPLES_PER_KIND_PER_SECOND = 1.5;
-    private static final double MIN_MOVES_PER_SECOND = 10;
     private static final int SAMPLE_ATTEMPT_INTERVAL = 16;
 
     /** Each kind has its own rate, so the rare frames around a fault are sampled as often as the ordinary ones. */
@@ -69,7 +68,7 @@ final class WatchLoad {
                     streams.get(queries.size() % streams.size()).subscribe(Requests.toRequest(query), recorded));
             queries.add(recorded);
         }
-        tasks.repeatTask(Math.max(MIN_MOVES_PER_SECOND, workload.getMovesPerSecond()), () -> {
+        tasks.repeatTask(workload.getMovesPerSecond(), () -> {
             QueryGenerator.IndexedMove move = generator.createNextMove();
             queries.get(move.queryIndex()).onMove(move.move().getPickup());
             subscriptions.get(move.queryIndex()).move(move.move().getPickup());

@@ -82,15 +82,16 @@ final class WriteLoad {
     void startStreams(LoadTasks tasks) {
         long startNs = history.getTimeNs();
         SplittableRandom jumpRandom = workload.createRandom(100);
-        tasks.repeatTask(BATCHES_PER_SECOND, () -> submitDueUpdates((history.getTimeNs() - startNs) / 1e9, jumpRandom));
+        tasks.repeatScaledTask(
+                BATCHES_PER_SECOND, () -> submitDueUpdates((history.getTimeNs() - startNs) / 1e9, jumpRandom));
         SplittableRandom crossingRandom = workload.createRandom(101);
-        tasks.repeatTask(CROSSING_TRUCK_COUNT, () -> {
+        tasks.repeatScaledTask(CROSSING_TRUCK_COUNT, () -> {
             Update update = createCrossingUpdate(crossingRandom);
             tasks.startCall(() -> sendUpdates(callCount.incrementAndGet(), List.of(update)));
         });
         probePositions.keySet().forEach(partition -> {
             AtomicInteger probeCount = new AtomicInteger();
-            tasks.repeatTask(PROBES_PER_SECOND / probePositions.size(), () -> {
+            tasks.repeatScaledTask(PROBES_PER_SECOND / probePositions.size(), () -> {
                 int index = probeCount.incrementAndGet();
                 String truckId = "probe-%d-%d".formatted(partition, index % gateways.getCount());
                 tasks.startCall(() -> sendUpdates(index, List.of(createProbeUpdate(truckId, partition, index))));

@@ -1,0 +1,90 @@
+# Fault tests
+
+The checker was written without a part in the system, from the specification's promises. docs/guarantees.md lists them
+and how each is checked. This entry has the design choices, the runs and the findings.
+
+## Does the checker find real bugs?
+
+Besides the planted histories of `HistoryCheckerTest`, two bugs were planted in the server (seed 3, scale 0.005):
+
+| planted bug | fault | verdict |
+| --- | --- | --- |
+| A restarted voter waits for a majority of reports, not for all | one `old-disk-lagging` | 2,133 durability and 1,179 exactness violations |
+| A freshness probe stays valid for 2.6 s, not 1.85 s | one `partition` | 14 no-mixing violations, nothing else |
+
+## Choices, and the checker's own mistakes
+
+**Ground truth.** Acknowledgements alone cannot give the fleet at a cut, because outcomes can be unknown. The feed alone
+trusts the system. So the feed is the truth for the oracle, and a model proves it a replay of what was sent.
+
+**Send time of a frame.** The first version assumed that a frame arrives within 500 ms. On saturated machines that gave
+1,173 violations, some in bursts of frames with one receive time, which a client cannot tell from a queue in its own
+process. The replacement uses only causal bounds. A marker command every 50 ms makes it tight: it flags 2.05 s where the
+first flagged 2.5 s, but only on 12 queries per gateway, on one-shot queries and after moves. It has found nothing in the
+real server. The old rule's hits are still counted, as `frames_late`: 1,077 of 29 million frames. Time that a frame waits
+in the gateway's own outbound buffer stays invisible. Nobody else has reviewed this change.
+
+**Equal updates.** 20 feed entries were reported as "not the result of any update", all in runs with long outages. The
+two with full diagnostics were price updates beside an earlier update of the same price with an unknown outcome. The
+generator repeats a price when its rejection sampling gives up, and the greedy replay would then give the first entry to
+the later update. The checker now searches among updates that differ only in time. Three reruns of that seed (106) were
+clean. The other 18 had no diagnostics, so for them this cause is an inference.
+
+**Empty regions.** One or two of 40 partitions took no update through several faults in a row while queries were fresh,
+presumably because their regions had no trucks. Availability is now required only of partitions that were active just before.
+
+**Proxies** are used only in runs with network faults, since a proxy accepts connections that a killed node would refuse.
+
+**Load.** The first version added 15 probes per partition per second, 750 unary calls a second in all, which alone
+saturated a cold cluster on 6 vCPUs. It is now 260 a second. On 2 cores even that kept three nodes with 2,000 trucks from
+serving for 2 minutes (3 of 3 runs), so below scale 0.01 the extra rates shrink with the scale. That fits the test to its
+machine and does not fix finding 2: on 2 shared cores it takes 4 minutes, of which the restart of all nodes takes one.
+
+## Runs
+
+Each one-machine run had its nodes and the driver on a 6-vCPU AMD EPYC VM, at scale 0.02 (a few runs: 0.005 or 0.01).
+Load averages were 15 to 90. Runs that were cut off for lack of time are not counted.
+
+| commit | seeds | runs | faults | violations |
+| --- | --- | --- | --- | --- |
+| first version | 101–113 | 13 | 104 | finding 1; freshness; recovery; availability, mostly empty regions; the checker's mistakes above |
+| with markers | 100–113, 309 | 15 | 119 | finding 1 in 6 runs; freshness in 10; recovery in 1; finding 4 |
+| after the fix of finding 1 | 106, 109, 400–413, 501–513 | 21 | 217 | freshness in 12 runs; recovery in 1; 2 equal updates |
+| separate machines, 4 vCPUs | 201, twice | 2 | 10 | none; freshness is not checked |
+| separate machines, 8 vCPUs | 202, 203 | 2 | 14 | none; freshness is not checked |
+
+The last four rows cover 20.5 million acknowledged updates, 1.2 million handoffs, 500,000 reads, 41 million frames,
+50,000 answers compared with the oracle and 617 exports. No run had a durability or monotonic-cuts violation.
+
+Milliseconds as minimum / median / maximum, over rows 2 and 3. The minimums suggest nodes that led nothing yet.
+
+| fault | count | writes resume | every query fresh |
+| --- | --- | --- | --- |
+| kill | 27 | 46 / 986 / 2,500 | 222 / 1,915 / 11,180 |
+| pause | 28 | 33 / 754 / 1,105 | 217 / 3,723 / 4,652 |
+| restart (SIGTERM) | 15 | 47 / 108 / 455 | 217 / 365 / 3,806 |
+| partition, 5 s | 24 | 32 / 781 / 1,478 | 204 / 5,726 / 10,983 |
+| control-loss | 21 | 26 / 77 / 597 | 195 / 244 / 4,232 |
+| restart-all | 10 | 12,000 / 28,933 / 74,536 | 19,788 / 57,999 / never |
+
+On the shared 32-vCPU machine (load average 40 to 85, seed 601), 7 kills gave 708 to 938 ms and 1,928 to 3,937 ms.
+
+## Findings
+
+1. **`RESOURCE_EXHAUSTED` for applied updates. Fixed.** During an outage many calls pass their deadline and reset their
+   streams. Armeria's rapid-reset guard closed the connection with ENHANCE_YOUR_CALM, which gRPC reports as
+   `RESOURCE_EXHAUSTED` for every call in flight. The guard is off, and the client library treats a refusal without
+   trailers as unknown. It did not recur in 217 faults.
+2. **A cold start under load collapses when CPU is short. Open.** With 4 vCPUs per node at scale 0.05, a power loss of all
+   nodes stopped writes for 42 to 52 s. The JIT took 1.1 to 1.7 cores and the Raft thread 0.12; 41 groups held 181
+   elections in 20 s. With 8 vCPUs it took 18 s. A guess, not tested: heartbeats wait behind candidate snapshots on the
+   shared event loops. The freshness violations came in runs with restarts or soon after the start; the three runs with
+   almost only network faults and pauses (57 faults) had none. Restricting the nodes to C1 did not help.
+3. **Queries are not fresh within 2 s of a kill. Open.** 2.8 to 6.7 s on separate machines, though gateways notice a kill at
+   once. Presumably the fallback coordinator loads its zones first. After a silent failure, the client library's 3 s
+   silence timeout alone exceeds the target.
+4. **Overload mostly times out. Open.** Of 1,000,000 updates sent at once, 710,000 and 450,000 passed a 10 s deadline,
+   and 0 and 300,000 were refused.
+5. **A lost region silences some queries.** Only 61% to 100% got frames while three of five nodes were down. The promise
+   allows the delay. Partitions with a majority took writes in all 7 such faults.
+6. **A gateway that is cut off keeps its clients**, stale, although other gateways are fresh. The promise allows it.
