@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.candidate;
 
+import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
@@ -32,6 +33,7 @@ public final class CandidateSource<S> {
     private record Subscription(LocalPruner pruner, CandidateStream stream) {}
 
     private final Sink<S> sink;
+    private final Parallelism parallelism;
     private final ShippingCounters counters = new ShippingCounters();
     private final Map<LocalPruner.Key, LocalPruner> pruners = new LinkedHashMap<>();
     private final Map<S, Subscription> subscriptions = new LinkedHashMap<>();
@@ -47,6 +49,16 @@ public final class CandidateSource<S> {
 
     /** Takes ownership of {@code records}. */
     public CandidateSource(long sequence, byte[] @Nullable [] records, Map<Integer, Long> dependencies, Sink<S> sink) {
+        this(sequence, records, dependencies, sink, Parallelism.NONE);
+    }
+
+    public CandidateSource(
+            long sequence,
+            byte[] @Nullable [] records,
+            Map<Integer, Long> dependencies,
+            Sink<S> sink,
+            Parallelism parallelism) {
+        this.parallelism = parallelism;
         this.sequence = sequence;
         this.trucks = records;
         this.allDependencies = new HashMap<>(dependencies);
@@ -92,7 +104,8 @@ public final class CandidateSource<S> {
             });
         }
         LocalPruner pruner = pruners.computeIfAbsent(
-                new LocalPruner.Key(equipment, tile.face() == ANTIPODAL_FACE), key -> new LocalPruner(key, trucks));
+                new LocalPruner.Key(equipment, tile.face() == ANTIPODAL_FACE),
+                key -> new LocalPruner(key, trucks, parallelism));
         CandidateStream stream = new CandidateStream(new Area(tile), counters);
         pruner.recertify();
         pruner.addStream(stream);

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.candidate;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Events;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.Scope;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.model.Candidate;
@@ -32,9 +33,9 @@ final class LocalPruner implements CertifiedFleet.Listener {
     private int sweepSlot;
     private double sweepCredit;
 
-    LocalPruner(Key key, byte[] @Nullable [] trucks) {
+    LocalPruner(Key key, byte[] @Nullable [] trucks, Parallelism parallelism) {
         this.key = key;
-        fleet = new CertifiedFleet(new Scope.Everywhere(key.includesAntipode()));
+        fleet = new CertifiedFleet(new Scope.Everywhere(key.includesAntipode()), parallelism);
         for (int slot = 0; slot < trucks.length; slot++) {
             putTruck(slot, trucks[slot]);
         }

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.model.Criteria;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * is <em>open</em> if it has pickups of interest within its bound, and <em>guarded</em> if it has some beyond.
  */
 public final class Certificate {
+    /** Stands for no certificate. It has an element so that prefetching needs no test. */
+    static final float[] ABSENT = {0};
+
     private static final int CENTRE = 0;
     private static final int RADIUS = 3;
     private static final int RIVAL_COUNT = 4;
@@ -242,9 +246,9 @@ public final class Certificate {
         return rivalCount > 1.5f * data[trailer + INITIAL_RIVAL_COUNT] + 4;
     }
 
-    void collectRivals(IntArrayList slots) {
+    void forEachRival(IntConsumer slots) {
         for (int index = 0; index < rivalCount; index++) {
-            slots.add((int) data[HEADER_SIZE + 3 * capacity + index]);
+            slots.accept((int) data[HEADER_SIZE + 3 * capacity + index]);
         }
     }
 

@@ -3,18 +3,18 @@ package com.dellwyn.skyline.engine.certificate;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link Certificate} by searching the index in growing rings, until the witnesses found leave no rival outside. */
 final class CertificateBuilder implements TruckIndex.Visitor {
     /** A chord beyond the whole sphere. */
-    static final float UNBOUNDED = 4;
+    private static final float UNBOUNDED = 4;
 
     /** In a partition, a smaller reach would ship to the same zones and expire more often. */
     private static final float MIN_PARTITION_REACH = (float) (3_000 * Direction.METRE);
@@ -24,6 +24,7 @@ final class CertificateBuilder implements TruckIndex.Visitor {
 
     private static final float MAX_SLACK = (float) (1_000 * Direction.METRE);
     private static final float MIN_SEARCH_RADIUS = (float) (300 * Direction.METRE);
+    private static final float SEARCH_RADIUS_FACTOR = 1.25f;
     private static final float RADIUS_GROWTH = 3;
 
     /** With fewer dominators found than this, the radius grows twice as fast. */
@@ -37,7 +38,7 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     private static final int RIVAL_SIZE = 5;
 
     private final Scope scope;
-    private final IntConsumer onListed;
+    private final Frontier frontier = new Frontier();
     private final Frame frame = new Frame();
     private final IntArrayList previousSlots = new IntArrayList();
     private final Curve curve = new Curve();
@@ -59,21 +60,27 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     private float reach;
     private boolean isReachOutdated;
 
-    /** {@code onListed} receives the slot of each rival that a new certificate lists. */
-    CertificateBuilder(Scope scope, IntConsumer onListed) {
-        this.onListed = onListed;
+    /** Among recent builds, as the first search radius of a new truck. */
+    private float typicalInfluence;
+
+    CertificateBuilder(Scope scope) {
         this.scope = scope;
     }
 
-    /** Loads a new certificate into {@code result}. {@code expectedRadius} is a guess that only affects speed. */
+    /**
+     * Loads a new certificate into {@code result}, in the array {@code reusable} if its size suits. {@code previous}
+     * suggests the first search radius and, with {@code mayKeepWitnesses}, a partition's witnesses.
+     */
     void build(
             TruckIndex index,
             int slot,
             byte[] truck,
-            float expectedRadius,
             @Nullable Certificate previous,
+            boolean mayKeepWitnesses,
             float[] reusable,
             Certificate result) {
+        float expectedRadius = SEARCH_RADIUS_FACTOR
+                * (previous != null && previous.getInfluence() > 0 ? previous.getInfluence() : typicalInfluence / 2);
         Ball ball = Candidate.getBall(truck);
         float margin = scope.getMargin(ball);
         ownSlot = slot;
@@ -90,11 +97,13 @@ final class CertificateBuilder implements TruckIndex.Visitor {
                     3 * (float) (area.getCentre().computeChord(ball.x(), ball.y(), ball.z()) - area.getRadius()));
         }
         visitedCount = 0;
-        boolean isGoodEnough =
-                previous != null && scope instanceof Scope.Everywhere && reuseWitnesses(index, criteria, previous);
+        boolean isGoodEnough = mayKeepWitnesses
+                && previous != null
+                && scope instanceof Scope.Everywhere
+                && reuseWitnesses(index, criteria, previous);
         while (!isGoodEnough && searchedRadius < computeNeededRadius()) {
             radius = Math.min(radius, computeNeededRadius());
-            index.searchDominators(criteria, ball.withRadius(radius), searchedRadius, this);
+            index.searchDominators(frontier, criteria, ball.withRadius(radius), searchedRadius, this);
             searchedRadius = radius;
             radius *= visitedCount < FEW_DOMINATORS ? RADIUS_GROWTH * RADIUS_GROWTH : RADIUS_GROWTH;
             if (scope instanceof Scope.Everywhere
@@ -118,7 +127,7 @@ final class CertificateBuilder implements TruckIndex.Visitor {
                 listsRivals ? Math.max(0, computeNeededRadius()) : 0);
         for (int offset = 0; offset < rivalsSize; offset += RIVAL_SIZE) {
             if (isKept(offset)) {
-                onListed.accept((int) rivals[offset + 4]);
+
                 result.addRival(
                         (int) rivals[offset + 4],
                         rivals[offset],
@@ -127,6 +136,7 @@ final class CertificateBuilder implements TruckIndex.Visitor {
                         -rivals[offset + 3]);
             }
         }
+        typicalInfluence = Math.min(result.getInfluence(), 2 * typicalInfluence + Ball.MARGIN);
     }
 
     @Override
@@ -139,8 +149,8 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     /** A partition needs only some witnesses. Returns whether the previous ones still bound the reach about as well. */
     private boolean reuseWitnesses(TruckIndex index, long criteria, Certificate previous) {
         previousSlots.clear();
-        previous.collectRivals(previousSlots);
-        index.visitDominatorsAmong(previousSlots, criteria, this);
+        previous.forEachRival(previousSlots::add);
+        index.visitDominatorsAmong(frontier, previousSlots, criteria, this);
         computeNeededRadius();
         if (reach <= Math.min(MAX_REUSED_REACH, REUSED_REACH_GROWTH * previous.getReach())) {
             return true;

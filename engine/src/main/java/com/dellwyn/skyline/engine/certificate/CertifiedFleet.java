@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.certificate;
 
 import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
@@ -23,8 +24,6 @@ public final class CertifiedFleet {
     /** Certificates hold slots as floats. */
     private static final int MAX_SLOT_COUNT = 1 << 24;
 
-    private static final float[] NO_CERTIFICATE = {0};
-    private static final float SEARCH_RADIUS_FACTOR = 1.25f;
     private static final int PREFETCH_COUNT = 32;
     private static final int FLOATS_PER_CACHE_LINE = 16;
 
@@ -40,7 +39,10 @@ public final class CertifiedFleet {
         default void onBatchComplete() {}
     }
 
+    private final Scope scope;
+    private final Parallelism parallelism;
     private final boolean listsAllRivals;
+    private final Frontier frontier = new Frontier();
     private final CertificateBuilder builder;
     private final Certificate before = new Certificate();
     private final Certificate after = new Certificate();
@@ -69,15 +71,14 @@ public final class CertifiedFleet {
     private TruckIndex index = new TruckIndex(trucks, 0, null);
     private int truckCount;
 
-    /** A typical influence among recent builds, as the first search radius of a new truck. */
-    private float lastInfluence;
-
     /** Keeps the compiler from removing the prefetching reads. */
     int prefetchedSum;
 
-    public CertifiedFleet(Scope scope) {
+    public CertifiedFleet(Scope scope, Parallelism parallelism) {
+        this.scope = scope;
+        this.parallelism = parallelism;
         listsAllRivals = scope instanceof Scope.Inside;
-        builder = new CertificateBuilder(scope, isListed::set);
+        builder = new CertificateBuilder(scope);
     }
 
     public int getTruckCount() {
@@ -185,9 +186,12 @@ public final class CertifiedFleet {
                     replaceCertificate(slot, listener);
                 }
             });
-            hits.clear();
-            current.collectAll(hits);
-            hits.forEach(slot -> replaceCertificate(slot, listener));
+            BulkBuilder.buildAll(scope, current, trucks, parallelism, (data, slot) -> {
+                Certificate previous = copyCertificate(slot);
+                after.load(data);
+                storeNewCertificate(slot);
+                listener.onReplaced(slot, previous, after);
+            });
         } else {
             replaceChangedCertificates(listener);
             // Closed trucks go first: one that opens must reach the others before they are evaluated.
@@ -206,21 +210,23 @@ public final class CertifiedFleet {
 
     /** Builds the certificate of {@code slot} again, which tightens its bounds. Also valid between batches. */
     public void replaceCertificate(int slot, Listener listener) {
-        boolean wasPresent = certificates[slot] != NO_CERTIFICATE;
-        if (wasPresent) {
-            before.loadCopy(certificates[slot]);
-        }
+        Certificate previous = copyCertificate(slot);
         byte[] truck = trucks[slot];
         if (truck == null) {
-            certificates[slot] = NO_CERTIFICATE;
+            certificates[slot] = Certificate.ABSENT;
         } else {
-            buildCertificate(
-                    slot,
-                    truck,
-                    wasPresent ? before.getInfluence() : 0,
-                    wasPresent && isChanged.get(slot) ? before : null);
+            builder.build(index, slot, truck, previous, isChanged.get(slot), certificates[slot], after);
+            storeNewCertificate(slot);
         }
-        listener.onReplaced(slot, wasPresent ? before : null, truck == null ? null : after);
+        listener.onReplaced(slot, previous, truck == null ? null : after);
+    }
+
+    private @Nullable Certificate copyCertificate(int slot) {
+        if (certificates[slot] == Certificate.ABSENT) {
+            return null;
+        }
+        before.loadCopy(certificates[slot]);
+        return before;
     }
 
     private void markChanged(int slot) {
@@ -260,17 +266,9 @@ public final class CertifiedFleet {
         slots.clear();
     }
 
-    private void buildCertificate(int slot, byte[] truck, float previousInfluence, @Nullable Certificate reusable) {
-        builder.build(
-                index,
-                slot,
-                truck,
-                SEARCH_RADIUS_FACTOR * (previousInfluence > 0 ? previousInfluence : lastInfluence / 2),
-                reusable,
-                certificates[slot],
-                after);
+    private void storeNewCertificate(int slot) {
+        after.forEachRival(isListed::set);
         storeCertificate(slot);
-        lastInfluence = Math.min(after.getInfluence(), 2 * lastInfluence + Ball.MARGIN);
     }
 
     private void storeCertificate(int slot) {
@@ -292,7 +290,7 @@ public final class CertifiedFleet {
         float radius = Math.max(lastBall.radius(), firstBall.radius() + lastBall.computeChord(firstBall));
         long criteria = Criteria.selectBest(TruckRecord.getCriteria(first), TruckRecord.getCriteria(last));
         hits.clear();
-        index.collectInfluenced(criteria, lastBall.withRadius(radius + Ball.MARGIN), hits);
+        index.collectInfluenced(frontier, criteria, lastBall.withRadius(radius + Ball.MARGIN), hits);
         for (int position = 0; position < hits.size(); position++) {
             // The test needs only the header, and the slots and bounds at the end.
             prefetchCertificateEnds(hits, position, 3);
@@ -321,7 +319,6 @@ public final class CertifiedFleet {
     }
 
     private void applyEvents(int slot, Listener listener) {
-
         before.loadCopy(certificates[slot]);
         after.load(certificates[slot]);
         long criteria = after.getCriteria();
@@ -347,7 +344,8 @@ public final class CertifiedFleet {
         firstEventLinks[slot] = 0;
         boolean isRebuilt = !after.isGuarded(lostSectors) || after.isOvergrown();
         if (isRebuilt) {
-            buildCertificate(slot, Objects.requireNonNull(trucks[slot]), before.getInfluence(), null);
+            builder.build(index, slot, Objects.requireNonNull(trucks[slot]), before, false, certificates[slot], after);
+            storeNewCertificate(slot);
         } else if (after.getData() != certificates[slot] || after.getInfluence() > before.getInfluence()) {
             storeCertificate(slot);
         }
@@ -375,6 +373,6 @@ public final class CertifiedFleet {
         previousTrucks = Arrays.copyOf(previousTrucks, length);
         firstEventLinks = Arrays.copyOf(firstEventLinks, length);
         certificates = Arrays.copyOf(certificates, length);
-        Arrays.fill(certificates, oldLength, length, NO_CERTIFICATE);
+        Arrays.fill(certificates, oldLength, length, Certificate.ABSENT);
     }
 }

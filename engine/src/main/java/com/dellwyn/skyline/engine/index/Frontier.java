@@ -7,7 +7,7 @@ import java.util.Arrays;
  * The blocks of one {@link Level} that a breadth-first search has reached, each with a mask of its matching lanes. Each
  * test is one loop without branches over all blocks, so that their cache misses overlap. Mutable and reused.
  */
-final class Frontier {
+public final class Frontier {
     int[] blocks = new int[Level.WIDTH];
     int size;
     private int[] masks = new int[Level.WIDTH];

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A 32-ary tree over the static criteria and the position of trucks, which are named by slot. It has a fixed capacity,
- * and its owner replaces it when it is degraded. Each truck has two radii: that of its cloud, and its influence, within which other trucks can matter to it.
+ * and its owner replaces it when it is degraded. Each truck has two radii: that of its cloud, and its influence, within which other trucks can
+ * matter to it. Searches with different frontiers may run concurrently while nothing changes.
  */
 public final class TruckIndex {
     private static final int TRUCKS_PER_LEAF = 24;
@@ -31,7 +32,6 @@ public final class TruckIndex {
         boolean visitDominator(int slot, long criteria, float x, float y, float z, float radius);
     }
 
-    private final Frontier frontier = new Frontier();
     private final Level[] levels;
     private final Level leaves;
     private final Router router;
@@ -143,16 +143,16 @@ public final class TruckIndex {
      * Visits the trucks no worse than {@code criteria} whose clouds meet {@code ball}, but not those that a search with
      * the smaller {@code skippedRadius} visits. A negative {@code skippedRadius} skips none.
      */
-    public void searchDominators(long criteria, Ball ball, float skippedRadius, Visitor visitor) {
-        descend(criteria, true, CLOUD, ball);
+    public void searchDominators(Frontier frontier, long criteria, Ball ball, float skippedRadius, Visitor visitor) {
+        descend(frontier, criteria, true, CLOUD, ball);
         if (skippedRadius >= 0) {
             frontier.keepOverlappingTrucks(leaves, CLOUD, ball.withRadius(skippedRadius), true);
         }
-        visitFrontier(visitor);
+        visitFrontier(frontier, visitor);
     }
 
     /** Visits those of {@code slots} that hold a truck no worse than {@code criteria}. */
-    public void visitDominatorsAmong(IntArrayList slots, long criteria, Visitor visitor) {
+    public void visitDominatorsAmong(Frontier frontier, IntArrayList slots, long criteria, Visitor visitor) {
         frontier.size = 0;
         for (int position = 0; position < Math.min(slots.size(), WIDTH); position++) {
             int item = items[slots.getInt(position)] - 1;
@@ -160,10 +160,10 @@ public final class TruckIndex {
                 frontier.blocks[frontier.size++] = item;
             }
         }
-        visitFrontier(visitor);
+        visitFrontier(frontier, visitor);
     }
 
-    private void visitFrontier(Visitor visitor) {
+    private void visitFrontier(Frontier frontier, Visitor visitor) {
         for (int position = 0; position < frontier.size; position++) {
             int item = frontier.blocks[position];
             if (!visitor.visitDominator(
@@ -179,15 +179,15 @@ public final class TruckIndex {
     }
 
     /** Adds the slots of the trucks no better than {@code criteria} whose influence meets {@code ball}. */
-    public void collectInfluenced(long criteria, Ball ball, IntArrayList result) {
-        descend(criteria, false, INFLUENCE, ball);
+    public void collectInfluenced(Frontier frontier, long criteria, Ball ball, IntArrayList result) {
+        descend(frontier, criteria, false, INFLUENCE, ball);
         for (int position = 0; position < frontier.size; position++) {
             result.add(getSlot(frontier.blocks[position]));
         }
     }
 
     /** Leaves in the frontier the trucks on one side of {@code criteria} whose ball in the field meets {@code ball}. */
-    private void descend(long criteria, boolean findsDominators, int radiusField, Ball ball) {
+    private void descend(Frontier frontier, long criteria, boolean findsDominators, int radiusField, Ball ball) {
         frontier.reset();
         for (int depth = levels.length - 1; depth >= 0; depth--) {
             if (findsDominators) {

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.stream.Filter;
@@ -28,6 +29,7 @@ final class SupportFinder implements TruckIndex.Visitor {
     private static final Comparator<Supporter> BY_PRICE = Comparator.comparingInt(
             supporter -> Criteria.getPrice(supporter.strongest().criteria()));
 
+    private final Frontier frontier = new Frontier();
     private final Area area;
     private final CertifiedFleet fleet;
     private final List<Supporter> supporters = new ArrayList<>();
@@ -48,7 +50,7 @@ final class SupportFinder implements TruckIndex.Visitor {
         }
         Ball ball = Ball.encloseDirection(area.getCorner(nearest)).withRadius(filter.getChord(nearest) + Ball.MARGIN);
         supporters.clear();
-        fleet.getIndex().searchDominators(filter.criteria(), ball, -1, this);
+        fleet.getIndex().searchDominators(frontier, filter.criteria(), ball, -1, this);
         supporters.sort(BY_PRICE);
         return supporters;
     }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Events;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.Scope;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Point;
@@ -63,10 +64,14 @@ public final class Zone {
 
     /** A {@code reserveDepth} of 0 turns feedback off. */
     public Zone(Tile tile, int partitionCount, int reserveDepth, Upstream upstream) {
+        this(tile, partitionCount, reserveDepth, upstream, Parallelism.NONE);
+    }
+
+    public Zone(Tile tile, int partitionCount, int reserveDepth, Upstream upstream, Parallelism parallelism) {
         Area area = new Area(tile);
         this.upstream = upstream;
         this.reserveDepth = reserveDepth;
-        fleet = new CertifiedFleet(new Scope.Inside(area));
+        fleet = new CertifiedFleet(new Scope.Inside(area), parallelism);
         assembler = new CutAssembler(partitionCount);
         finder = new SupportFinder(area, fleet);
         mirrors = new PartitionMirror[partitionCount];

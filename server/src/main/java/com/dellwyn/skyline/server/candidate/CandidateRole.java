@@ -49,9 +49,9 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
     public synchronized void onLeadershipAcquired(
             int partition, long term, long sequence, byte[] @Nullable [] records, Map<Integer, Long> dependencies) {
         onLeadershipLost(partition);
-        Leadership leadership = new Leadership(partition, term, sequence, records, dependencies, registry);
+        Leadership leadership = new Leadership(partition, term, sequence, records, dependencies, enginePool, registry);
         subscriptions.forEach((subscription, zone) -> startStream(leadership, subscription, zone));
-        leadership.start(enginePool);
+        leadership.start();
         leaderships.put(partition, leadership);
     }
 

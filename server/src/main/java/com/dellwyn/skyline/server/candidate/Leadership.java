@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.candidate;
 
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
 import com.dellwyn.skyline.engine.candidate.ShippingCounters;
+import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
@@ -26,11 +27,12 @@ import org.slf4j.LoggerFactory;
 final class Leadership implements CandidateSource.Sink<Subscription> {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
-    /** The property is for measurements; see journal/ticks.md. */
+    /** The property is for measurements; see journal/comparisons.md. */
     private static final long TICK_MS = Long.getLong("skyline.sealIntervalMs", 25);
 
     private final int partition;
     private final long term;
+    private final ScheduledExecutorService pool;
     private final CandidateSource<Subscription> source;
     private final Queue<Consumer<CandidateSource<Subscription>>> tasks = new ConcurrentLinkedQueue<>();
     private final Map<BoundedSender<SealedBatches>, SealedBatches.Builder> messages = new HashMap<>();
@@ -48,20 +50,22 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
             long sequence,
             byte[] @Nullable [] records,
             Map<Integer, Long> dependencies,
+            ScheduledExecutorService pool,
             MeterRegistry registry) {
+        this.pool = pool;
         this.partition = partition;
         this.term = term;
         shippedCounter = registry.counter("skyline.candidate.changes.shipped");
         filteredCounter = registry.counter("skyline.candidate.changes.filtered");
         tickTimer = registry.timer("skyline.candidate.ticks");
-        source = new CandidateSource<>(sequence, records, dependencies, this);
+        source = new CandidateSource<>(sequence, records, dependencies, this, new PoolParallelism(pool));
     }
 
     long getTerm() {
         return term;
     }
 
-    void start(ScheduledExecutorService pool) {
+    void start() {
         ticks = pool.scheduleWithFixedDelay(
                 () -> tickTimer.record(this::runTick),
                 ThreadLocalRandom.current().nextLong(TICK_MS),

@@ -21,6 +21,7 @@ final class PartitionLinks {
     private final Set<ZoneActor> zones = new HashSet<>();
     private final Set<Integer> nodeIds = new HashSet<>();
     private long viewVersion = -1;
+    private volatile boolean hasBrokenLink;
 
     PartitionLinks(PeerChannels channels) {
         this.channels = channels;
@@ -35,6 +36,7 @@ final class PartitionLinks {
                 nodeIds.addAll(view.getReplicaNodeIds(partition));
             }
         }
+        hasBrokenLink = links.values().stream().anyMatch(PartitionLink::isClosed);
         links.forEach((nodeId, link) -> {
             if (link.isClosed() || !nodeIds.contains(nodeId)) {
                 link.close();
@@ -49,6 +51,11 @@ final class PartitionLinks {
                 link.subscribe(zones);
             }
         }
+    }
+
+    /** Returns whether a connection failed since the reconciliation before the last. A slow node does not cause that. */
+    boolean hasBrokenLink() {
+        return hasBrokenLink;
     }
 
     synchronized void subscribe(ZoneActor zone) {

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.model.Messages;
+import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.FilterFeedback;
@@ -87,7 +88,8 @@ final class ZoneActor implements Zone.Upstream {
         tickTimer = registry.timer("skyline.zone.ticks");
         commandTimer = registry.timer("skyline.zone.commands");
         load = ZoneLoad.newBuilder().setZone(key).build();
-        zone = new Zone(Messages.toTile(key.getTile()), partitionCount, RESERVE_DEPTH, this);
+        zone = new Zone(
+                Messages.toTile(key.getTile()), partitionCount, RESERVE_DEPTH, this, new PoolParallelism(enginePool));
     }
 
     ZoneKey getKey() {

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** The zones of one coordinator. A zone starts at its first use, and stays warm while it is assigned. Thread-safe. */
 final class ZoneRegistry {
-    /** The property is for measurements; see journal/ticks.md. */
+    /** The property is for measurements; see journal/comparisons.md. */
     private static final long TICK_MS = Long.getLong("skyline.publishIntervalMs", 50);
 
     private static final long UNASSIGNED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
@@ -140,12 +140,13 @@ final class ZoneRegistry {
 
     /**
      * Gateways ask for another node's zones as soon as it is silent. If it was only slow, loading them would overload this
-     * node too, so they wait until control assigns them here, or for about as long as loading one takes.
+     * node too, so they wait until control assigns them here, a connection breaks, or about one zone's loading time
+     * has passed.
      */
     private boolean isWorthLoading(Entry entry, long nowNs) {
         return views.get().isZoneAssigned(entry.actor.getKey(), nodeId)
                 || views.get().getWarmingZones(nodeId).contains(entry.actor.getKey())
-                || (entry.userCount > 0 && nowNs - entry.creationNs >= loadDurationNs);
+                || (entry.userCount > 0 && (links.hasBrokenLink() || nowNs - entry.creationNs >= loadDurationNs));
     }
 
     /** A zone that does not fit waits, and its queries stay stale. Running out of memory would end the node's replicas too. */
@@ -165,10 +166,14 @@ final class ZoneRegistry {
         return hasMemory;
     }
 
+    private boolean isShortOfMemory() {
+        return !hadMemory && !waitingZones.isEmpty();
+    }
+
     private boolean isExpired(Entry entry, ClusterView view) {
         ZoneKey key = entry.actor.getKey();
         long idleNs = entry.userCount > 0 ? 0 : System.nanoTime() - entry.lastUseNs;
-        return (idleNs > UNASSIGNED_TIMEOUT_NS && !view.isZoneAssigned(key, nodeId))
+        return (idleNs > UNASSIGNED_TIMEOUT_NS && (isShortOfMemory() || !view.isZoneAssigned(key, nodeId)))
                 || (idleNs > EQUIPMENT_TIMEOUT_NS && !key.getEquipment().isEmpty());
     }
 
