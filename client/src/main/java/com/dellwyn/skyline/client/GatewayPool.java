@@ -10,6 +10,8 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -22,6 +24,7 @@ final class GatewayPool implements AutoCloseable {
     private static final long EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(1);
     // Each probe of an unresponsive gateway delays a request by a whole attempt timeout.
     private static final long TIMEOUT_EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(15);
+    private static final int MAX_ALTERNATIVE_COUNT = 2;
     private static final long KEEP_ALIVE_SECONDS = 20;
 
     private final List<Gateway> gateways;
@@ -61,9 +64,21 @@ final class GatewayPool implements AutoCloseable {
         return gateways.get(streamIndex);
     }
 
+    /** Returns a few gateways other than {@code gateway}, at random. */
+    List<Gateway> listAlternatives(Gateway gateway) {
+        List<Gateway> others = new ArrayList<>(gateways);
+        others.remove(gateway);
+        Collections.shuffle(others);
+        return others.subList(0, Math.min(others.size(), MAX_ALTERNATIVE_COUNT));
+    }
+
     synchronized void recordFailure(Gateway gateway, Status status) {
         boolean timedOut = status.getCode() == Status.Code.DEADLINE_EXCEEDED;
         gateway.excludedUntilNanos = System.nanoTime() + (timedOut ? TIMEOUT_EXCLUSION_NANOS : EXCLUSION_NANOS);
+        resetConnectBackoff(gateway);
+    }
+
+    synchronized void resetConnectBackoff(Gateway gateway) {
         if (gateway.sharedChannel != null) {
             // Callers apply their own backoff. That of gRPC grows to two minutes.
             gateway.sharedChannel.resetConnectBackoff();

@@ -9,10 +9,13 @@ import com.dellwyn.skyline.api.WatchCommand;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Standing queries on one connection, delivered as packed changes. It holds no answers; {@link Watcher} does. When the
- * connection fails or is silent, it connects to the next gateway and resubscribes each query with its latest pickup and
- * with its last cut as {@code min_cut}. Thread-safe.
+ * connection fails, is silent, or stays stale while another gateway is fresh, it connects to another gateway and
+ * resubscribes each query with its latest pickup and with its last cut as {@code min_cut}. Thread-safe.
  */
 public final class PackedStream implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PackedStream.class);
@@ -41,6 +44,7 @@ public final class PackedStream implements AutoCloseable {
     private final Consumer<PackedStream> closeHandler;
     private final AtomicLong receivedByteCount = new AtomicLong();
     private volatile @Nullable WatchConnection connection;
+    private final AtomicReference<GatewayPool.@Nullable Gateway> freshGateway = new AtomicReference<>();
     private volatile boolean closed;
     private boolean connecting;
     private long nextWireId;
@@ -108,12 +112,15 @@ public final class PackedStream implements AutoCloseable {
         int silenceCount = 0;
         try {
             while (shouldConnect()) {
-                GatewayPool.Gateway gateway = gateways.selectForStream();
+                GatewayPool.Gateway gateway =
+                        Objects.requireNonNullElseGet(freshGateway.getAndSet(null), gateways::selectForStream);
                 var current = new WatchConnection(gateways.openChannel(gateway, listenerExecutor), this::onMessage);
                 resumeQueries(current);
                 // A first answer can take longer than the timeout, so the timeout grows until one arrives.
                 long timeoutNanos = silenceNanos << Math.min(silenceCount, MAX_SILENCE_DOUBLING_COUNT);
+                Thread monitor = Thread.startVirtualThread(() -> monitorStaleness(current, gateway));
                 Status status = current.awaitEnd(silenceNanos, timeoutNanos, () -> !subscriptions.isEmpty());
+                monitor.interrupt();
                 if (!closed) {
                     gateways.recordFailure(gateway, status);
                 }
@@ -125,6 +132,35 @@ public final class PackedStream implements AutoCloseable {
                     silenceCount++;
                 }
                 TimeUnit.NANOSECONDS.sleep(RetryPolicy.computeBackoffNanos(++failureCount));
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Ends {@code current} once it is stale and another gateway is not. Searches grow rarer while none succeeds. */
+    private void monitorStaleness(WatchConnection current, GatewayPool.Gateway gateway) {
+        try {
+            for (int searchCount = 0; ; ) {
+                TimeUnit.NANOSECONDS.sleep(
+                        searchCount == 0
+                                ? silenceNanos / 4
+                                : silenceNanos << Math.min(searchCount - 1, MAX_SILENCE_DOUBLING_COUNT));
+                if (current.getStaleNanos() < silenceNanos) {
+                    searchCount = 0;
+                    continue;
+                }
+                searchCount++;
+                Optional<GatewayPool.Gateway> found = subscriptions.values().stream()
+                        .findAny()
+                        .flatMap(query -> FreshGatewaySearch.findFreshGateway(
+                                gateways, gateway, query.createProbe(), silenceNanos));
+                if (found.isPresent() && current.getStaleNanos() >= silenceNanos) {
+                    freshGateway.set(found.get());
+                    current.endCall(Status.UNAVAILABLE.withDescription(
+                            gateway.url + " sends stale frames, and " + found.get().url + " is fresh"));
+                    return;
+                }
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

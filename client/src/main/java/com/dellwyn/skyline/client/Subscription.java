@@ -54,6 +54,13 @@ public final class Subscription {
         }
     }
 
+    /** Returns the query with its latest pickup, for a one-shot call. */
+    SkylineRequest createProbe() {
+        synchronized (stream.commandLock) {
+            return query.toBuilder().clearIncludeDetails().clearMinCut().build();
+        }
+    }
+
     /** Ends the query. A listener call that is in progress on another thread still completes. */
     public void unsubscribe() {
         synchronized (stream.commandLock) {

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.google.common.math.LongMath;
 import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,11 +31,13 @@ public final class UpdateWriter implements AutoCloseable {
     private static final int MAX_BATCH_UPDATES = 5_000;
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int MAX_BATCHES_IN_FLIGHT = 256;
+    private static final int MAX_TIMEOUT_DOUBLING_COUNT = 16;
 
     private final ClientOptions options;
     private final GatewayPool gateways;
     private final UpdateStamper stamper;
     private final Semaphore capacity;
+    private final SendWindow window;
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition senderSignal = lock.newCondition();
@@ -52,6 +55,7 @@ public final class UpdateWriter implements AutoCloseable {
         final String truckId;
         final ArrayDeque<PendingUpdate> updates = new ArrayDeque<>(1);
         int failureCount;
+        int timeoutCount;
         long retryAtNanos;
 
         TruckQueue(String truckId) {
@@ -67,6 +71,7 @@ public final class UpdateWriter implements AutoCloseable {
         this.gateways = gateways;
         this.stamper = stamper;
         capacity = new Semaphore(options.maxPendingUpdates);
+        window = new SendWindow(options.attemptTimeout.toNanos() / 2, System.nanoTime());
         Thread.ofPlatform().daemon().name("skyline-update-writer").start(this::runSender);
     }
 
@@ -161,7 +166,7 @@ public final class UpdateWriter implements AutoCloseable {
     }
 
     private long computeBatchDelayNanos(long nowNanos) {
-        if (readyQueues.isEmpty() || inFlightBatchCount == MAX_BATCHES_IN_FLIGHT) {
+        if (readyQueues.isEmpty() || inFlightBatchCount == MAX_BATCHES_IN_FLIGHT || window.getFreeUpdateCount() <= 0) {
             return Long.MAX_VALUE;
         }
         return readyQueues.size() >= MAX_BATCH_UPDATES ? 0 : nextBatchNanos - nowNanos;
@@ -171,10 +176,11 @@ public final class UpdateWriter implements AutoCloseable {
         List<BatchEntry> batch = new ArrayList<>();
         int updateCount = 0;
         long byteCount = 0;
+        long maxUpdateCount = Math.min(MAX_BATCH_UPDATES, window.getFreeUpdateCount());
         while (!readyQueues.isEmpty()) {
             var entry = new BatchEntry(readyQueues.element(), new ArrayDeque<>(1));
             ArrayDeque<PendingUpdate> unsent = entry.queue.updates;
-            while (!unsent.isEmpty() && updateCount < MAX_BATCH_UPDATES) {
+            while (!unsent.isEmpty() && updateCount < maxUpdateCount) {
                 byteCount += unsent.element().update.getSerializedSize();
                 // An oversized update is sent alone, so that its refusal fails no other update.
                 if (byteCount > MAX_BATCH_BYTES && updateCount > 0) {
@@ -189,28 +195,38 @@ public final class UpdateWriter implements AutoCloseable {
             readyQueues.remove();
             batch.add(entry);
         }
+        window.onBatchSent(updateCount);
         return batch;
     }
 
     private void sendBatch(List<BatchEntry> batch) {
         UpdateRequest.Builder request = UpdateRequest.newBuilder();
         batch.forEach(entry -> entry.updates.forEach(pending -> request.addUpdates(pending.update)));
-        List<UpdateResult> results = callGateway(request.build());
+        int timeoutCount =
+                batch.stream().mapToInt(entry -> entry.queue.timeoutCount).max().orElse(0);
+        long sentNanos = System.nanoTime();
+        List<UpdateResult> results = callGateway(request.build(), timeoutCount);
+        boolean timedOut = results.getFirst().getError().getCode().equals(Status.Code.DEADLINE_EXCEEDED.name());
         long nowNanos = System.nanoTime();
         int offset = 0;
         for (BatchEntry entry : batch) {
             int updateCount = entry.updates.size();
             completeUpdates(entry.updates, results.subList(offset, offset + updateCount), nowNanos);
             offset += updateCount;
+            entry.queue.timeoutCount = timedOut ? entry.queue.timeoutCount + 1 : 0;
         }
-        releaseBatch(batch, nowNanos);
+        releaseBatch(batch, results.size(), sentNanos, nowNanos);
     }
 
-    private List<UpdateResult> callGateway(UpdateRequest request) {
+    /** The attempt timeout doubles with each earlier timeout, so that a slow gateway can still answer. */
+    private List<UpdateResult> callGateway(UpdateRequest request, int timeoutCount) {
         GatewayPool.Gateway gateway = gateways.selectForRequest();
         Error error;
         try {
-            long timeoutNanos = Math.min(options.attemptTimeout.toNanos(), options.timeout.toNanos());
+            long timeoutNanos = Math.min(
+                    LongMath.saturatedMultiply(
+                            options.attemptTimeout.toNanos(), 1L << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLING_COUNT)),
+                    options.timeout.toNanos());
             UpdateResponse response = SkylineGrpc.newBlockingStub(gateways.getSharedChannel(gateway))
                     .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS)
                     .applyUpdates(request);
@@ -249,9 +265,12 @@ public final class UpdateWriter implements AutoCloseable {
         }
     }
 
-    private void releaseBatch(List<BatchEntry> batch, long nowNanos) {
+    private void releaseBatch(List<BatchEntry> batch, int updateCount, long sentNanos, long nowNanos) {
+        int retriedCount =
+                batch.stream().mapToInt(entry -> entry.updates.size()).sum();
         lock.lock();
         try {
+            window.onBatchEnded(updateCount, updateCount - retriedCount, sentNanos, nowNanos);
             for (BatchEntry entry : batch) {
                 TruckQueue queue = entry.queue;
                 if (!entry.updates.isEmpty()) {

@@ -25,6 +25,8 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     private volatile long lastActivityNanos = System.nanoTime();
     private volatile boolean delivering;
     private volatile boolean receivedFrame;
+    private volatile long lastFreshNanos = System.nanoTime();
+    private volatile boolean lastFrameStale;
     private long[] cut = {};
 
     WatchConnection(ManagedChannel channel, BiConsumer<WatchConnection, PackedFrames> receiver) {
@@ -46,9 +48,18 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
         return receivedFrame;
     }
 
+    /** Returns for how long every frame has been stale. */
+    long getStaleNanos() {
+        return lastFrameStale ? System.nanoTime() - lastFreshNanos : 0;
+    }
+
     /** Returns the cut of {@code frame}. Must be called once for each frame, in order. */
     long[] decodeCut(PackedFrame frame) {
         receivedFrame = true;
+        lastFrameStale = frame.getStale();
+        if (!lastFrameStale) {
+            lastFreshNanos = System.nanoTime();
+        }
         if (frame.getCutDeltaCount() > 0) {
             cut = Arrays.copyOf(cut, frame.getCutDeltaCount());
             for (int partition = 0; partition < cut.length; partition++) {

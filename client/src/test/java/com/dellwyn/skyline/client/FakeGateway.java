@@ -10,6 +10,7 @@ import com.dellwyn.skyline.api.WatchCommand;
 import io.grpc.Server;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,6 +73,8 @@ final class FakeGateway extends SkylineGrpc.SkylineImplBase implements AutoClose
 
     @Override
     public StreamObserver<WatchCommand> watchPacked(StreamObserver<PackedFrames> frames) {
+        // With a handler, a frame for a cancelled call is dropped instead of throwing.
+        ((ServerCallStreamObserver<PackedFrames>) frames).setOnCancelHandler(() -> {});
         var call = new WatchCall(new LinkedBlockingQueue<>(), frames, this);
         watchCalls.add(call);
         return new StreamObserver<>() {

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -165,6 +167,33 @@ final class UpdateWriterTest {
             for (int index = 0; index < 4; index++) {
                 assertThat(applyOne(client).getCode()).isEmpty();
             }
+        }
+    }
+
+    @Test
+    void lengthensTheAttemptTimeoutUntilASlowGatewayAnswers() {
+        gateway.updateHandler = request -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+            return createResponse(request, _ -> "");
+        };
+        try (var client = new SkylineClient(options.setAttemptTimeout(Duration.ofMillis(50)))) {
+            assertThat(applyOne(client).getCode()).isEmpty();
+        }
+    }
+
+    @Test
+    void sendsFewerUpdatesAtOnceUntilAnOverloadedGatewayCompletesThem() {
+        gateway.updateHandler = request -> {
+            boolean isOverloaded = request.getUpdatesCount() > 300;
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(isOverloaded ? 110 : 0));
+            return createResponse(request, _ -> isOverloaded ? "UNAVAILABLE" : "");
+        };
+        options.setAttemptTimeout(Duration.ofMillis(200)).setBatchInterval(Duration.ofMillis(100));
+        try (var client = new SkylineClient(options)) {
+            List<Update> updates = IntStream.range(0, 1_000)
+                    .mapToObj(truck -> createUpdate("T" + truck))
+                    .toList();
+            assertThat(client.applyUpdates(updates)).allMatch(UpdateResult::getApplied);
         }
     }
 

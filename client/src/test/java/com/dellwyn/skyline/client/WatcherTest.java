@@ -12,6 +12,7 @@ import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.PackedFrame;
 import com.dellwyn.skyline.api.PackedFrames;
 import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.client.FakeGateway.WatchCall;
 import io.grpc.Status;
@@ -19,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -111,6 +114,30 @@ final class WatcherTest {
         firstGateway.takeWatchCall();
         assertThat(firstGateway.takeWatchCall().takeCommand().getSubscribe().getPickup())
                 .isEqualTo(QUERY.getPickup());
+    }
+
+    @Test
+    void leavesAStaleGatewayOnlyOnceAnotherIsFresh() throws Exception {
+        client.close();
+        client = createClient(Duration.ofMillis(800));
+        var probeCount = new AtomicInteger();
+        firstGateway.queryHandler = _ -> SkylineResponse.newBuilder()
+                .setStale(probeCount.incrementAndGet() < 2)
+                .build();
+        secondGateway.queryHandler = firstGateway.queryHandler;
+        client.openWatcher().subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+
+        WatchCall nextCall = null;
+        while (nextCall == null) {
+            call.frames()
+                    .onNext(PackedFrames.newBuilder()
+                            .addFrames(PackedFrame.newBuilder().setStale(true))
+                            .build());
+            nextCall = calls.poll(20, TimeUnit.MILLISECONDS);
+        }
+        assertThat(probeCount).hasValue(2);
+        assertThat(nextCall.gateway()).isNotSameAs(call.gateway());
     }
 
     @Test

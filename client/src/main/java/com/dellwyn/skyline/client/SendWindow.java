@@ -1,0 +1,38 @@
+package com.dellwyn.skyline.client;
+
+/**
+ * Limits the updates that a writer has in flight. A cluster that cannot finish any of them before they time out would
+ * otherwise get all of them again, forever. The limit halves with each slow batch during which no update at all
+ * completed, so one failed gateway or partition does not lower it. It grows by one with each result. Not thread-safe.
+ */
+final class SendWindow {
+    private static final int MIN_UPDATE_COUNT = 100;
+
+    private final long slowBatchNanos;
+    private long maxUpdateCount = Integer.MAX_VALUE;
+    private long inFlightUpdateCount;
+    private long lastCompletionNanos;
+
+    SendWindow(long slowBatchNanos, long nowNanos) {
+        this.slowBatchNanos = slowBatchNanos;
+        this.lastCompletionNanos = nowNanos;
+    }
+
+    long getFreeUpdateCount() {
+        return maxUpdateCount - inFlightUpdateCount;
+    }
+
+    void onBatchSent(int updateCount) {
+        inFlightUpdateCount += updateCount;
+    }
+
+    void onBatchEnded(int updateCount, int completedCount, long sentNanos, long nowNanos) {
+        if (completedCount > 0) {
+            lastCompletionNanos = nowNanos;
+            maxUpdateCount += completedCount;
+        } else if (nowNanos - sentNanos >= slowBatchNanos && lastCompletionNanos - sentNanos <= 0) {
+            maxUpdateCount = Math.max(MIN_UPDATE_COUNT, Math.min(maxUpdateCount, inFlightUpdateCount) / 2);
+        }
+        inFlightUpdateCount -= updateCount;
+    }
+}
