@@ -95,6 +95,11 @@ public final class StateView implements ClusterView {
     }
 
     @Override
+    public boolean isNodeDown(int nodeId) {
+        return findMember(nodeId).filter(Member::getDown).isPresent();
+    }
+
+    @Override
     public long getVersion() {
         return state.getVersion();
     }

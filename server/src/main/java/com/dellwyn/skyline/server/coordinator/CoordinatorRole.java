@@ -82,7 +82,7 @@ public final class CoordinatorRole implements AutoCloseable {
 
     private void runMaintenance() {
         try {
-            streams.removeIf(stream -> !stream.sendHeartbeat());
+            streams.removeIf(stream -> !stream.sendHeartbeat(links.isCutOff()));
             ClusterView view = views.get();
             zones.reconcile(view);
             links.reconcile(view);

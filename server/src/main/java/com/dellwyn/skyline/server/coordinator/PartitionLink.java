@@ -11,6 +11,7 @@ import com.dellwyn.skyline.server.proto.ZoneBatch;
 import com.dellwyn.skyline.server.proto.ZoneSubscription;
 import io.grpc.Channel;
 import io.grpc.Status;
+import io.grpc.stub.CallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,16 +24,21 @@ import java.util.function.LongSupplier;
 final class PartitionLink implements StreamObserver<SealedBatches> {
     private final LongSupplier subscriptionIds;
     private final Map<Long, ZoneActor> zones = new ConcurrentHashMap<>();
-    private final StreamObserver<SubscriptionCommands> commands;
+    private final CallStreamObserver<SubscriptionCommands> commands;
     private volatile boolean isClosed;
 
     PartitionLink(Channel channel, LongSupplier subscriptionIds) {
         this.subscriptionIds = subscriptionIds;
-        commands = CandidatesGrpc.newStub(channel).streamCandidates(this);
+        commands = (CallStreamObserver<SubscriptionCommands>)
+                CandidatesGrpc.newStub(channel).streamCandidates(this);
     }
 
     boolean isClosed() {
         return isClosed;
+    }
+
+    boolean isConnected() {
+        return !isClosed && commands.isReady();
     }
 
     synchronized void subscribe(Collection<ZoneActor> newZones) {

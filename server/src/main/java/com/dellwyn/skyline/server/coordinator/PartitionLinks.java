@@ -3,11 +3,13 @@ package com.dellwyn.skyline.server.coordinator;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.FilterFeedback;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -15,11 +17,16 @@ import java.util.concurrent.atomic.AtomicLong;
  * coordinator needs no leader discovery. Thread-safe.
  */
 final class PartitionLinks {
+    /** Longer than the control group takes to mark a dead node as down. */
+    private static final long CUT_OFF_DELAY_NANOS = TimeUnit.SECONDS.toNanos(7);
+
     private final PeerChannels channels;
     private final AtomicLong lastSubscriptionId = new AtomicLong();
     private final Map<Integer, PartitionLink> links = new ConcurrentHashMap<>();
     private final Set<ZoneActor> zones = new HashSet<>();
     private final Set<Integer> nodeIds = new HashSet<>();
+    private final Map<Integer, Long> disconnectTimesNanos = new HashMap<>();
+    private volatile boolean isCutOff;
     private long viewVersion = -1;
     private volatile boolean hasBrokenLink;
 
@@ -37,6 +44,7 @@ final class PartitionLinks {
             }
         }
         hasBrokenLink = links.values().stream().anyMatch(PartitionLink::isClosed);
+        updateCutOff(view);
         links.forEach((nodeId, link) -> {
             if (link.isClosed() || !nodeIds.contains(nodeId)) {
                 link.close();
@@ -56,6 +64,11 @@ final class PartitionLinks {
     /** Returns whether a connection failed since the reconciliation before the last. A slow node does not cause that. */
     boolean hasBrokenLink() {
         return hasBrokenLink;
+    }
+
+    /** Returns whether some node with partitions is up, but has long been unreachable from here. */
+    boolean isCutOff() {
+        return isCutOff;
     }
 
     synchronized void subscribe(ZoneActor zone) {
@@ -78,5 +91,19 @@ final class PartitionLinks {
 
     void close() {
         links.values().forEach(PartitionLink::close);
+    }
+
+    private void updateCutOff(ClusterView view) {
+        long nowNanos = System.nanoTime();
+        disconnectTimesNanos.keySet().retainAll(links.keySet());
+        links.forEach((nodeId, link) -> {
+            if (link.isConnected() || view.isNodeDown(nodeId)) {
+                disconnectTimesNanos.remove(nodeId);
+            } else {
+                disconnectTimesNanos.putIfAbsent(nodeId, nowNanos);
+            }
+        });
+        isCutOff = disconnectTimesNanos.values().stream()
+                .anyMatch(timeNanos -> nowNanos - timeNanos > CUT_OFF_DELAY_NANOS);
     }
 }

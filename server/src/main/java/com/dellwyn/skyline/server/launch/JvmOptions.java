@@ -31,6 +31,16 @@ public final class JvmOptions {
     private static final List<String> COLLECTOR_FLAGS = List.of(
             "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=25", "-XX:MaxTenuringThreshold=1", "-XX:+UseCompactObjectHeaders");
 
+    /**
+     * Threads of normal priority run at nice 5, so that Raft, the collector and the compilers get three times their share
+     * of a saturated machine. This needs no privilege. See journal/overload-and-cold-start.md.
+     */
+    private static final List<String> PRIORITY_FLAGS = List.of(
+            "-XX:ThreadPriorityPolicy=1",
+            "-XX:JavaPriority5_To_OSPriority=5",
+            "-XX:JavaPriority9_To_OSPriority=0",
+            "-XX:JavaPriority10_To_OSPriority=0");
+
     private JvmOptions() {}
 
     /** Prints the flags for the configuration file {@code arguments[0]}, one per line, for a launcher script. */
@@ -73,6 +83,7 @@ public final class JvmOptions {
         }
         if (System.getProperty("os.name").equals("Linux")) {
             flags.add("-XX:+UseTransparentHugePages");
+            flags.addAll(PRIORITY_FLAGS);
         }
         flags.addAll(extraFlags);
         return flags;

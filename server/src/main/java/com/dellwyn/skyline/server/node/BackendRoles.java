@@ -43,7 +43,11 @@ final class BackendRoles implements LocalRoles {
         int nodeId = config.getNodeId();
         ScheduledThreadPoolExecutor enginePool = new ScheduledThreadPoolExecutor(
                 Math.min(Runtime.getRuntime().availableProcessors(), MAX_ENGINE_THREAD_COUNT),
-                Thread.ofPlatform().name("engine-", 0).daemon().factory());
+                Thread.ofPlatform()
+                        .name("engine-", 0)
+                        .daemon()
+                        .priority(Thread.NORM_PRIORITY)
+                        .factory());
         enginePool.setRemoveOnCancelPolicy(true);
         resources.addResource(enginePool::shutdownNow);
         CandidateRole candidateRole = resources.addResource(new CandidateRole(enginePool, registry));

@@ -54,6 +54,7 @@ final class Node implements AutoCloseable {
         config.checkExposure();
         GatewayOptions gatewayOptions = createGatewayOptions();
         lockDataDirectory();
+        CompilerDirectives.applyIfFewCores(settings.getNodesPerMachine(), config.getDataDirectory());
         ViewStore views = new ViewStore(config.getDataDirectory(), config.getNodeId(), settings.getPartitionCount());
         NodeMetrics metrics = resources.addResource(new NodeMetrics());
         PeerNetwork network = resources.addResource(new PeerNetwork(

@@ -10,7 +10,7 @@ public interface PeerChannels {
     /** The largest message between nodes. */
     int MAX_MESSAGE_BYTES = 512 << 20;
 
-    /** Each lane has its own connection, so bulk transfers cannot delay heartbeats. */
+    /** Each lane has its own connection and threads, so bulk transfers cannot delay heartbeats. */
     enum Lane {
         CONSENSUS,
         REQUESTS,

@@ -31,7 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One node's peer server and its lazily created channels, on shared event loops. */
+/** One node's peer server and its lazily created channels. */
 public final class PeerNetwork implements PeerChannels, AutoCloseable {
     private static final int FLOW_CONTROL_WINDOW_BYTES = 16 << 20;
     private static final int CONNECT_TIMEOUT_MS = 1000;
@@ -44,7 +44,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
     private final IntFunction<@Nullable String> addressResolver;
     private final @Nullable TlsFiles tls;
     private final ChannelCredentials channelCredentials;
-    private final EventLoops eventLoops = EventLoops.create();
+    private final EventLoops eventLoops = new EventLoops();
     private final Map<ConnectionKey, PeerConnection> connections = new ConcurrentHashMap<>();
     private final List<Server> servers = new CopyOnWriteArrayList<>();
     private final Future<?> reconnectTask;
@@ -67,7 +67,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
         this.tls = tls;
         this.channelCredentials = createChannelCredentials(tls);
         this.reconnectTask = eventLoops
-                .group()
+                .getClientGroup(Lane.CONSENSUS)
                 .scheduleWithFixedDelay(
                         () -> connections.values().forEach(PeerConnection::reconnectIfBroken),
                         RECONNECT_INTERVAL_MS,
@@ -78,9 +78,9 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
     /** Serves {@code services} until {@link #close}, and returns the port, which is a free one if port 0 was given. */
     public int startServer(InetSocketAddress bindAddress, List<BindableService> services) throws IOException {
         NettyServerBuilder builder = NettyServerBuilder.forAddress(bindAddress, createServerCredentials(tls))
-                .bossEventLoopGroup(eventLoops.group())
-                .workerEventLoopGroup(eventLoops.group())
-                .channelType(eventLoops.serverChannelType())
+                .bossEventLoopGroup(eventLoops.getClientGroup(Lane.CONSENSUS))
+                .workerEventLoopGroup(eventLoops.getServerGroup())
+                .channelType(EventLoops.getServerChannelType())
                 .withOption(ChannelOption.SO_REUSEADDR, true)
                 .directExecutor()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -116,8 +116,8 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
         ManagedChannel channel = NettyChannelBuilder.forAddress(address.host(), address.port(), channelCredentials)
                 .overrideAuthority(TlsFiles.NODE_NAME)
                 .proxyDetector(_ -> null)
-                .eventLoopGroup(eventLoops.group())
-                .channelType(eventLoops.clientChannelType())
+                .eventLoopGroup(eventLoops.getClientGroup(key.lane()))
+                .channelType(EventLoops.getClientChannelType())
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .directExecutor()
                 .disableRetry()

@@ -41,7 +41,11 @@ final class EventLoop implements Executor {
     private long clockNanos;
 
     EventLoop(String threadName) {
-        thread = Thread.ofPlatform().name(threadName).daemon().unstarted(this::runCycles);
+        thread = Thread.ofPlatform()
+                .name(threadName)
+                .daemon()
+                .priority(Thread.MAX_PRIORITY)
+                .unstarted(this::runCycles);
     }
 
     void start(Runnable endOfCycleAction) {

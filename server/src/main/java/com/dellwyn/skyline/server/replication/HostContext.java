@@ -24,6 +24,7 @@ record HostContext(
         LogStore logs,
         SnapshotStore snapshots,
         PeerClient peers,
+        PeerTimeouts timeouts,
         ReplicationMetrics metrics,
         Set<Integer> lostNodeIds,
         AtomicBoolean lossAccepted,

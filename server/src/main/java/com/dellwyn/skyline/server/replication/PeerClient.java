@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.replication;
 
 import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.proto.RaftEmpty;
 import com.dellwyn.skyline.server.proto.RaftMembersRequest;
 import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
@@ -24,20 +25,24 @@ final class PeerClient {
     private final int localNodeId;
     private final PeerChannels channels;
     private final EventLoop loop;
+    private final PeerTimeouts timeouts;
     private final Map<Integer, PeerStream> streams = new HashMap<>();
     private int downloadCount;
 
-    PeerClient(int localNodeId, PeerChannels channels, EventLoop loop) {
+    PeerClient(int localNodeId, PeerChannels channels, EventLoop loop, PeerTimeouts timeouts) {
         this.localNodeId = localNodeId;
         this.channels = channels;
         this.loop = loop;
+        this.timeouts = timeouts;
     }
 
     PeerStream getStream(int nodeId) {
         return streams.computeIfAbsent(
                 nodeId,
                 unused -> new PeerStream(
-                        localNodeId, () -> channels.getChannel(nodeId, PeerChannels.Lane.CONSENSUS), loop));
+                        () -> createBatch(nodeId),
+                        () -> channels.getChannel(nodeId, PeerChannels.Lane.CONSENSUS),
+                        loop));
     }
 
     void flushStreams() {
@@ -81,6 +86,12 @@ final class PeerClient {
 
     void close() {
         streams.values().forEach(PeerStream::close);
+    }
+
+    private RaftBatch.Builder createBatch(int receiverNodeId) {
+        RaftBatch.Builder batch = RaftBatch.newBuilder().setSenderNodeId(localNodeId);
+        timeouts.stampBatch(receiverNodeId, batch, loop.getTimeMs());
+        return batch;
     }
 
     private static Snapshot assembleSnapshot(List<RaftSnapshotPart> parts) {

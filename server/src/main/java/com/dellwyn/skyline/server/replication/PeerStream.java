@@ -21,7 +21,7 @@ final class PeerStream {
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final long RECONNECT_DELAY_MS = 50;
 
-    private final int localNodeId;
+    private final Supplier<RaftBatch.Builder> batchFactory;
     private final Supplier<Channel> channel;
     private final EventLoop loop;
     private final Queue<RaftEnvelope> queue = new ArrayDeque<>();
@@ -29,8 +29,8 @@ final class PeerStream {
     private @Nullable ClientCallStreamObserver<RaftBatch> call;
     private long reconnectTimeMs;
 
-    PeerStream(int localNodeId, Supplier<Channel> channel, EventLoop loop) {
-        this.localNodeId = localNodeId;
+    PeerStream(Supplier<RaftBatch.Builder> batchFactory, Supplier<Channel> channel, EventLoop loop) {
+        this.batchFactory = batchFactory;
         this.channel = channel;
         this.loop = loop;
     }
@@ -55,7 +55,7 @@ final class PeerStream {
             var unused = ReplicationGrpc.newStub(channel.get()).deliver(new CallObserver());
         }
         while (call != null && call.isReady() && !queue.isEmpty()) {
-            RaftBatch.Builder batch = RaftBatch.newBuilder().setSenderNodeId(localNodeId);
+            RaftBatch.Builder batch = batchFactory.get();
             long minQueuedBytes = queuedBytes - MAX_BATCH_BYTES;
             while (!queue.isEmpty() && queuedBytes > minQueuedBytes) {
                 RaftEnvelope envelope = queue.remove();

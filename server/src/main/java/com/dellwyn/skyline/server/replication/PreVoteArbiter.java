@@ -1,27 +1,48 @@
 package com.dellwyn.skyline.server.replication;
 
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Prevents most split votes. Followers time out together when their leader dies, and each would grant the other's
  * pre-vote. Here, of two simultaneous requests with equal logs only one is answered, and a replica that grants a
- * pre-vote pauses its own campaign. It only drops messages, so it cannot affect safety.
+ * pre-vote or a vote pauses its own campaign. It only drops messages, so it cannot affect safety.
  */
 final class PreVoteArbiter {
     /** Shorter than the interval between pre-votes, so that a replica that cannot win blocks no other for long. */
     private static final long CONTENTION_WINDOW_MS = 60;
 
+    /** How long the other voters of a group that has just started leave the first election to the preferred one. */
+    private static final long FIRST_ELECTION_DELAY_MS = 1_000;
+
+    /** MicroRaft does not restart its timer when it votes, and would depose the winner before its first heartbeat. */
+    private static final long VOTE_PAUSE_MS = 300;
+
     private final int groupId;
     private final int localNodeId;
+    private final LongUnaryOperator durationScaler;
+    private boolean isFirstElection = true;
     private long contendingUntilMs;
     private long pausedUntilMs;
 
-    PreVoteArbiter(int groupId, int localNodeId) {
+    /** {@code durationScaler} lengthens the pauses while peers are slow. */
+    PreVoteArbiter(int groupId, int localNodeId, LongUnaryOperator durationScaler) {
+        this.durationScaler = durationScaler;
         this.groupId = groupId;
         this.localNodeId = localNodeId;
     }
 
-    boolean tryRequestPreVote(long nowMs) {
+    /** The preferred voter rotates with the group id, so that a cluster starts with evenly spread leaders. */
+    boolean tryRequestPreVote(List<Integer> voterNodeIds, long nowMs) {
+        if (isFirstElection) {
+            isFirstElection = false;
+            long rank =
+                    voterNodeIds.stream().filter(nodeId -> nodeId < localNodeId).count();
+            if (rank != Math.floorMod(groupId, voterNodeIds.size())) {
+                pauseCampaign(FIRST_ELECTION_DELAY_MS, nowMs);
+            }
+        }
         if (nowMs < pausedUntilMs) {
             return false;
         }
@@ -30,7 +51,16 @@ final class PreVoteArbiter {
     }
 
     void onPreVoteGranted(long nowMs) {
-        pausedUntilMs = nowMs + CONTENTION_WINDOW_MS;
+        pauseCampaign(CONTENTION_WINDOW_MS, nowMs);
+    }
+
+    void onVoteGranted(long nowMs) {
+        pauseCampaign(VOTE_PAUSE_MS, nowMs);
+    }
+
+    /** Records that the group has a leader. */
+    void onAppend() {
+        isFirstElection = false;
     }
 
     boolean shouldDrop(int senderNodeId, RaftEnvelope envelope, GroupState local, long nowMs) {
@@ -40,5 +70,9 @@ final class PreVoteArbiter {
         // The direction of the comparison alternates between groups, which spreads their leaders.
         boolean localWins = (localNodeId < senderNodeId) == (groupId % 2 == 0);
         return localWins && envelope.getVoteRequest().getLast().equals(local.getLastPosition());
+    }
+
+    private void pauseCampaign(long durationMs, long nowMs) {
+        pausedUntilMs = Math.max(pausedUntilMs, nowMs + durationScaler.applyAsLong(durationMs));
     }
 }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.replication;
 
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
@@ -34,6 +35,7 @@ final class RaftGroup {
     private final RejoinProtocol rejoin;
     private final ReplicaLink link;
     private final Snapshotter snapshotter;
+    private final RaftTiming timing;
     private final RaftNodeImpl node;
     private final Runnable stepListener;
     /** The term of the leadership that the state machine knows of, or 0. */
@@ -57,7 +59,7 @@ final class RaftGroup {
         rejoin = new RejoinProtocol(this, host);
         link = new ReplicaLink(this, host);
         snapshotter = new Snapshotter(this, host, stateMachine, snapshot.orElse(null));
-        RaftTiming timing = new RaftTiming(host.loop(), host.getWriteAheadLog(), this::runTimer);
+        timing = new RaftTiming(host.loop(), host.getWriteAheadLog(), this::runTimer);
         // The limit also sizes MicroRaft's ring buffer, which must hold every restored entry.
         int maxPendingEntries =
                 2 * MAX_UNCOMMITTED_ENTRIES + log.getState().getEntries().size();
@@ -96,6 +98,7 @@ final class RaftGroup {
 
     void onTick() {
         runStep(() -> {
+            timing.setTimeoutMs(computeTimeoutMs());
             rejoin.onTick();
             rejoin.checkCatchUp();
             electSoleVoter();
@@ -189,6 +192,11 @@ final class RaftGroup {
                         < TimeUnit.SECONDS.toMillis(node.getConfig().getLeaderHeartbeatTimeoutSecs());
     }
 
+    /** Returns {@code durationMs}, lengthened as much as the leader timeout currently is. */
+    long scaleDurationMs(long durationMs) {
+        return (long) (durationMs * timing.getSlowdownFactor());
+    }
+
     int getEntryTerm(long index) {
         RaftLog raftLog = getState().log();
         return index == raftLog.snapshotIndex()
@@ -225,6 +233,22 @@ final class RaftGroup {
         return getGate().getPhase() == RejoinGate.Phase.CAUGHT_UP && getState().isVotingMember(node.getLocalEndpoint());
     }
 
+    /** A follower waits for its leader, and any other replica for all members. */
+    private long computeTimeoutMs() {
+        RaftState state = getState();
+        RaftEndpoint leader = state.leader();
+        long timeoutMs = RaftTiming.LEADER_TIMEOUT_MS;
+        for (RaftEndpoint member :
+                leader == null || state.role() == RaftRole.LEADER ? state.remoteVotingMembers() : List.of(leader)) {
+            timeoutMs = Math.max(
+                    timeoutMs,
+                    host.timeouts()
+                            .getTimeoutMs(
+                                    NodeEndpoint.getNodeId(member), host.loop().getTimeMs()));
+        }
+        return timeoutMs;
+    }
+
     /** MicroRaft commits the whole log of a sole voter as it takes over, so that log must be durable. */
     private void electSoleVoter() {
         boolean hasLeader = getState().role() == RaftRole.LEADER
@@ -246,7 +270,6 @@ final class RaftGroup {
                 return;
             }
             // Each round of an election writes a term, and none may pile up behind a failing disk.
-
             if (getState().role() == RaftRole.CANDIDATE
                     && host.getWriteAheadLog().isFailing()) {
                 node.toFollower(getState().term());

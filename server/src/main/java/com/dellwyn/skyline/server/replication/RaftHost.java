@@ -53,7 +53,7 @@ public final class RaftHost implements ReplicaHost {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open " + directory + ": " + e.getMessage(), e);
         }
-        service = new ReplicationService(context.loop(), replicas);
+        service = new ReplicationService(context.loop(), context.timeouts(), replicas);
         registry.gauge("skyline.raft.log.bytes", logBytes);
         registry.gauge(
                 "skyline.raft.leaders",
@@ -154,6 +154,7 @@ public final class RaftHost implements ReplicaHost {
             int nodeId, Path directory, PeerChannels channels, ReplicationMetrics metrics, StorageOptions options)
             throws IOException {
         EventLoop loop = new EventLoop("raft-" + nodeId);
+        PeerTimeouts timeouts = new PeerTimeouts();
         SnapshotFiles snapshotFiles = new SnapshotFiles(directory.resolve("snapshots"), options.disk());
         LogStore logs = new LogStore(directory.resolve("log"), nodeId, snapshotFiles.getPositions(), options, metrics);
         return new HostContext(
@@ -162,7 +163,8 @@ public final class RaftHost implements ReplicaHost {
                 loop,
                 logs,
                 new SnapshotStore(nodeId, snapshotFiles, loop, metrics),
-                new PeerClient(nodeId, channels, loop),
+                new PeerClient(nodeId, channels, loop, timeouts),
+                timeouts,
                 metrics,
                 ConcurrentHashMap.newKeySet(),
                 new AtomicBoolean(),

@@ -16,17 +16,30 @@ import java.util.function.Consumer;
 /**
  * MicroRaft's executor and clock for one group. Its timeouts are whole seconds, so both run {@link #TIME_SCALE} times
  * faster than the event loop's clock. Tasks run inline, so MicroRaft must never be called from one of its callbacks.
+ *
+ * <p>MicroRaft's leader timeout is fixed, so {@link #setTimeoutMs} lengthens it by slowing this clock.
  */
 final class RaftTiming extends Clock implements RaftNodeExecutor {
+    static final long LEADER_TIMEOUT_MS = 600;
+
     private static final int TIME_SCALE = 10;
     private static final long HEARTBEAT_INTERVAL_MS = 100;
-    private static final long LEADER_TIMEOUT_MS = 600;
     private static final long ELECTION_TIMEOUT_MS = 150;
+    private static final int MAX_DOUBLING_COUNT = 4;
     private static final int MAX_ENTRIES_PER_APPEND = 256;
 
     private final EventLoop loop;
     private final WriteAheadLog log;
     private final Consumer<Runnable> timerRunner;
+
+    private double slowdownFactor = 1;
+    private long slowdownStartMs;
+
+    /** The rounds since the last pre-vote. From the third on their timeout doubles, until a vote can arrive in time. */
+    private int electionRoundCount;
+
+    /** The clock at {@link #slowdownStartMs}. It starts above the timeout, because "no heartbeat yet" is time 0. */
+    private long baseClockMs = LEADER_TIMEOUT_MS * TIME_SCALE;
 
     /** {@code timerRunner} runs each expired timer. */
     RaftTiming(EventLoop loop, WriteAheadLog log, Consumer<Runnable> timerRunner) {
@@ -46,6 +59,17 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .setRaftNodeReportPublishPeriodSecs(60 * TIME_SCALE)
                 .build();
+    }
+
+    /** Sets the leader timeout from now on. Election timeouts grow in proportion, and heartbeats keep their interval. */
+    void setTimeoutMs(long timeoutMs) {
+        baseClockMs = millis();
+        slowdownStartMs = loop.getTimeMs();
+        slowdownFactor = (double) timeoutMs / LEADER_TIMEOUT_MS;
+    }
+
+    double getSlowdownFactor() {
+        return slowdownFactor;
     }
 
     @Override
@@ -68,17 +92,20 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
         double jitter = ThreadLocalRandom.current().nextDouble();
         if (task instanceof LeaderElectionTimeoutTask) {
             // A vote takes a round trip, and a sync at each end that may wait for another.
-            delayMs = (long) ((delayMs + 4 * log.getRecentSyncMs()) * (1 + jitter));
+            double factor = Math.max(slowdownFactor, 1 << Math.clamp(electionRoundCount++ - 1, 0, MAX_DOUBLING_COUNT));
+            delayMs = (long) ((delayMs * factor + 4 * log.getRecentSyncMs()) * (1 + jitter));
+        } else if (task instanceof PreVoteTimeoutTask) {
+            electionRoundCount = 0;
+            delayMs = (long) (delayMs * slowdownFactor * (1 + jitter));
         } else {
-            delayMs = (long) (delayMs * (task instanceof PreVoteTimeoutTask ? 1 + jitter : 1 - jitter / 4));
+            delayMs = (long) (delayMs * (1 - jitter / 4));
         }
         loop.schedule(delayMs, () -> timerRunner.accept(task));
     }
 
-    /** Starts above the leader timeout, because MicroRaft records "no heartbeat yet" as time 0. */
     @Override
     public long millis() {
-        return (loop.getTimeMs() + LEADER_TIMEOUT_MS) * TIME_SCALE;
+        return baseClockMs + (long) ((loop.getTimeMs() - slowdownStartMs) * TIME_SCALE / slowdownFactor);
     }
 
     @Override

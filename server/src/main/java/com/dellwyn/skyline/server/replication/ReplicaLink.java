@@ -17,12 +17,15 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,13 +47,15 @@ final class ReplicaLink implements Transport {
     private final HostContext host;
     private final PreVoteArbiter arbiter;
     private final Map<Integer, Long> lastAppendTimesMs = new HashMap<>();
+    /** The followers that have sent no result since they were last sent entries. */
+    private final Set<Integer> awaitedNodeIds = new HashSet<>();
     /** The request that MicroRaft is handling. */
     private RaftEnvelope.Append currentAppend = RaftEnvelope.Append.getDefaultInstance();
 
     ReplicaLink(RaftGroup group, HostContext host) {
         this.group = group;
         this.host = host;
-        arbiter = new PreVoteArbiter(group.getId(), host.nodeId());
+        arbiter = new PreVoteArbiter(group.getId(), host.nodeId(), group::scaleDurationMs);
     }
 
     void onMessage(int senderNodeId, RaftEnvelope envelope) {
@@ -109,16 +114,22 @@ final class ReplicaLink implements Transport {
     private void sendElectionMessage(int nodeId, RaftMessage message) {
         if (message instanceof PreVoteRequest
                 && !(group.mayCampaign()
-                        && arbiter.tryRequestPreVote(host.loop().getTimeMs()))) {
+                        && arbiter.tryRequestPreVote(
+                                NodeEndpoint.toNodeIds(group.getState().votingMembers()),
+                                host.loop().getTimeMs()))) {
             return;
         }
         if (message instanceof PreVoteResponse response && response.isGranted()) {
             arbiter.onPreVoteGranted(host.loop().getTimeMs());
         }
+        if (message instanceof VoteResponse response && response.isGranted()) {
+            arbiter.onVoteGranted(host.loop().getTimeMs());
+        }
         group.sendWhenSynced(nodeId, MessageCodec.encodeElectionMessage(message));
     }
 
     private void onAppend(int leaderNodeId, RaftEnvelope envelope) {
+        arbiter.onAppend();
         if (!group.getLog().isSynced()) {
             group.sendNow(
                     leaderNodeId,
@@ -163,6 +174,7 @@ final class ReplicaLink implements Transport {
     }
 
     private void onAppendResult(int followerNodeId, RaftEnvelope envelope) {
+        awaitedNodeIds.remove(followerNodeId);
         RaftNodeImpl node = group.getNode();
         node.handle(MessageCodec.decodeMessage(followerNodeId, envelope));
         FollowerState follower = group.findFollower(followerNodeId);
@@ -202,8 +214,11 @@ final class ReplicaLink implements Transport {
             return;
         }
         lastAppendTimesMs.put(followerNodeId, nowMs);
-        // A follower that is down would otherwise cost a read of its whole backlog at each retry.
-        List<LogEntry> entries = group.isResponsive(followerNodeId) ? request.getLogEntries() : List.of();
+        // A retry is empty, so that a slow follower gets no duplicates. Its result shows whether entries were lost.
+        List<LogEntry> entries = awaitedNodeIds.contains(followerNodeId) ? List.of() : request.getLogEntries();
+        if (!entries.isEmpty()) {
+            awaitedNodeIds.add(followerNodeId);
+        }
         try {
             sendAsLeader(followerNodeId, MessageCodec.encodeAppend(request, entries, host.getWriteAheadLog()));
         } catch (IOException e) {

@@ -22,11 +22,13 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     private static final int BATCH_WINDOW = 32;
 
     private final EventLoop loop;
+    private final PeerTimeouts timeouts;
     private final Map<Integer, RaftReplica<?>> replicas;
     private final Map<Integer, InboundStream> currentStreams = new HashMap<>();
 
-    ReplicationService(EventLoop loop, Map<Integer, RaftReplica<?>> replicas) {
+    ReplicationService(EventLoop loop, PeerTimeouts timeouts, Map<Integer, RaftReplica<?>> replicas) {
         this.loop = loop;
+        this.timeouts = timeouts;
         this.replicas = replicas;
     }
 
@@ -96,10 +98,13 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
         }
 
         @Override
-        public void onError(Throwable error) {}
+        public void onError(Throwable error) {
+            loop.tryExecute(this::forgetSender);
+        }
 
         @Override
         public void onCompleted() {
+            loop.tryExecute(this::forgetSender);
             loop.tryExecute(this::endCall);
         }
 
@@ -112,6 +117,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             if (previous != null && previous != this) {
                 previous.endCall();
             }
+            timeouts.onBatch(batch, loop.getTimeMs());
             if (++batchesSinceRequest == BATCH_WINDOW / 2) {
                 call.request(batchesSinceRequest);
                 batchesSinceRequest = 0;
@@ -122,6 +128,14 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                     replica.onMessage(batch.getSenderNodeId(), envelope);
                 }
             }
+        }
+
+        private void forgetSender() {
+            currentStreams.forEach((nodeId, stream) -> {
+                if (stream == this) {
+                    timeouts.onStreamEnded(nodeId);
+                }
+            });
         }
 
         private void endCall() {

@@ -34,8 +34,11 @@ final class SegmentWriter {
         this.nodeId = nodeId;
         this.disk = disk;
         this.metrics = metrics;
-        thread = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name("raft-log-" + nodeId).daemon().factory());
+        thread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
+                .name("raft-log-" + nodeId)
+                .daemon()
+                .priority(Thread.MAX_PRIORITY)
+                .factory());
     }
 
     /** Stores {@code frame}, then runs {@code onSynced} on the writer's thread. Retries until the disk accepts it. */

@@ -33,8 +33,11 @@ final class SnapshotStore {
         this.files = files;
         this.loop = loop;
         this.metrics = metrics;
-        thread = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name("raft-snapshot-" + nodeId).daemon().factory());
+        thread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
+                .name("raft-snapshot-" + nodeId)
+                .daemon()
+                .priority(Thread.NORM_PRIORITY)
+                .factory());
     }
 
     boolean isIdle() {

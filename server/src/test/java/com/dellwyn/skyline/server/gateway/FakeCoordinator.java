@@ -30,6 +30,7 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
     final List<String> violations = new CopyOnWriteArrayList<>();
     final List<OpenQuery> receivedOpenings = new CopyOnWriteArrayList<>();
     volatile boolean isSilent;
+    volatile boolean isCutOff;
     volatile Predicate<ZoneKey> coldZones = _ -> false;
 
     /** How many sequences this coordinator stays behind the fleet. */
@@ -148,7 +149,7 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
                     frame.addDeltas(createDelta(query).setQueryKey(key));
                 }
             });
-            ZoneFrames.Builder message = ZoneFrames.newBuilder();
+            ZoneFrames.Builder message = ZoneFrames.newBuilder().setCutOff(isCutOff);
             frames.values().forEach(message::addFrames);
             responses.onNext(message.build());
         }

@@ -40,6 +40,11 @@ final class GatewayFixture implements AutoCloseable {
     /** Splits each cube face at v = {@code splitV}. On face 0, v is about 0 at latitude 39. */
     record View(long version, double splitV, List<Integer> nodeIds) implements ClusterView {
         @Override
+        public boolean isNodeDown(int nodeId) {
+            return false;
+        }
+
+        @Override
         public long getVersion() {
             return version;
         }

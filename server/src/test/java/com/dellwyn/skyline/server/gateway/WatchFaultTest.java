@@ -63,6 +63,25 @@ class WatchFaultTest {
     }
 
     @Test
+    void leavesACoordinatorThatIsCutOffFromPartitionsAndReturnsAfterwards() {
+        WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
+        client.subscribe("q", 45);
+        client.waitUntilCurrent();
+
+        preferred.lagSequenceCount = 1;
+        preferred.isCutOff = true;
+        fleet.commitChanges(Map.of("A", 1.0));
+        client.waitUntilCurrent();
+        assertThat(fallback.getQueryCount()).isEqualTo(1);
+
+        preferred.lagSequenceCount = 0;
+        preferred.isCutOff = false;
+        waitUntilAsserted(() -> assertThat(fallback.getQueryCount()).isZero());
+        fleet.commitChanges(Map.of("B", 1.0));
+        client.waitUntilCurrent();
+    }
+
+    @Test
     void withholdsAReplacementsAnswerThatLiesBelowTheClientsCut() {
         WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
         HeldAnswer held = client.subscribe("q", 45);

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.control.plan;
 
 import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Observation.GroupLeader;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
@@ -19,11 +20,20 @@ import java.util.stream.Collectors;
 
 /**
  * Evens out the number of partitions that each node leads. A new leader rebuilds its candidate index, so a node takes
- * part in one transfer at a time, except for nearly empty partitions.
+ * part in one transfer at a time, except for nearly empty partitions. Nothing moves soon after an election
+ * that no transfer caused, because the cluster may be overloaded.
  */
 final class LeaderBalancer {
     private record TransferKey(int nodeId) {}
 
+    private record LeadershipKey(int groupId, int nodeId) {}
+
+    private record OutageKey(int groupId) {}
+
+    /** A partition that has had no leader for this long no longer delays the transfers of the others. */
+    private static final long MAX_ELECTION_MS = 60_000;
+
+    private static final long STABLE_LEADERSHIP_MS = 10_000;
     private static final long MIN_COSTLY_TRUCK_COUNT = 1000;
     private static final int COOLDOWN_REPORT_COUNT = 6;
 
@@ -38,6 +48,9 @@ final class LeaderBalancer {
     }
 
     List<LeaderTransfer> planTransfers(ClusterState state) {
+        if (!checkLeadershipsStable(state)) {
+            return List.of();
+        }
         Set<Integer> assignableIds = state.getMembersList().stream()
                 .filter(member -> Observation.isAssignable(member, Roles.PARTITION))
                 .map(Member::getNodeId)
@@ -53,6 +66,23 @@ final class LeaderBalancer {
         }
         involvedNodeIds.forEach(nodeId -> history.recordAction(new TransferKey(nodeId)));
         return transfers;
+    }
+
+    private boolean checkLeadershipsStable(ClusterState state) {
+        boolean areStable = true;
+        for (GroupPlacement group : state.getPartitionsList()) {
+            Optional<Integer> leaderId = findLeaderId(group);
+            boolean isUnavailable =
+                    history.hasPersisted(new OutageKey(group.getGroupId()), leaderId.isEmpty(), MAX_ELECTION_MS);
+            areStable &= leaderId.isPresent() || isUnavailable;
+            for (int nodeId : StateView.getHostNodeIds(group)) {
+                LeadershipKey key = new LeadershipKey(group.getGroupId(), nodeId);
+                boolean isLeader = leaderId.equals(Optional.of(nodeId));
+                boolean hasLasted = history.hasPersisted(key, isLeader, STABLE_LEADERSHIP_MS);
+                areStable &= !isLeader || hasLasted || history.hasActedWithin(key, 2 * STABLE_LEADERSHIP_MS);
+            }
+        }
+        return areStable;
     }
 
     private Optional<LeaderTransfer> planTransfer(GroupPlacement group, int leaderId, Set<Integer> assignableIds) {
@@ -71,6 +101,7 @@ final class LeaderBalancer {
         targetId.ifPresent(id -> {
             adjustLeaderCount(leaderId, -1);
             adjustLeaderCount(id, 1);
+            history.recordAction(new LeadershipKey(group.getGroupId(), id));
             involvedNodeIds.addAll(List.of(leaderId, id));
         });
         return targetId.map(id -> LeaderTransfer.newBuilder()

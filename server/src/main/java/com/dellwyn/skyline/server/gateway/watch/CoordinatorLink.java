@@ -160,6 +160,27 @@ final class CoordinatorLink {
         router.onOpeningsLost(List.copyOf(openings.values()));
     }
 
+    /**
+     * Prefers other coordinators if this one's cuts are stale although this gateway reaches every partition. Its queries
+     * stay open until their replacements answer, and do not return while it is cut off.
+     */
+    private void onCutOff() {
+        FreshnessMonitor freshness = services.freshness();
+        if (health.getState() == LinkHealth.State.RECOVERING) {
+            health.onCutOff();
+        } else if (freshness.isEveryPartitionConfirmed()
+                && openings.values().stream()
+                        .anyMatch(opening -> opening.progress == null || freshness.isStale(opening.progress.cut))) {
+            LOGGER.warn(
+                    "The coordinator on node {} is cut off from partitions, so its {} queries move",
+                    nodeId,
+                    openings.size());
+            services.metrics().failovers.increment();
+            health.onCutOff();
+            router.invalidateRoutes();
+        }
+    }
+
     private void onFrame(ZoneFrame frame) {
         ZoneProgress progress = zones.get(frame.getZoneInstance());
         if (progress == null) {
@@ -259,6 +280,9 @@ final class CoordinatorLink {
             }
             health.onMessage();
             message.getFramesList().forEach(CoordinatorLink.this::onFrame);
+            if (message.getCutOff()) {
+                onCutOff();
+            }
             // Each request wakes the transport's thread, so requests are batched.
             if (++consumedMessageCount == PREFETCHED_MESSAGE_COUNT / 2) {
                 call.request(consumedMessageCount);

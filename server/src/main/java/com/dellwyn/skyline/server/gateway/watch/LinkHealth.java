@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.server.peer.AdaptiveTimeout;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -10,11 +11,12 @@ import java.util.concurrent.TimeUnit;
  * INITIAL -> HEALTHY        the first message arrives
  * FAILED -> RECOVERING      the first message of a new stream arrives
  * RECOVERING -> HEALTHY     the stream outlasts the probation, which doubles with each failure that follows it soon
+ * HEALTHY -> RECOVERING     the coordinator is cut off from partitions, which also restarts the probation
  * any -> FAILED             the stream ends or is silent
  * </pre>
  */
 final class LinkHealth {
-    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+    private static final long MIN_SILENCE_TIMEOUT_MS = 700;
     private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MIN_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long MAX_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -26,7 +28,10 @@ final class LinkHealth {
         RECOVERING
     }
 
+    private final AdaptiveTimeout silenceTimeout = new AdaptiveTimeout(MIN_SILENCE_TIMEOUT_MS);
     private State state = State.INITIAL;
+    private long clockNanos;
+    private long lastMessageNanos;
     private long stateNanos;
     private long silenceNanos;
     private long probationNanos;
@@ -36,12 +41,19 @@ final class LinkHealth {
     }
 
     void onMessage() {
+        silenceTimeout.recordDelay(toMillis(clockNanos - lastMessageNanos), toMillis(clockNanos));
+        lastMessageNanos = clockNanos;
         silenceNanos = 0;
         if (state == State.INITIAL) {
             enterState(State.HEALTHY);
         } else if (state == State.FAILED) {
             enterState(State.RECOVERING);
         }
+    }
+
+    void onCutOff() {
+        probationNanos = Math.max(probationNanos, MIN_PROBATION_NANOS);
+        enterState(State.RECOVERING);
     }
 
     void onFailure() {
@@ -55,6 +67,7 @@ final class LinkHealth {
     }
 
     void advance(long elapsedNanos) {
+        clockNanos += elapsedNanos;
         stateNanos += elapsedNanos;
         silenceNanos += elapsedNanos;
         if (state == State.RECOVERING && stateNanos >= probationNanos && !isSilent()) {
@@ -64,7 +77,12 @@ final class LinkHealth {
 
     boolean isSilent() {
         boolean isConnecting = state == State.INITIAL || state == State.FAILED;
-        return silenceNanos >= (isConnecting ? CONNECT_TIMEOUT_NANOS : SILENCE_TIMEOUT_NANOS);
+        return toMillis(silenceNanos) >= silenceTimeout.getTimeoutMs(toMillis(clockNanos))
+                && (!isConnecting || silenceNanos >= CONNECT_TIMEOUT_NANOS);
+    }
+
+    private static long toMillis(long nanos) {
+        return TimeUnit.NANOSECONDS.toMillis(nanos);
     }
 
     private void enterState(State next) {

@@ -28,7 +28,13 @@ public final class Tasks {
     /** Returns an executor with one daemon thread, which discards delayed and new tasks after its shutdown. */
     public static ScheduledExecutorService createScheduler(String threadName) {
         ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
-                1, Thread.ofPlatform().name(threadName).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+                1,
+                Thread.ofPlatform()
+                        .name(threadName)
+                        .daemon()
+                        .priority(Thread.NORM_PRIORITY)
+                        .factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
         executor.setRemoveOnCancelPolicy(true);
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         return executor;

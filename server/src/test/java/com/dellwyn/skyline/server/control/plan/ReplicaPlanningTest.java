@@ -111,6 +111,20 @@ final class ReplicaPlanningTest {
                 .allSatisfy(transfers -> assertThat(transfers).hasSizeLessThan(2));
     }
 
+    @Test
+    void transfersNoLeadershipWhileElectionsRecur() {
+        SimulatedCluster cluster = new SimulatedCluster(7, createMembers(3), 40);
+        for (int step = 0; step < 10; step++) {
+            int leaderId = 1 + step % 2;
+            cluster.leaderIds.replaceAll((_, _) -> leaderId);
+            cluster.runSeconds(8);
+        }
+        assertThat(cluster.transferRounds).allMatch(List::isEmpty);
+
+        cluster.runSeconds(20);
+        assertThat(cluster.countLeadersByNode().values()).containsExactlyInAnyOrder(13L, 13L, 14L);
+    }
+
     /** The simulation checks after every round that no voter loses its replica and no machine has two. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})

@@ -15,11 +15,24 @@ class LinkHealthTest {
         advanceMs(1_900);
         assertThat(health.isSilent()).isFalse();
 
+        receiveHeartbeatsForMs(30_000);
         health.onMessage();
         advanceMs(699);
         assertThat(health.isSilent()).isFalse();
         advanceMs(1);
         assertThat(health.isSilent()).isTrue();
+    }
+
+    @Test
+    void doesNotFailAgainOnASilenceThatProvedFalse() {
+        health.onMessage();
+        advanceMs(700);
+        health.onFailure();
+        advanceMs(300);
+        health.onMessage();
+
+        advanceMs(1_000);
+        assertThat(health.isSilent()).isFalse();
     }
 
     @Test
@@ -41,6 +54,13 @@ class LinkHealthTest {
             elapsedMs += STEP_MS;
         }
         return elapsedMs;
+    }
+
+    private void receiveHeartbeatsForMs(long durationMs) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
+            health.onMessage();
+            advanceMs(STEP_MS);
+        }
     }
 
     private void advanceMs(long elapsedMs) {

@@ -1,0 +1,62 @@
+package com.dellwyn.skyline.server.node;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.management.JMException;
+import javax.management.ObjectName;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reserves the optimizing compiler for the engine on a node with few cores. Optimizing the network libraries takes about
+ * a minute of CPU time, during which they run with slow profiling code and the engine's vector code waits its turn.
+ *
+ * <p>This shortens a cold start severalfold, but the rest of the node stays at the quick compiler's speed. So it is off
+ * on larger nodes. {@code -Dskyline.optimizeEngineOnly=true} turns it on where start-up matters more than throughput.
+ * See journal/overload-and-cold-start.md.
+ */
+final class CompilerDirectives {
+    private static final Logger LOG = LoggerFactory.getLogger(CompilerDirectives.class);
+    private static final String DIRECTIVES = """
+            [{match: ["com/dellwyn/skyline/engine/*.*", "jdk/incubator/vector/*.*", "jdk/internal/vm/vector/*.*"],
+              c2: {Exclude: false}},
+             {match: "*.*", c2: {Exclude: true}}]
+            """;
+
+    private CompilerDirectives() {}
+
+    static void applyIfFewCores(int nodesPerMachine, Path dataDirectory) {
+        String override = System.getProperty("skyline.optimizeEngineOnly");
+        if (override == null
+                ? hasFewCores(Runtime.getRuntime().availableProcessors(), nodesPerMachine)
+                : Boolean.parseBoolean(override)) {
+            try {
+                addDirectives(dataDirectory.resolve("compiler-directives.json"));
+                LOG.info("Only the engine is compiled with full optimization, for a faster start");
+            } catch (IOException | JMException e) {
+                LOG.warn("Cannot add the compiler directives, so the start is slower: {}", e.toString());
+            }
+        }
+    }
+
+    /** Nodes that share a machine also start together, and usually share it with their clients. */
+    private static boolean hasFewCores(int coreCount, int nodesPerMachine) {
+        return coreCount <= (nodesPerMachine == 1 ? 1 : 2 * nodesPerMachine);
+    }
+
+    private static void addDirectives(Path file) throws IOException, JMException {
+        try {
+            Files.writeString(file, DIRECTIVES);
+            ManagementFactory.getPlatformMBeanServer()
+                    .invoke(
+                            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                            "compilerDirectivesAdd",
+                            new Object[] {new String[] {'"' + file.toString() + '"'}},
+                            new String[] {String[].class.getName()});
+        } finally {
+            Files.deleteIfExists(file);
+        }
+    }
+}
