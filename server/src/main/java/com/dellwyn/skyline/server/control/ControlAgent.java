@@ -43,8 +43,11 @@ public final class ControlAgent implements AutoCloseable {
     private final long processId = ThreadLocalRandom.current().nextLong();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
-    private final Thread thread =
-            Thread.ofPlatform().name("control-agent").daemon().unstarted(this::runLoop);
+    private final Thread thread = Thread.ofPlatform()
+            .name("control-agent")
+            .daemon()
+            .priority(Thread.MAX_PRIORITY)
+            .unstarted(this::runLoop);
     private volatile boolean stopping;
     private NodeReport acceptedReport = NodeReport.getDefaultInstance();
     private long acceptedAtMs = ControlLeader.getMonotonicMs();

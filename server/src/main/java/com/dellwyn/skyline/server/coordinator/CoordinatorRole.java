@@ -37,8 +37,11 @@ public final class CoordinatorRole implements AutoCloseable {
     private final Set<AnswerStream> streams = ConcurrentHashMap.newKeySet();
 
     /** Apart from the engine pool, so that zones that are loading cannot delay heartbeats. */
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("coordinator-timer").daemon().factory());
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform()
+            .name("coordinator-timer")
+            .daemon()
+            .priority(Thread.MAX_PRIORITY)
+            .factory());
 
     private final Future<?> maintenance;
 

@@ -17,6 +17,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class LinkHealth {
     private static final long MIN_SILENCE_TIMEOUT_MS = 700;
+
+    /** A new link usually means zones that load on a cold node, so its timeout starts high. */
+    private static final long ASSUMED_DELAY_MS = 1_500;
+
     private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MIN_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long MAX_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -35,6 +39,10 @@ final class LinkHealth {
     private long stateNanos;
     private long silenceNanos;
     private long probationNanos;
+
+    LinkHealth() {
+        silenceTimeout.recordDelay(ASSUMED_DELAY_MS, 0);
+    }
 
     State getState() {
         return state;
@@ -57,6 +65,10 @@ final class LinkHealth {
     }
 
     void onFailure() {
+        if (state != State.FAILED && isSilent()) {
+            // Backs off even if the coordinator takes too long to answer again for the silence to count as a delay.
+            silenceTimeout.recordDelay(toMillis(silenceNanos), toMillis(clockNanos));
+        }
         if (state == State.INITIAL || state == State.HEALTHY) {
             probationNanos = stateNanos > MAX_PROBATION_NANOS
                     ? MIN_PROBATION_NANOS

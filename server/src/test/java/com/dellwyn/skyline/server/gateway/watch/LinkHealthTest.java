@@ -24,9 +24,10 @@ class LinkHealthTest {
     }
 
     @Test
-    void doesNotFailAgainOnASilenceThatProvedFalse() {
-        health.onMessage();
-        advanceMs(700);
+    void backsOffAfterASilence() {
+        receiveHeartbeatsForMs(30_000);
+        advanceMs(600);
+        assertThat(health.isSilent()).isTrue();
         health.onFailure();
         advanceMs(300);
         health.onMessage();
