@@ -36,3 +36,8 @@ face opposite the US has a query.
 The first 1,000 seeds passed at once, which proved little. One planted fault then survived: a negative `Ball.MARGIN`. The compiler
 had inlined the constant into the other classes, so the fault was never planted. Shrinking the cloud's radius by 5% instead is caught,
 as are a dropped sub-threshold rival, a skipped support check and an ignored handoff dependency.
+
+100,000 seeds then found a real bug, in seeds 131874 and 189900. An event compared a rival's true curve before and after, but the
+verdicts of the fixed tiles follow from the certificate's list. A rival that entered the list while its curve stayed undecided for a
+tile left the truck certain there, and the next pickup move got probability 1. Events now describe the list. An assertion that the
+recorded verdicts equal the certificate's catches the old code within 400 seeds.

@@ -7,6 +7,12 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
     static final int SEED_COUNT = 400;
 
+    /** In this seed a rival enters a certificate while its curve stays undecided for a fixed tile. */
+    @Test
+    void newRivalEndsACertainVerdict() {
+        assertThat(Simulation.runSeeds(189_900, 189_901).verifiedCount()).isPositive();
+    }
+
     @Test
     void everyPublishedCutIsExact() {
         Simulation.Coverage coverage = Simulation.runSeeds(0, SEED_COUNT);

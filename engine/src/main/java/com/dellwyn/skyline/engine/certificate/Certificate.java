@@ -279,7 +279,11 @@ public final class Certificate {
         data[trailer + INFLUENCE] = Math.max(getInfluence(), chord + Ball.MARGIN);
     }
 
-    void removeRival(int index) {
+    /** Removes the rival at {@code index} of the list, and leaves its coefficients in {@code removed}. */
+    void removeRival(int index, Curve removed) {
+        removed.a = data[HEADER_SIZE + index];
+        removed.b = data[HEADER_SIZE + capacity + index];
+        removed.margin = data[HEADER_SIZE + 2 * capacity + index];
         data[RIVAL_COUNT] = (float) --rivalCount;
         for (int column = HEADER_SIZE; column < trailer; column += capacity) {
             data[column + index] = data[column + rivalCount];

@@ -327,19 +327,24 @@ public final class CertifiedFleet {
         for (int link = firstEventLinks[slot]; link != 0; link = eventLinks.getInt(link - 1)) {
             int rivalSlot = eventLinks.getInt(link - 2);
             int listIndex = after.findRival(rivalSlot);
-            boolean dominated = recordEventSide(previousTrucks[rivalSlot], criteria);
             if (listIndex >= 0) {
-                after.removeRival(listIndex);
-                lostSectors |= dominated ? after.matchGuarded(curve) : 0;
+                after.removeRival(listIndex, curve);
+                lostSectors |= after.matchGuarded(curve);
             }
-            if (recordEventSide(trucks[rivalSlot], criteria)) {
+            events.addSide(listIndex >= 0 ? curve : null);
+            byte[] rival = trucks[rivalSlot];
+            boolean lists = false;
+            if (rival != null && Criteria.isNoWorse(TruckRecord.getCriteria(rival), criteria)) {
+                after.fitCurve(curve, Candidate.getBall(rival));
                 int guarded = after.matchGuarded(curve);
                 lostSectors &= ~guarded;
-                if (guarded != 0 || (listsAllRivals && after.needsRival(curve))) {
-                    isListed.set(rivalSlot);
-                    after.addRival(rivalSlot, curve.a, curve.b, curve.margin, curve.chord);
-                }
+                lists = guarded != 0 || (listsAllRivals && after.needsRival(curve));
             }
+            if (lists) {
+                isListed.set(rivalSlot);
+                after.addRival(rivalSlot, curve.a, curve.b, curve.margin, curve.chord);
+            }
+            events.addSide(lists ? curve : null);
         }
         firstEventLinks[slot] = 0;
         boolean isRebuilt = !after.isGuarded(lostSectors) || after.isOvergrown();
@@ -350,17 +355,6 @@ public final class CertifiedFleet {
             storeCertificate(slot);
         }
         listener.onRivalsChanged(slot, before, after, events, isRebuilt);
-    }
-
-    /** Returns whether {@code rival} is no worse than {@code criteria}, and if so leaves its curve in {@code curve}. */
-    private boolean recordEventSide(byte @Nullable [] rival, long criteria) {
-        if (rival == null || !Criteria.isNoWorse(TruckRecord.getCriteria(rival), criteria)) {
-            events.addAbsence();
-            return false;
-        }
-        after.fitCurve(curve, Candidate.getBall(rival));
-        events.addCurve(curve);
-        return true;
     }
 
     private void growColumns(int slot) {

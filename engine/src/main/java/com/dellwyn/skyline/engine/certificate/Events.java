@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.certificate;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The curves, before and after one batch, of the rivals of one truck that changed in it. Mutable and reused. */
 public final class Events {
@@ -13,14 +14,16 @@ public final class Events {
         size = 0;
     }
 
-    /** Adds one side of an event: first the side before, then the side after. */
-    void addCurve(Curve curve) {
-        addCoefficients(curve.a, curve.b, curve.margin);
-    }
-
-    /** Adds a side on which the rival is absent, or worse on a static criterion, and so harmless everywhere. */
-    void addAbsence() {
-        addCoefficients(0, 0, Float.NEGATIVE_INFINITY);
+    /**
+     * Adds one side of an event: first the side before, then the side after. {@code listed} is null if the certificate
+     * does not list the rival on that side. Verdicts follow from the list, so such a rival counts as harmless everywhere.
+     */
+    void addSide(@Nullable Curve listed) {
+        if (listed == null) {
+            addCoefficients(0, 0, Float.NEGATIVE_INFINITY);
+        } else {
+            addCoefficients(listed.a, listed.b, listed.margin);
+        }
     }
 
     /** Returns the tiles of {@code block} but those in which each rival stays a witness or stays harmless. */

@@ -41,6 +41,10 @@ final class VerdictMap {
     /** By slot, the x, y and z of the truck's centre, and its reach. */
     private float[] reaches = {};
 
+    // The result of classifyTruck.
+    private long undecidedTiles;
+    private long certainTiles;
+
     VerdictMap(Tile zone, CertifiedFleet fleet) {
         this.zone = zone;
         this.fleet = fleet;
@@ -71,20 +75,29 @@ final class VerdictMap {
         if (2 * slot >= tileSets.length) {
             growColumns(fleet.getSlotLimit());
         }
-        long undecided = 0;
-        long certain = 0;
-        if (certificate != null && !certificate.isClosed()) {
-            for (int block = 0; block < FixedTiles.BLOCK_COUNT; block++) {
-                int reached = certificate.projectTiles(tiles.balls, block * FLOAT_COUNT);
-                int verdicts = reached == 0 || isLocal(certificate) ? 0 : certificate.classifyTiles(reached);
-                int certainLanes = reached & ~verdicts & verdicts >>> WIDTH;
-                certain |= (certainLanes & BLOCK_MASK) << (block * WIDTH);
-                undecided |= (reached & ~verdicts & ~certainLanes & BLOCK_MASK) << (block * WIDTH);
-            }
+        classifyTruck(certificate);
+        if (certificate != null) {
             certificate.writeReach(reaches, 4 * slot);
         }
-        replaceTiles(slot, 0, undecided);
-        replaceTiles(slot, 1, certain);
+        replaceTiles(slot, 0, undecidedTiles);
+        replaceTiles(slot, 1, certainTiles);
+    }
+
+    private void classifyTruck(@Nullable Certificate certificate) {
+        undecidedTiles = 0;
+        certainTiles = 0;
+        for (int block = 0; block < FixedTiles.BLOCK_COUNT && certificate != null && !certificate.isClosed(); block++) {
+            int reached = certificate.projectTiles(tiles.balls, block * FLOAT_COUNT);
+            int verdicts = reached == 0 || isLocal(certificate) ? 0 : certificate.classifyTiles(reached);
+            int certainLanes = reached & ~verdicts & verdicts >>> WIDTH;
+            certainTiles |= (certainLanes & BLOCK_MASK) << (block * WIDTH);
+            undecidedTiles |= (reached & ~verdicts & ~certainLanes & BLOCK_MASK) << (block * WIDTH);
+        }
+    }
+
+    private boolean isRecordCurrent(int slot, Certificate certificate) {
+        classifyTruck(certificate);
+        return tileSets[2 * slot] == undecidedTiles && tileSets[2 * slot + 1] == certainTiles;
     }
 
     /** Records a truck whose bounds are unchanged, if {@code events} took a curve into or out of a tile. */
@@ -99,6 +112,7 @@ final class VerdictMap {
                 return;
             }
         }
+        assert isRecordCurrent(slot, certificate) : "the verdicts of slot " + slot + " differ from its certificate";
     }
 
     int findTile(Direction pickup) {
