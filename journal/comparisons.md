@@ -8,13 +8,13 @@ measured again.
 
 | decision | options and numbers | choice |
 | --- | --- | --- |
-| Sharing | Per-query forwarding: 9.8 / 61 cores and 101 / 901 changes per update (extrapolated from 16 queries). Zones: 0.89 / 1.07 cores and 2.3 / 7.5. | Zones |
-| Events | Rebuild at each tick: 57 / 71 cores. Events: 0.89 / 1.07. At scale 1.0, anticorrelated zones take 714 against 9.9. | Events. `Zone.disableEvents` exists only for this measurement. |
-| Feedback | Without: 3.05 / 11.2 changes per update and 1.13 / 1.61 cores. With: 2.29 / 7.48 and 0.89 / 1.07. | Feedback |
+| Sharing | Per-query forwarding: 9.8 / 61 cores and 101 / 901 changes per update (extrapolated from 16 queries). Zones: 0.88 / 1.07 cores and 2.3 / 7.5. | Zones |
+| Events | Rebuild at each tick: 57 / 71 cores. Events: 0.88 / 1.07. At scale 1.0, anticorrelated zones take 714 against 9.9. | Events. `Zone.disableEvents` exists only for this measurement. |
+| Feedback | Without: 3.05 / 11.2 changes per update and 1.13 / 1.61 cores. With: 2.29 / 7.48 and 0.88 / 1.07. | Feedback |
 | Reserve depth | 1: 200 / 357 refetches in 5 s. 2: none in those runs, but 2 or 3 at scale 1.0, each of one tick. 3: none at scale 0.1, for 2 to 5% more shipping and 3 to 10% more candidates. | 2. Depth 3 is the cheap remedy if one-tick holds ever matter. |
 | Zones | 6, 25 and 50 zones ship 1.4 / 2.7, 2.3 / 7.5 and 3.3 / 13.3 changes per update. | As few as one thread each can serve |
-| Ticks | 25 and 50 ms: 0.89 / 1.07 cores. 100 and 100 ms: 0.63 / 1.08, which is within the noise, for up to 125 ms more delay. | 25 and 50 ms |
-| Scans | One lane: 1.93 / 2.11 cores. 512 bits: 0.89 / 1.07. | Vector API |
+| Ticks | 25 and 50 ms: 0.88 / 1.07 cores. 100 and 100 ms: 0.63 / 1.08, which is within the noise, for up to 125 ms more delay. | 25 and 50 ms |
+| Scans | One lane: 1.93 / 2.11 cores. 512 bits: 0.88 / 1.07. | Vector API |
 
 ## Targets
 
