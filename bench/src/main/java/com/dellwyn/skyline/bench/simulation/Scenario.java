@@ -40,6 +40,14 @@ final class Scenario {
         isAnticorrelated = random.nextBoolean();
     }
 
+    /** Returns whether clouds rarely overlap, so that even a large fleet has short lists of rivals. */
+    boolean isSparse() {
+        return extentDegrees >= 1
+                && cloudDegrees <= 0.002 * extentDegrees
+                && latticeDegrees == 1e-7
+                && valueCount >= 100;
+    }
+
     Truck drawTruck(String truckId) {
         int price = random.nextInt(valueCount);
         int rating = random.nextInt(valueCount);

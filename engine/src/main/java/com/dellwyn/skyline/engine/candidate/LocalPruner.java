@@ -55,11 +55,12 @@ final class LocalPruner implements CertifiedFleet.Listener {
 
     /** Brings the streams up to date with the trucks. */
     void recertify() {
-        fleet.recertify(this, false);
+        fleet.recertify(List.of(this), false);
+        fleet.endBatch();
         for (sweepCredit = Math.min(sweepCredit, fleet.getSlotLimit()); sweepCredit >= 1; sweepCredit--) {
             sweepSlot = (sweepSlot + 1) % fleet.getSlotLimit();
             if (reachesSeveralZones.get(sweepSlot)) {
-                fleet.replaceCertificate(sweepSlot, this);
+                fleet.tightenCertificate(sweepSlot, this);
             }
         }
     }

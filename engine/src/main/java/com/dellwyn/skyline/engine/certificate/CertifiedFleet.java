@@ -1,21 +1,19 @@
 package com.dellwyn.skyline.engine.certificate;
 
-import com.dellwyn.skyline.engine.geometry.Ball;
-import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.model.Candidate;
-import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Objects;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Trucks by slot, each with a {@link Certificate} that is kept valid as trucks change. Partitions and zones both use it.
  *
- * <p>A batch is any number of {@link #put} calls and then {@link #recertify}. A changed truck fires an event at each
+ * <p>A batch is any number of {@link #put} calls, {@link #recertify} and {@link #endBatch}. A changed truck fires an event at each
  * certificate that lists it or must now list it. Most events only replace one curve; a certificate is built again only
  * if its own truck changed or a sector lost its witness. A closed truck need not be listed, since its witnesses are, so
  * it looks for the certificates that must list it only when it opens.
@@ -34,40 +32,29 @@ public final class CertifiedFleet {
 
         /** Only rivals of the truck in {@code slot} changed. Its bounds are the same unless {@code isRebuilt}. */
         void onRivalsChanged(int slot, Certificate before, Certificate after, Events events, boolean isRebuilt);
-
-        /** Called last, while the previous trucks are still known. */
-        default void onBatchComplete() {}
     }
 
+    /** Each worker takes at least this many trucks, so a zone that keeps up uses one thread and its cache. */
+    private static final int MIN_CHANGES_PER_WORKER = 8 * PREFETCH_COUNT;
+
+    private static final int MIN_AFFECTED_PER_WORKER = 48 * PREFETCH_COUNT;
+
+    final BitSet isChanged = new BitSet();
     private final Scope scope;
     private final Parallelism parallelism;
-    private final boolean listsAllRivals;
-    private final Frontier frontier = new Frontier();
-    private final CertificateBuilder builder;
-    private final Certificate before = new Certificate();
-    private final Certificate after = new Certificate();
-    private final Curve curve = new Curve();
-    private final Events events = new Events();
+    private final List<Recertifier> workers = new ArrayList<>();
+    private final EventQueue queue = new EventQueue();
     private final IntArrayList changedSlots = new IntArrayList();
-    private final BitSet isChanged = new BitSet();
     private final IntArrayList unindexedSlots = new IntArrayList();
     private final BitSet isUnindexed = new BitSet();
-    private final IntArrayList hits = new IntArrayList();
-    private final IntArrayList affectedClosedSlots = new IntArrayList();
-    private final IntArrayList affectedOpenSlots = new IntArrayList();
-
-    /** The trucks that some certificate may list, and those among the changed that one may have listed before the batch. */
-    private final BitSet isListed = new BitSet();
-
-    private final BitSet wasListed = new BitSet();
-
-    /** Linked lists of fired events, as pairs of the rival's slot and the next link. A link is an end offset, or 0. */
-    private final IntArrayList eventLinks = new IntArrayList();
 
     private byte[] @Nullable [] trucks = new byte[0][];
     private byte[] @Nullable [] previousTrucks = new byte[0][];
-    private float[][] certificates = new float[0][];
-    private int[] firstEventLinks = new int[0];
+    float[][] certificates = new float[0][];
+
+    /** By slot, whether some certificate may list the truck. */
+    private boolean[] isListed = {};
+
     private TruckIndex index = new TruckIndex(trucks, 0, null);
     private int truckCount;
 
@@ -77,8 +64,7 @@ public final class CertifiedFleet {
     public CertifiedFleet(Scope scope, Parallelism parallelism) {
         this.scope = scope;
         this.parallelism = parallelism;
-        listsAllRivals = scope instanceof Scope.Inside;
-        builder = new CertificateBuilder(scope);
+        workers.add(new Recertifier(this, scope));
     }
 
     public int getTruckCount() {
@@ -112,7 +98,7 @@ public final class CertifiedFleet {
         prefetchCertificateEnds(slots, position, 6);
     }
 
-    private void prefetchCertificateEnds(IntArrayList slots, int position, int lineCount) {
+    void prefetchCertificateEnds(IntArrayList slots, int position, int lineCount) {
         if (position % PREFETCH_COUNT == 0) {
             int[] elements = slots.elements();
             int end = Math.min(slots.size(), position + PREFETCH_COUNT);
@@ -176,57 +162,64 @@ public final class CertifiedFleet {
         return index;
     }
 
-    /** Ends the batch: makes every certificate valid again, and reports those that changed or, with {@code rebuildsAll}, all. */
-    public void recertify(Listener listener, boolean rebuildsAll) {
+    /**
+     * Makes every certificate valid again, and reports those that changed or, with {@code rebuildsAll}, all. A large batch
+     * is shared among the {@code listeners}, which may be called concurrently, each by one thread at a time.
+     */
+    public void recertify(List<? extends Listener> listeners, boolean rebuildsAll) {
         TruckIndex current = getIndex();
+        Recertifier worker = workers.getFirst();
+        Listener listener = listeners.getFirst();
         // Events cost several times a build each, so a large batch is cheaper from scratch.
         if (rebuildsAll || 3 * changedSlots.size() > truckCount + 64) {
-            changedSlots.forEach(slot -> {
-                if (trucks[slot] == null) {
-                    replaceCertificate(slot, listener);
-                }
-            });
-            BulkBuilder.buildAll(scope, current, trucks, parallelism, (data, slot) -> {
-                Certificate previous = copyCertificate(slot);
-                after.load(data);
-                storeNewCertificate(slot);
-                listener.onReplaced(slot, previous, after);
-            });
-        } else {
-            replaceChangedCertificates(listener);
-            // Closed trucks go first: one that opens must reach the others before they are evaluated.
-            applyAllEvents(affectedClosedSlots, listener);
-            applyAllEvents(affectedOpenSlots, listener);
+            changedSlots
+                    .intStream()
+                    .filter(slot -> trucks[slot] == null)
+                    .forEach(slot -> worker.replaceCertificate(slot, listener));
+            BulkBuilder.buildAll(
+                    scope,
+                    current,
+                    trucks,
+                    parallelism,
+                    (data, slot) -> worker.installCertificate(slot, data, listener));
+            worker.flush(current, queue);
+            return;
         }
-        listener.onBatchComplete();
+        applyChanges(listeners);
+        // Closed trucks go first: one that opens must reach the others before they are evaluated.
+        for (int position = 0; position < queue.closedSlots.size(); position++) {
+            int slot = queue.closedSlots.getInt(position);
+            if (worker.applyEvents(slot, queue, listener)) {
+                markChanged(slot);
+                worker.fireEvents(slot, null, trucks[slot]);
+            }
+            worker.flush(current, queue);
+        }
+        shareWork(queue.openSlots.size(), MIN_AFFECTED_PER_WORKER, listeners, (sharer, share, position) -> {
+            prefetchCertificates(queue.openSlots, position);
+            sharer.applyEvents(queue.openSlots.getInt(position), queue, share);
+        });
+        queue.clear();
+    }
+
+    /** Forgets the previous trucks, after {@link #recertify}. */
+    public void endBatch() {
         for (int position = 0; position < changedSlots.size(); position++) {
             previousTrucks[changedSlots.getInt(position)] = null;
         }
         isChanged.clear();
         changedSlots.clear();
-
-        eventLinks.clear();
     }
 
-    /** Builds the certificate of {@code slot} again, which tightens its bounds. Also valid between batches. */
-    public void replaceCertificate(int slot, Listener listener) {
-        Certificate previous = copyCertificate(slot);
-        byte[] truck = trucks[slot];
-        if (truck == null) {
-            certificates[slot] = Certificate.ABSENT;
-        } else {
-            builder.build(index, slot, truck, previous, isChanged.get(slot), certificates[slot], after);
-            storeNewCertificate(slot);
-        }
-        listener.onReplaced(slot, previous, truck == null ? null : after);
+    /** Between batches, builds the certificate of {@code slot} again, which tightens its bounds. */
+    public void tightenCertificate(int slot, Listener listener) {
+        workers.getFirst().replaceCertificate(slot, listener);
+        workers.getFirst().flush(index, queue);
     }
 
-    private @Nullable Certificate copyCertificate(int slot) {
-        if (certificates[slot] == Certificate.ABSENT) {
-            return null;
-        }
-        before.loadCopy(certificates[slot]);
-        return before;
+    /** Workers may call this concurrently. */
+    void markListed(int slot) {
+        isListed[slot] = true;
     }
 
     private void markChanged(int slot) {
@@ -237,124 +230,37 @@ public final class CertifiedFleet {
         }
     }
 
-    private void replaceChangedCertificates(Listener listener) {
+    private void applyChanges(List<? extends Listener> listeners) {
         index.sortByLocality(changedSlots);
-        for (int position = 0; position < changedSlots.size(); position++) {
-            wasListed.set(position, isListed.get(changedSlots.getInt(position)));
-            isListed.clear(changedSlots.getInt(position));
+        boolean[] wasListed = new boolean[changedSlots.size()];
+        for (int position = 0; position < wasListed.length; position++) {
+            wasListed[position] = isListed[changedSlots.getInt(position)];
+            isListed[changedSlots.getInt(position)] = false;
         }
-        for (int position = 0; position < changedSlots.size(); position++) {
+        shareWork(wasListed.length, MIN_CHANGES_PER_WORKER, listeners, (worker, listener, position) -> {
             prefetchCertificates(changedSlots, position);
             prefetchTrucks(changedSlots, position);
-            int slot = changedSlots.getInt(position);
-            replaceCertificate(slot, listener);
-            boolean mayEnter = listsAllRivals && trucks[slot] != null && !after.isClosed();
-            fireEvents(slot, wasListed.get(position) ? previousTrucks[slot] : null, mayEnter ? trucks[slot] : null);
-        }
+            worker.applyChange(changedSlots.getInt(position), wasListed[position], listener);
+        });
     }
 
-    private void applyAllEvents(IntArrayList slots, Listener listener) {
-        for (int position = 0; position < slots.size(); position++) {
-            prefetchCertificates(slots, position);
-            int slot = slots.getInt(position);
-            applyEvents(slot, listener);
-            if (listsAllRivals && before.isClosed() && !after.isClosed()) {
-                markChanged(slot);
-                fireEvents(slot, null, trucks[slot]);
+    private interface Step {
+        void run(Recertifier worker, Listener listener, int position);
+    }
+
+    /** Runs {@code step} for each position below {@code size}, in one contiguous range per worker. */
+    private void shareWork(int size, int minShare, List<? extends Listener> listeners, Step step) {
+        int workerCount = Math.clamp(size / minShare, 1, listeners.size());
+        int share = Math.ceilDiv(size, workerCount * PREFETCH_COUNT) * PREFETCH_COUNT;
+        while (workers.size() < workerCount) {
+            workers.add(new Recertifier(this, scope));
+        }
+        parallelism.runAll(workerCount, task -> {
+            for (int position = task * share; position < Math.min(size, (task + 1) * share); position++) {
+                step.run(workers.get(task), listeners.get(task), position);
             }
-        }
-        slots.clear();
-    }
-
-    private void storeNewCertificate(int slot) {
-        after.forEachRival(isListed::set);
-        storeCertificate(slot);
-    }
-
-    private void storeCertificate(int slot) {
-        if (certificates[slot] != after.getData()) {
-            certificates[slot] = after.getData();
-        }
-        index.setInfluence(slot, after.getInfluence());
-    }
-
-    /** Fires at the certificates that list {@code previous}, and those that need {@code rival}. Null skips either. */
-    private void fireEvents(int rivalSlot, byte @Nullable [] previous, byte @Nullable [] rival) {
-        byte[] first = previous != null ? previous : rival;
-        if (first == null) {
-            return;
-        }
-        byte[] last = rival != null ? rival : first;
-        Ball firstBall = Candidate.getBall(first);
-        Ball lastBall = Candidate.getBall(last);
-        float radius = Math.max(lastBall.radius(), firstBall.radius() + lastBall.computeChord(firstBall));
-        long criteria = Criteria.selectBest(TruckRecord.getCriteria(first), TruckRecord.getCriteria(last));
-        hits.clear();
-        index.collectInfluenced(frontier, criteria, lastBall.withRadius(radius + Ball.MARGIN), hits);
-        for (int position = 0; position < hits.size(); position++) {
-            // The test needs only the header, and the slots and bounds at the end.
-            prefetchCertificateEnds(hits, position, 3);
-            int slot = hits.getInt(position);
-            if (!isChanged.get(slot) && isAffected(slot, rivalSlot, previous != null, rival != null, lastBall)) {
-                if (firstEventLinks[slot] == 0) {
-                    (after.isClosed() ? affectedClosedSlots : affectedOpenSlots).add(slot);
-                }
-                eventLinks.add(rivalSlot);
-                eventLinks.add(firstEventLinks[slot]);
-                firstEventLinks[slot] = eventLinks.size();
-            }
-        }
-    }
-
-    private boolean isAffected(int slot, int rivalSlot, boolean mayLeave, boolean mayEnter, Ball rivalBall) {
-        after.load(certificates[slot]);
-        if (after.findRival(rivalSlot) >= 0) {
-            return mayLeave;
-        }
-        if (!mayEnter || after.isClosed()) {
-            return false;
-        }
-        after.fitCurve(curve, rivalBall);
-        return after.needsRival(curve);
-    }
-
-    private void applyEvents(int slot, Listener listener) {
-        before.loadCopy(certificates[slot]);
-        after.load(certificates[slot]);
-        long criteria = after.getCriteria();
-        events.clear();
-        int lostSectors = 0;
-        for (int link = firstEventLinks[slot]; link != 0; link = eventLinks.getInt(link - 1)) {
-            int rivalSlot = eventLinks.getInt(link - 2);
-            int listIndex = after.findRival(rivalSlot);
-            if (listIndex >= 0) {
-                after.removeRival(listIndex, curve);
-                lostSectors |= after.matchGuarded(curve);
-            }
-            events.addSide(listIndex >= 0 ? curve : null);
-            byte[] rival = trucks[rivalSlot];
-            boolean lists = false;
-            if (rival != null && Criteria.isNoWorse(TruckRecord.getCriteria(rival), criteria)) {
-                after.fitCurve(curve, Candidate.getBall(rival));
-                int guarded = after.matchGuarded(curve);
-                lostSectors &= ~guarded;
-                lists = guarded != 0 || (listsAllRivals && after.needsRival(curve));
-            }
-            if (lists) {
-                isListed.set(rivalSlot);
-                after.addRival(rivalSlot, curve.a, curve.b, curve.margin, curve.chord);
-            }
-            events.addSide(lists ? curve : null);
-        }
-        firstEventLinks[slot] = 0;
-        boolean isRebuilt = !after.isGuarded(lostSectors) || after.isOvergrown();
-        if (isRebuilt) {
-            builder.build(index, slot, Objects.requireNonNull(trucks[slot]), before, false, certificates[slot], after);
-            storeNewCertificate(slot);
-        } else if (after.getData() != certificates[slot] || after.getInfluence() > before.getInfluence()) {
-            storeCertificate(slot);
-        }
-        listener.onRivalsChanged(slot, before, after, events, isRebuilt);
+        });
+        workers.forEach(worker -> worker.flush(index, queue));
     }
 
     private void growColumns(int slot) {
@@ -365,7 +271,7 @@ public final class CertifiedFleet {
         int length = slot + slot / 4 + 16;
         trucks = Arrays.copyOf(trucks, length);
         previousTrucks = Arrays.copyOf(previousTrucks, length);
-        firstEventLinks = Arrays.copyOf(firstEventLinks, length);
+        isListed = Arrays.copyOf(isListed, length);
         certificates = Arrays.copyOf(certificates, length);
         Arrays.fill(certificates, oldLength, length, Certificate.ABSENT);
     }

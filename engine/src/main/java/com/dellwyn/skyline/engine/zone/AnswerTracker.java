@@ -7,13 +7,11 @@ import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.Verdict;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the queries of a zone, and turns changes of certificates into changes of answers. It descends the tile tree only
+ * Turns changes of certificates into changes of answers. It descends the tile tree only
  * where the two certificates of a truck may disagree, which is along the curves that moved.
  */
 final class AnswerTracker {
@@ -22,9 +20,8 @@ final class AnswerTracker {
 
     private final CertifiedFleet fleet;
     private final Evaluator evaluator;
-    private final List<Query> queries = new ArrayList<>();
-    private final ChangeLog changes = new ChangeLog();
-    private @Nullable TileTree tiles;
+    private final QuerySet queries;
+    private final ChangeLog changes;
 
     // The comparison in progress.
     private int slot;
@@ -33,28 +30,11 @@ final class AnswerTracker {
     private @Nullable Events events;
     private boolean isTruckChanged;
 
-    AnswerTracker(CertifiedFleet fleet, Evaluator evaluator) {
+    AnswerTracker(CertifiedFleet fleet, QuerySet queries, ChangeLog changes) {
         this.fleet = fleet;
-        this.evaluator = evaluator;
-    }
-
-    int getQueryCount() {
-        return queries.size();
-    }
-
-    void addQuery(Query query) {
-        query.listIndex = queries.size();
-        queries.add(query);
-        tiles = null;
-    }
-
-    void removeQuery(Query query) {
-        Query last = queries.removeLast();
-        if (last != query) {
-            last.listIndex = query.listIndex;
-            queries.set(last.listIndex, last);
-        }
-        tiles = null;
+        this.queries = queries;
+        this.changes = changes;
+        evaluator = new Evaluator(fleet);
     }
 
     /** Records how the answers differ between two certificates of a truck. With {@code newEvents} it is unchanged. */
@@ -62,26 +42,13 @@ final class AnswerTracker {
             int newSlot, @Nullable Certificate newBefore, @Nullable Certificate newAfter, @Nullable Events newEvents) {
         before = newBefore == null || newBefore.isClosed() ? null : newBefore;
         after = newAfter == null || newAfter.isClosed() ? null : newAfter;
-        if (queries.isEmpty() || (before == null && after == null)) {
+        if (queries.getQueryCount() == 0 || (before == null && after == null)) {
             return;
         }
         slot = newSlot;
         events = newEvents;
         isTruckChanged = events == null && fleet.getTruck(slot) != fleet.getPreviousTruck(slot);
-        if (tiles == null) {
-            tiles = new TileTree(queries);
-        }
-        compareBlock(tiles, 0);
-    }
-
-    /** Sends the recorded changes. The fleet must still know its previous trucks. */
-    void sendChanges() {
-        if (tiles != null) {
-            for (int position = 0; position < changes.distinctSlots.size(); position++) {
-                fleet.prefetchTrucks(changes.distinctSlots, position);
-            }
-            changes.sendChanges(tiles.queries, evaluator);
-        }
+        compareBlock(queries.getTree(), 0);
     }
 
     private void compareBlock(TileTree tree, int block) {

@@ -1,12 +1,13 @@
 package com.dellwyn.skyline.engine.zone;
 
+import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /** Collects the changed entries of one cut, which arise truck by truck, and sends them query by query. */
 final class ChangeLog {
-    private static final int INITIAL_CAPACITY = 1 << 12;
-    private static final int RETAINED_CAPACITY = 1 << 17;
+    private static final int INITIAL_CAPACITY = 1 << 6;
+    private static final int RETAINED_CAPACITY = 1 << 15;
 
     private int[] queryIndices = new int[INITIAL_CAPACITY];
     private int[] slots = new int[INITIAL_CAPACITY];
@@ -15,7 +16,7 @@ final class ChangeLog {
     private int size;
 
     /** The slots that have a change, in which neighbours differ. */
-    final IntArrayList distinctSlots = new IntArrayList();
+    private final IntArrayList distinctSlots = new IntArrayList();
 
     void addChange(int queryIndex, int slot, double value) {
         if (size == slots.length) {
@@ -29,7 +30,18 @@ final class ChangeLog {
         values[size++] = value;
     }
 
-    void sendChanges(Query[] queries, Evaluator evaluator) {
+    void moveTo(ChangeLog target) {
+        for (int change = 0; change < size; change++) {
+            target.addChange(queryIndices[change], slots[change], values[change]);
+        }
+        clear();
+    }
+
+    /** The fleet must still know its previous trucks. */
+    void sendChanges(CertifiedFleet fleet, Query[] queries, Evaluator evaluator) {
+        for (int position = 0; position < distinctSlots.size(); position++) {
+            fleet.prefetchTrucks(distinctSlots, position);
+        }
         int[] ends = new int[queries.length + 1];
         for (int change = 0; change < size; change++) {
             ends[queryIndices[change] + 1]++;
@@ -49,6 +61,10 @@ final class ChangeLog {
                 sink.onChangesComplete();
             }
         }
+        clear();
+    }
+
+    private void clear() {
         size = 0;
         distinctSlots.clear();
         if (slots.length > RETAINED_CAPACITY) {

@@ -13,6 +13,7 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,18 +42,17 @@ final class VerdictMap {
     /** By slot, the x, y and z of the truck's centre, and its reach. */
     private float[] reaches = {};
 
-    // The result of classifyTruck.
-    private long undecidedTiles;
-    private long certainTiles;
-
     VerdictMap(Tile zone, CertifiedFleet fleet) {
         this.zone = zone;
         this.fleet = fleet;
         tiles = new FixedTiles(zone, List.of());
     }
 
-    /** Chooses new tiles if the fleet's size has changed much. Returns whether every truck must be recorded again. */
-    boolean replanTiles() {
+    /** Starts a batch. Returns whether the fleet's size called for new tiles, so that every truck must be classified again. */
+    boolean startBatch() {
+        if (2 * fleet.getSlotLimit() > tileSets.length) {
+            growColumns(fleet.getSlotLimit());
+        }
         int truckCount = fleet.getTruckCount();
         if (truckCount <= 2 * plannedTruckCount && 8 * truckCount >= plannedTruckCount) {
             return false;
@@ -70,49 +70,53 @@ final class VerdictMap {
         return true;
     }
 
-    /** Records the truck in {@code slot}, which is absent if {@code certificate} is null. */
-    void recordTruck(int slot, @Nullable Certificate certificate) {
-        if (2 * slot >= tileSets.length) {
-            growColumns(fleet.getSlotLimit());
-        }
-        classifyTruck(certificate);
-        if (certificate != null) {
+    /**
+     * Appends to {@code records} the slot, the undecided tiles and the certain tiles of a truck, which is absent if
+     * {@code certificate} is null. Calls for different slots may be concurrent.
+     */
+    void classifyTruck(int slot, @Nullable Certificate certificate, LongArrayList records) {
+        long undecided = 0;
+        long certain = 0;
+        if (certificate != null && !certificate.isClosed()) {
+            for (int block = 0; block < FixedTiles.BLOCK_COUNT; block++) {
+                int reached = certificate.projectTiles(tiles.balls, block * FLOAT_COUNT);
+                int verdicts = reached == 0 || isLocal(certificate) ? 0 : certificate.classifyTiles(reached);
+                int certainLanes = reached & ~verdicts & verdicts >>> WIDTH;
+                certain |= (certainLanes & BLOCK_MASK) << (block * WIDTH);
+                undecided |= (reached & ~verdicts & ~certainLanes & BLOCK_MASK) << (block * WIDTH);
+            }
             certificate.writeReach(reaches, 4 * slot);
         }
-        replaceTiles(slot, 0, undecidedTiles);
-        replaceTiles(slot, 1, certainTiles);
+        records.add(slot);
+        records.add(undecided);
+        records.add(certain);
     }
 
-    private void classifyTruck(@Nullable Certificate certificate) {
-        undecidedTiles = 0;
-        certainTiles = 0;
-        for (int block = 0; block < FixedTiles.BLOCK_COUNT && certificate != null && !certificate.isClosed(); block++) {
-            int reached = certificate.projectTiles(tiles.balls, block * FLOAT_COUNT);
-            int verdicts = reached == 0 || isLocal(certificate) ? 0 : certificate.classifyTiles(reached);
-            int certainLanes = reached & ~verdicts & verdicts >>> WIDTH;
-            certainTiles |= (certainLanes & BLOCK_MASK) << (block * WIDTH);
-            undecidedTiles |= (reached & ~verdicts & ~certainLanes & BLOCK_MASK) << (block * WIDTH);
+    void applyRecords(LongArrayList records) {
+        for (int position = 0; position < records.size(); position += 3) {
+            replaceTiles((int) records.getLong(position), 0, records.getLong(position + 1));
+            replaceTiles((int) records.getLong(position), 1, records.getLong(position + 2));
         }
     }
 
-    private boolean isRecordCurrent(int slot, Certificate certificate) {
-        classifyTruck(certificate);
-        return tileSets[2 * slot] == undecidedTiles && tileSets[2 * slot + 1] == certainTiles;
-    }
-
-    /** Records a truck whose bounds are unchanged, if {@code events} took a curve into or out of a tile. */
-    void recordEvents(int slot, Certificate certificate, Events events) {
-        if (certificate.isClosed() || isLocal(certificate)) {
-            return;
-        }
-        for (int block = 0; block < FixedTiles.BLOCK_COUNT; block++) {
+    /** Returns whether {@code events}, which left a truck's bounds as they were, took a curve into or out of a tile. */
+    boolean isOutdated(int slot, Certificate certificate, Events events) {
+        for (int block = 0;
+                block < FixedTiles.BLOCK_COUNT && !certificate.isClosed() && !isLocal(certificate);
+                block++) {
             int reached = certificate.projectTiles(tiles.balls, block * FLOAT_COUNT);
             if (reached != 0 && (certificate.matchReclassifiedTiles(events) & reached) != 0) {
-                recordTruck(slot, certificate);
-                return;
+                return true;
             }
         }
-        assert isRecordCurrent(slot, certificate) : "the verdicts of slot " + slot + " differ from its certificate";
+        assert isCurrent(slot, certificate) : "the verdicts of slot " + slot + " differ from its certificate";
+        return false;
+    }
+
+    private boolean isCurrent(int slot, Certificate certificate) {
+        LongArrayList record = new LongArrayList();
+        classifyTruck(slot, certificate, record);
+        return tileSets[2 * slot] == record.getLong(1) && tileSets[2 * slot + 1] == record.getLong(2);
     }
 
     int findTile(Direction pickup) {

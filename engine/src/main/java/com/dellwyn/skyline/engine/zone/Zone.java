@@ -1,8 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
-import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
-import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.Scope;
 import com.dellwyn.skyline.engine.geometry.Area;
@@ -13,6 +11,8 @@ import com.dellwyn.skyline.engine.stream.Filter;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +29,7 @@ public final class Zone {
     /** After this many blocked rounds in a row, the zone retracts all filters and offers none for a while. */
     private static final int MAX_BLOCKED_ROUND_COUNT = 6;
 
+    private static final int MAX_WORKER_COUNT = 8;
     private static final int SUSPENDED_CUT_COUNT = 100;
     private static final int BASE_OFFERS_PER_CUT = 4_000;
 
@@ -49,11 +50,13 @@ public final class Zone {
     private final SupportFinder finder;
     private final FilterTable filters;
     private final PartitionMirror[] mirrors;
-    private final AnswerTracker tracker;
+    private final QuerySet queries = new QuerySet();
+    private final ChangeLog changes = new ChangeLog();
+    private final Evaluator evaluator;
     private final VerdictMap verdictMap;
     private final PickupScanner scanner;
 
-    private final CertifiedFleet.Listener listener = new CertificateListener();
+    private final List<BatchObserver> observers;
     private final IntLinkedOpenHashSet prunedSlots = new IntLinkedOpenHashSet();
 
     private boolean isConsistent;
@@ -83,9 +86,11 @@ public final class Zone {
                 origin -> getMirror(origin).feedback.addEmpty((int) origin));
         store = new CandidateStore(fleet, filters::onTruckChanged);
         Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters));
-        Evaluator evaluator = new Evaluator(fleet);
-        tracker = new AnswerTracker(fleet, evaluator);
+        evaluator = new Evaluator(fleet);
         verdictMap = new VerdictMap(tile, fleet);
+        observers = Stream.generate(() -> new BatchObserver(fleet, queries, verdictMap))
+                .limit(MAX_WORKER_COUNT)
+                .toList();
         scanner = new PickupScanner(fleet, verdictMap, evaluator);
     }
 
@@ -113,7 +118,7 @@ public final class Zone {
         isConsistent = filters.checkSupport();
         if (isConsistent) {
             blockedRoundCount = 0;
-            fleet.recertify(listener, verdictMap.replanTiles() || !usesEvents);
+            updateAnswers();
             store.freeRemovedSlots();
             offerFilters();
         } else {
@@ -153,7 +158,7 @@ public final class Zone {
     public Query openQuery(QueryParameters parameters, AnswerSink sink) {
         requireConsistent();
         Query query = new Query(parameters, sink);
-        tracker.addQuery(query);
+        queries.addQuery(query);
         scanner.sendDifference(null, parameters, sink);
         return query;
     }
@@ -162,13 +167,13 @@ public final class Zone {
     public void moveQuery(Query query, QueryParameters parameters) {
         requireConsistent();
         scanner.sendDifference(query.parameters, parameters, query.sink);
-        tracker.removeQuery(query);
+        queries.removeQuery(query);
         query.setParameters(parameters);
-        tracker.addQuery(query);
+        queries.addQuery(query);
     }
 
     public void closeQuery(Query query) {
-        tracker.removeQuery(query);
+        queries.removeQuery(query);
     }
 
     /** Evaluates any candidate against the other trucks, under the conditions of {@link #openQuery}. */
@@ -178,7 +183,7 @@ public final class Zone {
     }
 
     public int getQueryCount() {
-        return tracker.getQueryCount();
+        return queries.getQueryCount();
     }
 
     public int getCandidateCount() {
@@ -225,29 +230,12 @@ public final class Zone {
         }
     }
 
-    private final class CertificateListener implements CertifiedFleet.Listener {
-        @Override
-        public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
-            tracker.compareCertificates(slot, before, after, null);
-            verdictMap.recordTruck(slot, after);
-            if (after != null && after.isClosed() && reserveDepth > 0 && usesEvents) {
-                prunedSlots.addAndMoveToLast(slot);
-            }
-        }
-
-        @Override
-        public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events, boolean isRebuilt) {
-            tracker.compareCertificates(slot, before, after, events);
-            if (isRebuilt) {
-                verdictMap.recordTruck(slot, after);
-            } else {
-                verdictMap.recordEvents(slot, after, events);
-            }
-        }
-
-        @Override
-        public void onBatchComplete() {
-            tracker.sendChanges();
-        }
+    private void updateAnswers() {
+        TileTree tree = queries.getTree();
+        fleet.recertify(observers, verdictMap.startBatch() || !usesEvents);
+        boolean offers = reserveDepth > 0 && usesEvents;
+        observers.forEach(observer -> observer.flush(changes, offers ? prunedSlots::addAndMoveToLast : slot -> {}));
+        changes.sendChanges(fleet, tree.queries, evaluator);
+        fleet.endBatch();
     }
 }

@@ -1,0 +1,100 @@
+package com.dellwyn.skyline.bench.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.bench.oracle.Oracle;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.zone.Zone;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The simulation's batches are too small to be shared among threads, so these are large. */
+class SharedBatchTest implements Zone.Upstream {
+    private static final int ID_COUNT = 12_000;
+    private static final int ROUND_COUNT = 4;
+
+    private final List<SimulatedLeader.Link> links = new ArrayList<>();
+    private int sharedPhaseCount;
+
+    @Test
+    void answersAreExactWhenThreadsShareABatch() {
+        int totalSharedPhaseCount =
+                LongStream.rangeClosed(1, 3).mapToInt(this::runSeed).sum();
+
+        assertThat(totalSharedPhaseCount).isGreaterThan(2 * ROUND_COUNT);
+    }
+
+    /** Returns how many phases of the batches after the snapshot were shared. */
+    private int runSeed(long seed) {
+        links.clear();
+        SplittableRandom random = new SplittableRandom(seed);
+        Scenario scenario = Stream.generate(() -> new Scenario(random))
+                .filter(Scenario::isSparse)
+                .findFirst()
+                .orElseThrow();
+        SimulatedLogs logs = new SimulatedLogs(random, scenario, 2, ID_COUNT);
+        Fix fix = scenario.drawTruck("sample").getFixes(0);
+        Tile tile = Tile.coverFace(FacePoint.fromE7((int) (fix.getLat() * 1e7), (int) (fix.getLon() * 1e7))
+                .face());
+        Parallelism threads = (taskCount, task) -> {
+            sharedPhaseCount += taskCount > 1 ? 1 : 0;
+            IntStream.range(0, taskCount).parallel().forEach(task);
+        };
+        Zone zone = new Zone(tile, logs.getPartitionCount(), Zone.DEFAULT_RESERVE_DEPTH, this, threads);
+        logs.commitUpdates(2 * ID_COUNT);
+        for (int partition = 0; partition < logs.getPartitionCount(); partition++) {
+            links.add(new SimulatedLeader(partition, 1, logs.getLog(partition)).openLink(zone, tile, "", partition));
+        }
+        advanceCut(zone);
+        List<SimulatedQuery> queries = IntStream.range(0, 12)
+                .mapToObj(index -> new SimulatedQuery(zone, scenario.drawQuery(tile, "", index % 5 == 0)))
+                .toList();
+        sharedPhaseCount = 0;
+
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            logs.commitUpdates(ID_COUNT / 8);
+            Oracle oracle = logs.createOracle(advanceCut(zone));
+            queries.forEach(query -> query.verifyAnswer(oracle));
+            SimulatedQuery moved = queries.get(round);
+            moved.move(scenario.drawQuery(tile, "", moved.getRequest().getIncludeDetails()));
+            moved.verifyAnswer(oracle);
+        }
+
+        return sharedPhaseCount;
+    }
+
+    private long[] advanceCut(Zone zone) {
+        for (int attempt = 0; attempt < 10; attempt++) {
+            for (SimulatedLeader.Link link : links) {
+                link.deliverMessages(0, Integer.MAX_VALUE);
+                link.leader().applyEntries(Integer.MAX_VALUE);
+                link.leader().source.sealBatches();
+                link.deliverMessages(Integer.MAX_VALUE, 0);
+            }
+            long[] cut = zone.advanceCut();
+            if (cut != null) {
+                return cut;
+            }
+        }
+        throw new AssertionError("the zone published no cut");
+    }
+
+    @Override
+    public void sendFeedback(StreamId stream, byte[] feedback) {
+        links.get(stream.partition()).feedback().add(feedback);
+    }
+
+    @Override
+    public void resubscribe(StreamId stream) {
+        throw new AssertionError("stream " + stream + " was abandoned");
+    }
+}

@@ -1,0 +1,50 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.certificate.Certificate;
+import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.certificate.Events;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects what one worker's share of a batch means for a zone: changed answers, verdicts and pruned trucks. */
+final class BatchObserver implements CertifiedFleet.Listener {
+    private final VerdictMap verdictMap;
+    private final ChangeLog changes = new ChangeLog();
+    private final AnswerTracker tracker;
+    private final LongArrayList verdictRecords = new LongArrayList();
+    private final IntArrayList prunedSlots = new IntArrayList();
+
+    /** The tree of {@code queries} must be built before each batch. */
+    BatchObserver(CertifiedFleet fleet, QuerySet queries, VerdictMap verdictMap) {
+        this.verdictMap = verdictMap;
+        tracker = new AnswerTracker(fleet, queries, changes);
+    }
+
+    @Override
+    public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
+        tracker.compareCertificates(slot, before, after, null);
+        verdictMap.classifyTruck(slot, after, verdictRecords);
+        if (after != null && after.isClosed()) {
+            prunedSlots.add(slot);
+        }
+    }
+
+    @Override
+    public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events, boolean isRebuilt) {
+        tracker.compareCertificates(slot, before, after, events);
+        if (isRebuilt || verdictMap.isOutdated(slot, after, events)) {
+            verdictMap.classifyTruck(slot, after, verdictRecords);
+        }
+    }
+
+    /** Hands over what was collected. Call it when no worker runs. */
+    void flush(ChangeLog allChanges, IntConsumer onPruned) {
+        changes.moveTo(allChanges);
+        verdictMap.applyRecords(verdictRecords);
+        verdictRecords.clear();
+        prunedSlots.forEach(onPruned);
+        prunedSlots.clear();
+    }
+}
