@@ -44,6 +44,17 @@ final class ZoneActivity {
         return getLoads(tile).stream().mapToDouble(ZoneLoad::getUtilization).sum();
     }
 
+    /** Returns the mean utilization of the zones outside {@code tile} that have queries, or 0 if there are none. */
+    double computeUtilizationElsewhere(Tile tile) {
+        return loadsByTile.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(tile))
+                .flatMap(entry -> entry.getValue().stream())
+                .filter(load -> load.getQueryCount() > 0)
+                .mapToDouble(ZoneLoad::getUtilization)
+                .average()
+                .orElse(0);
+    }
+
     /** Warming a successor repeats a zone's whole load, so only a few warm zones change at a time. */
     boolean tryReserveChange(Tile tile) {
         return !isWarm(tile) || remainingWarmChangeCount-- > 0;

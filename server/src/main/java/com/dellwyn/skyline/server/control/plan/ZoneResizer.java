@@ -37,6 +37,10 @@ final class ZoneResizer {
     private static final double UNSHARD_SHARE_OF_LIMIT = 0.5;
     private static final double EFFECTIVE_UTILIZATION_RATIO = 0.85;
     private static final double SATURATED_UTILIZATION = 0.95;
+
+    /** Where all zones are busy the cluster is too small, and more zones would only add work. */
+    private static final double MIN_HOT_SKEW = 1.75;
+
     private static final int MIN_DIVISIBLE_QUERY_COUNT = 16;
 
     private final ControlPolicy policy;
@@ -112,7 +116,8 @@ final class ZoneResizer {
                 .max(Comparator.comparingDouble(ZoneLoad::getUtilization))
                 .orElse(ZoneLoad.getDefaultInstance());
         boolean isHot = busiestLoad.getUtilization() > policy.getZoneUtilizationLimit()
-                && busiestLoad.getQueryCount() >= MIN_DIVISIBLE_QUERY_COUNT;
+                && busiestLoad.getQueryCount() >= MIN_DIVISIBLE_QUERY_COUNT
+                && busiestLoad.getUtilization() > MIN_HOT_SKEW * activity.computeUtilizationElsewhere(tile);
         if (history.hasPersisted(createKey(Condition.HOT, leaf), isHot, HOT_DURATION_MS)) {
             return divideHotZone(leaf, busiestLoad, trucks);
         }

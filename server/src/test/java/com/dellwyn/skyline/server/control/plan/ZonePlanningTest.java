@@ -138,6 +138,17 @@ final class ZonePlanningTest {
     }
 
     @Test
+    void dividesNoZoneWhenAllAreHot() {
+        SimulatedCluster cluster = createWarmCluster();
+        var zonesBefore = cluster.state.getZonesList();
+        cluster.zoneModel = load -> load.setQueryCount(1000).setUtilization(0.9);
+
+        cluster.runSeconds(40);
+
+        assertThat(cluster.state.getZonesList()).isEqualTo(zonesBefore);
+    }
+
+    @Test
     void splitsAHotZoneBetweenItsPickups() {
         Position otherDock = new Position(DOCK.lat(), DOCK.lon() + 0.5);
         SimulatedCluster cluster = createWarmCluster();
