@@ -23,8 +23,8 @@ the whole load. So the old source serves until the new one has answered. Moves d
 raising the cut that the new one must reach.
 
 A stream fails after 700 ms of silence, counted in the loop's own running time so that a paused gateway blames nobody. A recovered
-coordinator is preferred again after 3 s, doubling up to 60 s if it keeps failing. Not detected: a coordinator that sends heartbeats
-but cannot reach the partitions. Its queries are marked stale until the control group moves its zones.
+coordinator is preferred again after 3 s, doubling up to 60 s if it keeps failing. [Overload and cold start](overload-and-cold-start.md)
+later made the timeout adaptive, and added the failover from a coordinator that cannot reach the partitions.
 
 ## Pacing
 

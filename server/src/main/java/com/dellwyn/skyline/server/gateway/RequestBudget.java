@@ -6,14 +6,11 @@ import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 
 /**
  * Bounds the bytes of the request bodies in progress. A request past the bound fails while its body is read, before it
- * has any effect. A much lower bound applies to a request that has already waited long, because a gateway that is so
- * far behind would not finish the admitted ones before their deadlines.
+ * has any effect.
  */
 final class RequestBudget implements DecoratingHttpServiceFunction {
     /** Charged to each request with a body, so that the bound also limits the number of small requests. */
@@ -21,17 +18,10 @@ final class RequestBudget implements DecoratingHttpServiceFunction {
 
     private static final int MAXIMAL_REQUEST_COUNT = 4;
 
-    private static final long LATE_REQUEST_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    /** A late request is admitted only while the others hold at most this fraction of the bound. */
-    private static final int LATE_BOUND_DIVISOR = 16;
-
     private final long maxByteCount;
-    private final LongSupplier nanoClock;
     private final AtomicLong usedByteCount = new AtomicLong();
 
-    RequestBudget(int maxRequestBytes, LongSupplier nanoClock) {
-        this.nanoClock = nanoClock;
+    RequestBudget(int maxRequestBytes) {
         this.maxByteCount = MAXIMAL_REQUEST_COUNT * ((long) maxRequestBytes + REQUEST_OVERHEAD_BYTES);
     }
 
@@ -45,8 +35,7 @@ final class RequestBudget implements DecoratingHttpServiceFunction {
         return delegate.serve(context, meteredRequest);
     }
 
-    final class Reservation {
-        private final long startNanos = nanoClock.getAsLong();
+    private final class Reservation {
         private long byteCount;
         private boolean isReleased;
 
@@ -56,15 +45,10 @@ final class RequestBudget implements DecoratingHttpServiceFunction {
             }
             long addedByteCount = dataByteCount + (byteCount == 0 ? REQUEST_OVERHEAD_BYTES : 0L);
             byteCount += addedByteCount;
-            long totalByteCount = usedByteCount.addAndGet(addedByteCount);
-            long lateByteLimit = maxByteCount / LATE_BOUND_DIVISOR;
-            boolean isLate = totalByteCount - byteCount > lateByteLimit
-                    && nanoClock.getAsLong() - startNanos > LATE_REQUEST_NANOS;
-            if (isLate || totalByteCount > maxByteCount) {
+            if (usedByteCount.addAndGet(addedByteCount) > maxByteCount) {
                 release();
                 throw Status.RESOURCE_EXHAUSTED
-                        .withDescription("the gateway's requests in progress exceed %d bytes"
-                                .formatted(isLate ? lateByteLimit : maxByteCount))
+                        .withDescription("the gateway's requests in progress exceed %d bytes".formatted(maxByteCount))
                         .asRuntimeException();
             }
         }

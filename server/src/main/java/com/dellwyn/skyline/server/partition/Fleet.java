@@ -33,7 +33,7 @@ public interface Fleet {
 
     /**
      * Returns for each partition a sequence that covers every update acknowledged before this call, confirmed by a read
-     * index, or -1 if the partition confirmed none within about 500 ms. Concurrent calls share their messages.
+     * index, or -1 if the partition confirmed none within about 1.3 s. Concurrent calls share their messages.
      */
     CompletableFuture<long[]> confirmSequences();
 }

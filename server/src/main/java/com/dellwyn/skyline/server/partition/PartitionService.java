@@ -50,7 +50,7 @@ import java.util.function.Supplier;
 /** The peer service of the partitions on this node. Calls that wait run on virtual threads. */
 final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     /** How long a partition without a quorum may delay the response for the others. */
-    private static final Duration CONFIRM_TIMEOUT = Duration.ofMillis(350);
+    private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration SEARCH_TIMEOUT = Duration.ofMillis(200);
 

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SequenceConfirmer {
     private static final long UNCONFIRMED = -1;
-    private static final Duration ROUND_TIMEOUT = Duration.ofMillis(500);
+
+    /** A result proves freshness for almost 2 s, so a slow cluster gets most of that time. */
+    private static final Duration ROUND_TIMEOUT = Duration.ofMillis(1_300);
 
     /** How long a round may delay its successor. */
     private static final Duration MAX_ROUND_WAIT = Duration.ofMillis(50);
