@@ -56,6 +56,11 @@ No measurable gain by itself:
 - Forbidding the JIT to inline the vector kernels: the same steady state and the same warm-up. Lower compile thresholds made warm-up slower.
 - Skipping the reverse search for pruned, unlisted trucks, and sorting each batch by index position. Both remove work by construction, but I had no quiet machine to separate them.
 
+Counted rather than timed, at scale 0.1:
+
+- A partition first tries a moved truck's previous witnesses. Forward searches per update fell from 7.2 to 6.5 on anti-correlated data, and from 5.1 to 4.0 on independent data. Kept.
+- Splitting the index by the sum of the criteria as well raised the cache lines read per update from 3,400 to between 3,700 and 5,100 on anti-correlated data, and lowered them from 9,200 to 7,300 at best on independent data. Not kept; the index instead splits by position more often when dominance is common.
+
 ## What is left
 
 A zone change costs about 50 µs: index searches 35%, reading certificates that turn out unaffected 10%, tile tests 15%, the rest

@@ -1,0 +1,39 @@
+# Collector, heap and zone loading
+
+## Problem
+
+The first run at scale 1.0 on three nodes ran out of memory during the initial subscriptions, with ZGC and 4.5 GB each. The second,
+on G1 with the same heap, spent 5.2 of 7.3 cores per node in the collector.
+
+A zone holds 302,000 candidates until its filters take effect, and 118,000 afterwards. Its snapshots, 66 MB, also exist in about three
+copies on their way. All zones loaded at once.
+
+## What was tried
+
+One run each, anti-correlated, on a shared 32-vCPU machine under other load.
+
+| change | result |
+| --- | --- |
+| Load one zone per GB of heap at a time | No more exhaustion at the start. |
+| ZGC, 9 GB, compact headers | 30,000 subscriptions took 59 s. Allocation stalls silenced the heartbeats, gateways failed over, and every node began to load the others' zones. |
+| G1, 9 GB, huge pages, compact headers, tenuring after one collection | 25 to 33 s, and no false failover. Young pauses are 35 to 65 ms about twice a second. Chosen. |
+| G1 told to keep the heap small (`GCTimeRatio=4`, free ratios 15 and 30) | The heap still passed 7 GB. Not kept. |
+
+ZGC's heap is shared memory, for which this kernel has no huge pages, and the engine is bound by TLB and cache misses.
+
+Live data was 1.3 GB per node at scale 0.5, so three nodes would fit in 16 GB at scale 1.0. But a node that takes over half of a
+failed node's zones needs about 4 GB, and G1 has no soft limit. The 9 GB limit chooses surviving a failover over the memory target.
+
+## False failovers
+
+Loading a zone costs seconds of CPU, so a failover to escape a slow node makes things worse. A fallback coordinator now waits for about
+one zone's loading time, unless a connection broke or control assigns it the zone. It also loads no zone beyond 55% of its heap.
+
+## Threads
+
+A zone was one thread. At 0.55 of a core on average, any contention saturated the busiest zones, and a backlog brought no economy:
+freshness reached 5 to 10 s at half the target load while cores were idle. Smaller zones add shipping (see comparisons.md). Instead a batch of
+over 500 changes is shared among up to 8 threads, and so is a build from scratch. Decoding, the index and the filters stay serial.
+
+Splitting hot zones on an overloaded cluster of 2-core machines produced 224 zones and 13 shipped changes per update. A zone now
+splits for load only if it is 1.75 times as busy as the others.
