@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * A growable buffer of answer changes in the encoding of {@code PackedAnswer.changes}. Changes apply in order, so the
@@ -76,6 +78,29 @@ public final class PackedChanges {
         }
         size = 0;
         return changes;
+    }
+
+    /** Like {@link #decode}, but allocates a truck id for each removal and a {@link Member} for each upsert. */
+    public static void decodeMembers(ByteString changes, Consumer<String> onRemoval, Consumer<Member> onUpsert) {
+        decode(changes, new Visitor() {
+            @Override
+            public void onRemoval(byte[] bytes, int idOffset, int idLength) {
+                onRemoval.accept(new String(bytes, idOffset, idLength, StandardCharsets.UTF_8));
+            }
+
+            @Override
+            public void onUpsert(byte[] bytes, int idOffset, int idLength, double probability) {
+                onUpsert.accept(Member.newBuilder()
+                        .setTruckId(new String(bytes, idOffset, idLength, StandardCharsets.UTF_8))
+                        .setProbability(probability)
+                        .build());
+            }
+
+            @Override
+            public void onDetailedUpsert(Member member) {
+                onUpsert.accept(member);
+            }
+        });
     }
 
     /** Passes each change of {@code changes} to {@code visitor}, in order. */

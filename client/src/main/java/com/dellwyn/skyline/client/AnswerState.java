@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.PackedChanges;
@@ -27,25 +25,10 @@ final class AnswerState {
         if (answer.getReset()) {
             members.keySet().forEach(truckId -> newValues.put(truckId, null));
         }
-        PackedChanges.decode(answer.getChanges(), new PackedChanges.Visitor() {
-            @Override
-            public void onRemoval(byte[] bytes, int idOffset, int idLength) {
-                newValues.put(new String(bytes, idOffset, idLength, UTF_8), null);
-            }
-
-            @Override
-            public void onUpsert(byte[] bytes, int idOffset, int idLength, double probability) {
-                onDetailedUpsert(Member.newBuilder()
-                        .setTruckId(new String(bytes, idOffset, idLength, UTF_8))
-                        .setProbability(probability)
-                        .build());
-            }
-
-            @Override
-            public void onDetailedUpsert(Member member) {
-                newValues.put(member.getTruckId(), member);
-            }
-        });
+        PackedChanges.decodeMembers(
+                answer.getChanges(),
+                truckId -> newValues.put(truckId, null),
+                member -> newValues.put(member.getTruckId(), member));
         List<Member> upserts = new ArrayList<>();
         List<String> removals = new ArrayList<>();
         newValues.forEach((truckId, member) -> {

@@ -6,7 +6,6 @@ import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.bench.measure.Cuts;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,26 +24,6 @@ public final class HeldAnswer {
     private int revision;
     private int sampledRevision = 1;
 
-    private final PackedChanges.Visitor changeApplier = new PackedChanges.Visitor() {
-        @Override
-        public void onRemoval(byte[] bytes, int idOffset, int idLength) {
-            members.remove(new String(bytes, idOffset, idLength, StandardCharsets.UTF_8));
-        }
-
-        @Override
-        public void onUpsert(byte[] bytes, int idOffset, int idLength, double probability) {
-            onDetailedUpsert(Member.newBuilder()
-                    .setTruckId(new String(bytes, idOffset, idLength, StandardCharsets.UTF_8))
-                    .setProbability(probability)
-                    .build());
-        }
-
-        @Override
-        public void onDetailedUpsert(Member member) {
-            members.put(member.getTruckId(), member);
-        }
-    };
-
     public HeldAnswer(Subscribe query) {
         this.query = query;
         pickups.add(query.getPickup());
@@ -60,7 +39,8 @@ public final class HeldAnswer {
             members.clear();
         }
         if (!answer.getChanges().isEmpty()) {
-            PackedChanges.decode(answer.getChanges(), changeApplier);
+            PackedChanges.decodeMembers(
+                    answer.getChanges(), members::remove, member -> members.put(member.getTruckId(), member));
         }
         revision = newRevision;
         cut = newCut;

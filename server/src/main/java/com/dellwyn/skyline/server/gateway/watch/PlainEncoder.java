@@ -5,7 +5,6 @@ import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.WatchFrame;
-import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -47,9 +46,13 @@ public final class PlainEncoder {
                 .setQueryId(packed.getQueryId())
                 .setRevision(packed.getRevision())
                 .setReset(packed.getReset());
-        LastChanges lastChanges = new LastChanges();
-        PackedChanges.decode(packed.getChanges(), lastChanges);
-        lastChanges.members.forEach((truckId, member) -> {
+        // Null marks a removal.
+        Map<String, @Nullable Member> lastChanges = new LinkedHashMap<>();
+        PackedChanges.decodeMembers(
+                packed.getChanges(),
+                truckId -> lastChanges.put(truckId, null),
+                member -> lastChanges.put(member.getTruckId(), member));
+        lastChanges.forEach((truckId, member) -> {
             if (member != null) {
                 answer.addUpserts(member);
             } else if (!packed.getReset()) {
@@ -66,28 +69,5 @@ public final class PlainEncoder {
         return frame.getStale() || !freshness.isStale(cut)
                 ? serialized
                 : serializer.apply(frame.setStale(true).build());
-    }
-
-    private static final class LastChanges implements PackedChanges.Visitor {
-        /** Null marks a removal. */
-        private final Map<String, @Nullable Member> members = new LinkedHashMap<>();
-
-        @Override
-        public void onRemoval(byte[] bytes, int idOffset, int idLength) {
-            members.put(new String(bytes, idOffset, idLength, StandardCharsets.UTF_8), null);
-        }
-
-        @Override
-        public void onUpsert(byte[] bytes, int idOffset, int idLength, double probability) {
-            onDetailedUpsert(Member.newBuilder()
-                    .setTruckId(new String(bytes, idOffset, idLength, StandardCharsets.UTF_8))
-                    .setProbability(probability)
-                    .build());
-        }
-
-        @Override
-        public void onDetailedUpsert(Member member) {
-            members.put(member.getTruckId(), member);
-        }
     }
 }
