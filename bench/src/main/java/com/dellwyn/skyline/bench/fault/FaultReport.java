@@ -65,7 +65,6 @@ public final class FaultReport {
         totals.put("reads_verified", (long) history.reads.size());
         totals.put("frames_verified", streamFrames().count());
         totals.put("frames_stale", streamFrames().filter(Frame::stale).count());
-        totals.put("frames_late", checker.getLateFrameCount());
         totals.put("answers_verified", (long) history.samples.size());
         totals.put("exports_verified", (long) history.exports.size());
         totals.put("healthy_ms", sumMillis(history.healthyIntervals));

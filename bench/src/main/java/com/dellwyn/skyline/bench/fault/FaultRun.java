@@ -28,8 +28,12 @@ public final class FaultRun {
 
     private static final long HEALTHY_MS = 4_000;
 
-    /** The faults repeat in the order of {@code kinds} until {@code duration} has passed, and each runs at least once. */
-    public record Settings(Workload workload, List<FaultKind> kinds, Duration warmup, Duration duration) {}
+    /**
+     * The faults repeat in the order of {@code kinds} until {@code duration} has passed, and each runs at least once.
+     * {@code extraRateFactor} multiplies the rates of the streams on top of the workload; below 1 the check is weaker.
+     */
+    public record Settings(
+            Workload workload, List<FaultKind> kinds, Duration warmup, Duration duration, double extraRateFactor) {}
 
     private final Settings settings;
     private final Endpoints endpoints;
@@ -51,7 +55,7 @@ public final class FaultRun {
             throws IOException {
         try (var cluster = new FaultyCluster(localCluster, settings.kinds())) {
             var endpoints = new Endpoints(cluster.startGateways(), null, null);
-            try (var load = new RecordedLoad(endpoints, settings.workload())) {
+            try (var load = new RecordedLoad(endpoints, settings.workload(), settings.extraRateFactor())) {
                 var run = new FaultRun(settings, endpoints, load, logger);
                 long startNs = run.startLoad();
                 run.repeatFaults(cluster, startNs);
@@ -65,7 +69,7 @@ public final class FaultRun {
     /** Records and checks a running cluster, in which someone else injects faults and heals them. */
     public static FaultReport observeFaults(Settings settings, Endpoints endpoints, Consumer<String> logger)
             throws IOException {
-        try (var load = new RecordedLoad(endpoints, settings.workload())) {
+        try (var load = new RecordedLoad(endpoints, settings.workload(), settings.extraRateFactor())) {
             var run = new FaultRun(settings, endpoints, load, logger);
             long startNs = run.startLoad();
             Waits.sleepMs(settings.duration().toMillis());

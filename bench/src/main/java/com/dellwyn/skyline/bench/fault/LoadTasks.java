@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.bench.fault;
 
-import com.dellwyn.skyline.bench.workload.Workload;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -10,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The threads of an open-loop load: periodic tasks, and the blocking calls that they start. */
 final class LoadTasks {
-    private static final double FULL_RATE_SCALE = 0.01;
-
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             3, Thread.ofPlatform().daemon().name("fault-load-", 0).factory());
     private final ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor();
@@ -19,11 +16,11 @@ final class LoadTasks {
 
     private final double rateFactor;
 
-    LoadTasks(Workload workload) {
-        rateFactor = Math.min(1, workload.scale() / FULL_RATE_SCALE);
+    LoadTasks(double rateFactor) {
+        this.rateFactor = rateFactor;
     }
 
-    /** Like {@link #repeatTask}, for a stream on top of the workload, whose rate is lower at a small scale. */
+    /** Like {@link #repeatTask}, for a stream on top of the workload, whose rate is multiplied by {@code rateFactor}. */
     void repeatScaledTask(double fullRatePerSecond, Runnable task) {
         repeatTask(fullRatePerSecond * rateFactor, task);
     }

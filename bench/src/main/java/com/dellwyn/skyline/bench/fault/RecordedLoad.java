@@ -37,9 +37,9 @@ final class RecordedLoad implements AutoCloseable {
     private final List<MarkedWatch> markedWatches = new ArrayList<>();
     private volatile boolean isClosed;
 
-    RecordedLoad(Endpoints endpoints, Workload workload) throws IOException {
+    RecordedLoad(Endpoints endpoints, Workload workload, double extraRateFactor) throws IOException {
         this.workload = workload;
-        tasks = new LoadTasks(workload);
+        tasks = new LoadTasks(extraRateFactor);
         client = new SkylineClient(
                 endpoints.createClientOptions().setTimeout(CLIENT_TIMEOUT).setMaxPendingUpdates(MAX_PENDING_UPDATES));
         history = new History(client.getStatus().getPartitionsCount());

@@ -41,7 +41,8 @@ final class WriteLoad {
     static final int CROSSING_TRUCK_COUNT = 100;
 
     private static final int JUMP_INTERVAL = 20;
-    private static final double PROBES_PER_SECOND = 100;
+    private static final double MIN_PROBES_PER_SECOND = 100;
+    private static final double MIN_PROBES_PER_PARTITION_PER_SECOND = 15;
     private static final double BATCHES_PER_SECOND = 200;
     private static final int RECENT_WRITE_COUNT = 256;
     private static final int PROBE_OFFSET_COUNT = 10_000;
@@ -89,9 +90,11 @@ final class WriteLoad {
             Update update = createCrossingUpdate(crossingRandom);
             tasks.startCall(() -> sendUpdates(callCount.incrementAndGet(), List.of(update)));
         });
+        double probesPerSecond =
+                Math.max(MIN_PROBES_PER_PARTITION_PER_SECOND, MIN_PROBES_PER_SECOND / probePositions.size());
         probePositions.keySet().forEach(partition -> {
             AtomicInteger probeCount = new AtomicInteger();
-            tasks.repeatScaledTask(PROBES_PER_SECOND / probePositions.size(), () -> {
+            tasks.repeatScaledTask(probesPerSecond, () -> {
                 int index = probeCount.incrementAndGet();
                 String truckId = "probe-%d-%d".formatted(partition, index % gateways.getCount());
                 tasks.startCall(() -> sendUpdates(index, List.of(createProbeUpdate(truckId, partition, index))));

@@ -6,18 +6,19 @@ import com.dellwyn.skyline.bench.history.History.QueryTrace;
 import com.dellwyn.skyline.bench.measure.Cuts;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Checks every frame of a query for monotonic cuts, for a false {@code stale: false}, and for freshness. */
 final class FrameCheck {
     private static final long FRESHNESS_BOUND_NS = Duration.ofSeconds(2).toNanos();
 
-    /** A frame that takes longer than this to arrive is counted, but only its send time can break a promise. */
+    /** The allowance for a frame between two processes whose link has no fault. */
     private static final long TRANSIT_NS = Duration.ofMillis(500).toNanos();
+
+    /** A running gateway lists each query at least once a second. */
+    private static final long SILENCE_NS = Duration.ofMillis(1_500).toNanos();
 
     private final History history;
     private final AckIndex acks;
-    private final AtomicLong lateFrameCount = new AtomicLong();
     private final Violations violations;
 
     FrameCheck(History history, Violations violations) {
@@ -31,7 +32,7 @@ final class FrameCheck {
         for (Frame frame : query.frames()) {
             checkOrder(query, previous, frame);
             if (!frame.stale()) {
-                checkNotStale(query, frame);
+                checkNotStale(query, previous, frame);
             }
             if (query.requiresFreshness()) {
                 checkFreshness(query, previous, frame.receivedNs());
@@ -59,16 +60,11 @@ final class FrameCheck {
         }
     }
 
-    /** Returns the number of frames that arrived old and not stale, with no proof that they were old when sent. */
-    long getLateFrameCount() {
-        return lateFrameCount.get();
-    }
-
     /**
      * The promise is about the send time, which a client can only bound from below: a frame was sent after the request
      * that precedes it, and after each update in its cut.
      */
-    private void checkNotStale(QueryTrace query, Frame frame) {
+    private void checkNotStale(QueryTrace query, Frame previous, Frame frame) {
         long missingAckNs = acks.findEarliestMissingAckNs(frame.cut());
         if (frame.receivedNs() - missingAckNs <= FRESHNESS_BOUND_NS) {
             return;
@@ -84,8 +80,26 @@ final class FrameCheck {
                                     Arrays.toString(frame.cut()),
                                     History.formatSeconds(sentNs),
                                     History.formatSeconds(missingAckNs)));
-        } else if (frame.receivedNs() - missingAckNs > FRESHNESS_BOUND_NS + TRANSIT_NS) {
-            lateFrameCount.incrementAndGet();
+        } else {
+            checkArrival(query, previous, frame, missingAckNs);
+        }
+    }
+
+    /**
+     * Covers the frames whose send time has no tight bound. The first frame after a silence may have been on its way to
+     * the socket when the gateway was paused, so it is judged by the arrival of {@code previous}.
+     */
+    private void checkArrival(QueryTrace query, Frame previous, Frame frame, long missingAckNs) {
+        long arrivalNs =
+                frame.receivedNs() - previous.receivedNs() > SILENCE_NS ? previous.receivedNs() : frame.receivedNs();
+        if (arrivalNs - missingAckNs - history.getStalledNs(missingAckNs, arrivalNs)
+                > FRESHNESS_BOUND_NS + TRANSIT_NS) {
+            violations.addViolation(
+                    Promise.LATE_FRAME,
+                    frame.receivedNs(),
+                    "%s got stale: false with cut %s, without an update acknowledged at %s"
+                            .formatted(
+                                    query.name(), Arrays.toString(frame.cut()), History.formatSeconds(missingAckNs)));
         }
     }
 

@@ -28,10 +28,6 @@ public final class HistoryChecker {
         history.queries.parallelStream().forEach(frameCheck::checkQuery);
     }
 
-    public long getLateFrameCount() {
-        return frameCheck.getLateFrameCount();
-    }
-
     public long countHandoffs() {
         return feed.countHandoffs();
     }

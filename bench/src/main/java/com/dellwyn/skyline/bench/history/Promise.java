@@ -9,6 +9,8 @@ public enum Promise {
     MONOTONIC_CUTS,
     FRESHNESS,
     NO_MIXING,
+    /** A frame arrived 2.5 s old and not stale. Either its flag was false, or it spent over 500 ms in transit. */
+    LATE_FRAME,
     /** The update rules, linearizable reads, the change feed, revisions and error codes. */
     API_RULES,
     /** A partition that keeps a majority applies updates before the fault is healed. */

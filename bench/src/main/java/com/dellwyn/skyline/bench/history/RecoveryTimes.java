@@ -26,6 +26,9 @@ public final class RecoveryTimes {
 
     private static final Duration ACTIVITY_WINDOW = Duration.ofSeconds(5);
 
+    /** An update sent this shortly before a fault may be interrupted by it. */
+    private static final Duration IN_FLIGHT_WINDOW = Duration.ofSeconds(1);
+
     private final History history;
     /** The applied updates of each partition, by the time of their acknowledgement. */
     private final List<List<Write>> writesByPartition = new ArrayList<>();
@@ -46,7 +49,10 @@ public final class RecoveryTimes {
                 history.queries.stream().filter(QueryTrace::requiresFreshness).toList();
     }
 
-    /** Returns the partitions that applied an update just before {@code timeNs}, or else all. A region can be empty. */
+    /**
+     * Returns all partitions but those that were provably idle just before {@code timeNs}, as that of an empty region is:
+     * they applied no update, while no update failed or waited.
+     */
     public List<Integer> findActivePartitions(long timeNs) {
         var interval = new Interval(timeNs - ACTIVITY_WINDOW.toNanos(), timeNs);
         List<Integer> all =
@@ -54,7 +60,16 @@ public final class RecoveryTimes {
         List<Integer> active = all.stream()
                 .filter(partition -> hasAppliedUpdate(partition, interval))
                 .toList();
-        return active.isEmpty() ? all : active;
+        return active.isEmpty() || hasUnservedUpdate(interval) ? all : active;
+    }
+
+    private boolean hasUnservedUpdate(Interval interval) {
+        return history.writes.stream()
+                .filter(write -> write.sentNs() < interval.endNs() - IN_FLIGHT_WINDOW.toNanos()
+                        && write.endNs() > interval.startNs())
+                .anyMatch(write -> write.endNs() > interval.endNs()
+                        || !(write.isAcknowledged()
+                                || write.result().getError().getCode().equals("NOT_FOUND")));
     }
 
     public Recovery measureRecovery(long startNs, List<Integer> partitions) {

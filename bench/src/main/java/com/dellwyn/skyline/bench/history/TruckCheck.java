@@ -46,6 +46,8 @@ final class TruckCheck {
     private final List<Problem> problems = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
     private final List<VersionBound> bounds = new ArrayList<>();
+    /** The latest send time of the updates in {@code steps}. */
+    private long latestSentNs;
 
     private TruckCheck(Set<Match> excludedMatches) {
         this.excludedMatches = excludedMatches;
@@ -160,6 +162,10 @@ final class TruckCheck {
     private void addStep(Step step) {
         steps.add(step);
         Write write = step.write();
+        if (write.isAcknowledged() && write.endNs() < latestSentNs) {
+            addWriteProblem(Promise.API_RULES, write, "follows one in the feed that was sent after its result");
+        }
+        latestSentNs = Math.max(latestSentNs, write.sentNs());
         if (write.isRefused()) {
             addWriteProblem(Promise.API_RULES, write, "was refused, but is " + step.entry());
         } else if (write.isApplied() && !namesEntry(write.result(), step.entry())) {

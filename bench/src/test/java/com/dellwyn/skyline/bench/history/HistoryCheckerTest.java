@@ -89,6 +89,15 @@ final class HistoryCheckerTest {
     }
 
     @Test
+    void findsChangeThatPrecedesItsUpdate() {
+        history.writes.add(new Write(createUpdate("B", 7, 6), toNanos(9), toNanos(9.1), createError("UNAVAILABLE")));
+        addChange(0, 3, "B", 2, 7);
+        addWrite("B", 8, 7, createAck(0, 4, true));
+        addChange(0, 4, "B", 3, 8);
+        assertViolations(Promise.API_RULES);
+    }
+
+    @Test
     void findsAcknowledgedUpdateMissingFromFeed() {
         addWrite("B", 9, 6, createAck(0, 3, true));
         assertViolations(Promise.DURABILITY);
@@ -204,9 +213,14 @@ final class HistoryCheckerTest {
                 new Frame(toNanos(6.99), toNanos(9), 1, OLD_CUT, false),
                 new Frame(toNanos(9), toNanos(9.1), 1, OLD_CUT, true));
         assertViolations();
-        var checker = new HistoryChecker(history, new Violations());
-        checker.checkHistory();
-        assertThat(checker.getLateFrameCount()).isEqualTo(1);
+    }
+
+    @Test
+    void findsLateFrameUnlessRecorderStalled() {
+        addQuery(createFrame(6.9, OLD_CUT, false), createFrame(7.6, OLD_CUT, false));
+        assertViolations(Promise.LATE_FRAME);
+        history.recorderStalls.add(new History.Interval(toNanos(7), toNanos(7.5)));
+        assertViolations();
     }
 
     @Test
@@ -251,6 +265,19 @@ final class HistoryCheckerTest {
         assertThat(times.measureRecovery(toNanos(2), times.findActivePartitions(toNanos(2)))
                         .writesMs())
                 .isEmpty();
+    }
+
+    @Test
+    void exemptsIdlePartitionOnlyIfNoUpdateFailed() {
+        assertThat(new RecoveryTimes(history).findActivePartitions(toNanos(4))).containsExactly(0);
+        addWrite("C", 1, 2, createError("UNAVAILABLE"));
+        assertThat(new RecoveryTimes(history).findActivePartitions(toNanos(4))).containsExactly(0, 1);
+    }
+
+    @Test
+    void exemptsIdlePartitionOnlyIfNoUpdateWaited() {
+        history.writes.add(new Write(createUpdate("C", 1, 2), toNanos(2), toNanos(9), createAck(1, 2, true)));
+        assertThat(new RecoveryTimes(history).findActivePartitions(toNanos(4))).containsExactly(0, 1);
     }
 
     private void assertViolations(Promise... expected) {
