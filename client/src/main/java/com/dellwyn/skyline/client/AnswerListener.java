@@ -5,7 +5,9 @@ import com.dellwyn.skyline.api.Error;
 /** Receives the events of a {@link StandingQuery}. The calls for one {@link Watcher} never overlap, and may block. */
 @FunctionalInterface
 public interface AnswerListener {
-    /** The answer of {@code query} has been updated by {@code change}. Called at least once a second while connected. */
+    /**
+     * The answer of {@code query} has been updated by {@code change}. Called at least once a second while connected.
+     */
     void onChange(StandingQuery query, AnswerChange change);
 
     /** The query was refused, and has ended. {@link StandingQuery#getAnswer} throws from now on. */

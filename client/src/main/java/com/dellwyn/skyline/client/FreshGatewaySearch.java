@@ -7,8 +7,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds a gateway to replace one that sends only stale frames. It asks with a one-shot query, because a reconnect during
- * an outage of the whole cluster would gain nothing and add the load of every first answer.
+ * Finds a gateway to replace one that sends only stale frames. It asks with a one-shot query, because a reconnect
+ * during an outage of the whole cluster would gain nothing and add the load of every first answer.
  */
 final class FreshGatewaySearch {
     private FreshGatewaySearch() {}

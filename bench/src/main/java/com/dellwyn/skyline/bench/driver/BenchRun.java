@@ -29,8 +29,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One driver's run against a cluster: {@link #prepareLoad}, then {@link #measureLoad}. Shard 0 also verifies answers and
- * reads the servers' metrics.
+ * One driver's run against a cluster: {@link #prepareLoad}, then {@link #measureLoad}. Shard 0 also verifies answers
+ * and reads the servers' metrics.
  */
 public final class BenchRun implements AutoCloseable {
     private static final double SAMPLED_UPDATES_PER_SECOND = 200;

@@ -58,7 +58,10 @@ final class ClusterMonitor implements AutoCloseable {
                 .sum();
     }
 
-    /** Waits until the zones, and the partitions' truck counts within 0.5%, have been constant for 3 s. Returns false on a timeout. */
+    /**
+     * Waits until the zones, and the partitions' truck counts within 0.5%, have been constant for 3 s. Returns false on
+     * a timeout.
+     */
     boolean awaitStableZones() throws InterruptedException {
         long deadlineNanos = System.nanoTime() + STABLE_TIMEOUT.toNanos();
         long stableSinceNanos = System.nanoTime();

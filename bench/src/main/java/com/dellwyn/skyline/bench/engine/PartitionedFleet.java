@@ -108,7 +108,9 @@ final class PartitionedFleet {
         return entries;
     }
 
-    /** Throws an AssertionError unless {@code members} is the oracle's answer to {@code request} at the current time. */
+    /**
+     * Throws an AssertionError unless {@code members} is the oracle's answer to {@code request} at the current time.
+     */
     void verifyAnswer(Subscribe request, Map<String, Double> members) {
         List<String> differences = oracle.computeAnswer(request).findDifferences(members);
         if (!differences.isEmpty()) {

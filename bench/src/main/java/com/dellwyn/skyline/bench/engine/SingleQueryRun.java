@@ -46,7 +46,9 @@ final class SingleQueryRun {
 
     private SingleQueryRun() {}
 
-    /** Verifies the first {@code sampleCount} timed queries, and exports them unless {@code outputDirectory} is null. */
+    /**
+     * Verifies the first {@code sampleCount} timed queries, and exports them unless {@code outputDirectory} is null.
+     */
     static Result measureQueries(
             Workload workload, int partitionCount, int zoneCount, int sampleCount, @Nullable Path outputDirectory)
             throws IOException {

@@ -9,9 +9,10 @@ import java.util.function.LongSupplier;
  * Measures freshness over (update, query) pairs: the time from the update's acknowledgement until the query holds a cut
  * that includes it, or 0 if it held one before.
  *
- * <p>The histogram pairs each update of a uniform random sample with every k-th query, at a rotating offset, so all pairs
- * have the same chance. The maximum is exact over all pairs: when a query's cut is replaced, its oldest pair is the earliest acknowledgement that the replaced cut
- * excludes, and only an acknowledgement that raises its partition's highest sequence can be that one.
+ * <p>The histogram pairs each update of a uniform random sample with every k-th query, at a rotating offset, so all
+ * pairs have the same chance. The maximum is exact over all pairs: when a query's cut is replaced, its oldest pair is
+ * the earliest acknowledgement that the replaced cut excludes, and only an acknowledgement that raises its partition's
+ * highest sequence can be that one.
  *
  * <p>Thread-safe, except that the calls for one query must not overlap.
  */

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Draws the trucks, zones and queries of one seed. Seeds differ in place (poles and the antimeridian included), in scale
- * (centimetres to the whole globe), in how coarse the values are, and in how much the clouds overlap.
+ * Draws the trucks, zones and queries of one seed. Seeds differ in place (poles and the antimeridian included), in
+ * scale (centimetres to the whole globe), in how coarse the values are, and in how much the clouds overlap.
  */
 final class Scenario {
     private static final List<String> EQUIPMENT = List.of("", "reefer", "reefer", "flatbed");

@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** The committed logs of all partitions, with updates and four-step handoffs, and the fleet that each cut stands for. */
+/**
+ * The committed logs of all partitions, with updates and four-step handoffs, and the fleet that each cut stands for.
+ */
 final class SimulatedLogs {
     /** The copy of a truck that a partition shows after an entry, or null if it shows none. */
     record Copy(String truckId, @Nullable Truck truck) {}

@@ -5,8 +5,8 @@ import com.dellwyn.skyline.api.Update;
 import java.util.SplittableRandom;
 
 /**
- * The position of each truck. A truck drives with a slowly changing heading, and turns toward its home when a step would
- * leave its range, so the spatial distribution does not diffuse during a long run.
+ * The position of each truck. A truck drives with a slowly changing heading, and turns toward its home when a step
+ * would leave its range, so the spatial distribution does not diffuse during a long run.
  */
 final class MotionColumns {
     private static final double MAX_STEP_METERS = 1_000;

@@ -3,7 +3,9 @@ package com.dellwyn.skyline.cli.transfer;
 import com.fasterxml.jackson.core.io.NumberInput;
 import java.util.regex.Pattern;
 
-/** Parses one file's numbers as people and spreadsheets write them. The gateway checks their ranges. Not thread-safe. */
+/**
+ * Parses one file's numbers as people and spreadsheets write them. The gateway checks their ranges. Not thread-safe.
+ */
 final class NumberParser {
     private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d++[.,]?\\d*+|[.,]\\d++)([eE][+-]?\\d{1,3})?");
     private static final Pattern ONE_THOUSANDS_GROUP = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
@@ -12,7 +14,9 @@ final class NumberParser {
 
     private boolean hasSeenDecimalComma;
 
-    /** Parses trimmed, non-empty {@code text}. A comma is a decimal separator unless it can be a thousands separator. */
+    /**
+     * Parses trimmed, non-empty {@code text}. A comma is a decimal separator unless it can be a thousands separator.
+     */
     double parseNumber(Column column, String text) throws BadValueException {
         if (!hasSeenDecimalComma && isPlainDecimal(text)) {
             return NumberInput.parseDouble(text, true);

@@ -40,7 +40,9 @@ public final class CandidateSource<S> {
     private final Map<Integer, Long> allDependencies;
     private Map<Integer, Long> batchDependencies = Map.of();
 
-    /** The trucks by slot: records until the first subscription, so that a bulk load computes nothing, then candidates. */
+    /**
+     * The trucks by slot: records until the first subscription, so that a bulk load computes nothing, then candidates.
+     */
     private byte[] @Nullable [] trucks;
 
     private boolean holdsCandidates;
@@ -69,7 +71,9 @@ public final class CandidateSource<S> {
         return counters;
     }
 
-    /** Applies a committed entry, after which {@code slots[i]} holds {@code records[i]}, or no truck if that is null. */
+    /**
+     * Applies a committed entry, after which {@code slots[i]} holds {@code records[i]}, or no truck if that is null.
+     */
     public void applyEntry(
             long newSequence, int[] slots, byte[] @Nullable [] records, Map<Integer, Long> dependencies) {
         if (!dependencies.isEmpty()) {

@@ -9,8 +9,8 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one zone holds of one partition. Each truck that reaches the zone is either shipped or hidden by the filter of its
- * slot. The stream names every filter in use, so the zone knows exactly which must have support at a cut.
+ * What one zone holds of one partition. Each truck that reaches the zone is either shipped or hidden by the filter of
+ * its slot. The stream names every filter in use, so the zone knows exactly which must have support at a cut.
  */
 final class CandidateStream {
     final Area area;

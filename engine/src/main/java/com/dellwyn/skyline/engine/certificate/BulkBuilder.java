@@ -6,7 +6,9 @@ import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the certificates of a whole fleet from scratch, in parallel. This is most of the time that a failover takes. */
+/**
+ * Builds the certificates of a whole fleet from scratch, in parallel. This is most of the time that a failover takes.
+ */
 final class BulkBuilder {
     private static final int SLOTS_PER_TASK = 512;
 

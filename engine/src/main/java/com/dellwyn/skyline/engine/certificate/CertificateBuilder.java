@@ -11,7 +11,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Builds a {@link Certificate} by searching the index in growing rings, until the witnesses found leave no rival outside. */
+/**
+ * Builds a {@link Certificate} by searching the index in growing rings, until the witnesses found leave no rival
+ * outside.
+ */
 final class CertificateBuilder implements TruckIndex.Visitor {
     /** A chord beyond the whole sphere. */
     private static final float UNBOUNDED = 4;
@@ -30,7 +33,9 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     /** With fewer dominators found than this, the radius grows twice as fast. */
     private static final int FEW_DOMINATORS = 4;
 
-    /** A partition stops after this many: the truck is at the edge of its region, and loose bounds are only wasteful. */
+    /**
+     * A partition stops after this many: the truck is at the edge of its region, and loose bounds are only wasteful.
+     */
     private static final int ENOUGH_DOMINATORS = 40;
 
     private static final float REUSED_REACH_GROWTH = 1.5f;

@@ -11,12 +11,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Trucks by slot, each with a {@link Certificate} that is kept valid as trucks change. Partitions and zones both use it.
+ * Trucks by slot, each with a {@link Certificate} that is kept valid as trucks change. Partitions and zones both use
+ * it.
  *
- * <p>A batch is any number of {@link #put} calls, {@link #recertify} and {@link #endBatch}. A changed truck fires an event at each
- * certificate that lists it or must now list it. Most events only replace one curve; a certificate is built again only
- * if its own truck changed or a sector lost its witness. A closed truck need not be listed, since its witnesses are, so
- * it looks for the certificates that must list it only when it opens.
+ * <p>A batch is any number of {@link #put} calls, {@link #recertify} and {@link #endBatch}. A changed truck fires an
+ * event at each certificate that lists it or must now list it. Most events only replace one curve; a certificate is
+ * built again only if its own truck changed or a sector lost its witness. A closed truck need not be listed, since its
+ * witnesses are, so it looks for the certificates that must list it only when it opens.
  */
 public final class CertifiedFleet {
     /** Certificates hold slots as floats. */
@@ -91,8 +92,8 @@ public final class CertifiedFleet {
     }
 
     /**
-     * Call this for each position of a loop over {@code slots}. Every so often it reads the next certificates in a tight
-     * loop, so that their cache misses overlap: on a large heap, one miss costs as much as 20 overlapping ones.
+     * Call this for each position of a loop over {@code slots}. Every so often it reads the next certificates in a
+     * tight loop, so that their cache misses overlap: on a large heap, one miss costs as much as 20 overlapping ones.
      */
     public void prefetchCertificates(IntArrayList slots, int position) {
         prefetchCertificateEnds(slots, position, 6);
@@ -163,8 +164,8 @@ public final class CertifiedFleet {
     }
 
     /**
-     * Makes every certificate valid again, and reports those that changed or, with {@code rebuildsAll}, all. A large batch
-     * is shared among the {@code listeners}, which may be called concurrently, each by one thread at a time.
+     * Makes every certificate valid again, and reports those that changed or, with {@code rebuildsAll}, all. A large
+     * batch is shared among the {@code listeners}, which may be called concurrently, each by one thread at a time.
      */
     public void recertify(List<? extends Listener> listeners, boolean rebuildsAll) {
         TruckIndex current = getIndex();

@@ -16,7 +16,8 @@ public final class Events {
 
     /**
      * Adds one side of an event: first the side before, then the side after. {@code listed} is null if the certificate
-     * does not list the rival on that side. Verdicts follow from the list, so such a rival counts as harmless everywhere.
+     * does not list the rival on that side. Verdicts follow from the list, so such a rival counts as harmless
+     * everywhere.
      */
     void addSide(@Nullable Curve listed) {
         if (listed == null) {

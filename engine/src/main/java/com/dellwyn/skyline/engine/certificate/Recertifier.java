@@ -12,8 +12,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the certificates of a {@link CertifiedFleet} up to date, one truck at a time. Several may work on different trucks
- * at once: each writes only its trucks' own columns, and holds back its writes to shared structures until {@link #flush}.
+ * Brings the certificates of a {@link CertifiedFleet} up to date, one truck at a time. Several may work on different
+ * trucks at once: each writes only its trucks' own columns, and holds back its writes to shared structures until
+ * {@link #flush}.
  */
 final class Recertifier {
     /** The test for an event needs only the header, and the slots and bounds at the end of a certificate. */
@@ -89,7 +90,9 @@ final class Recertifier {
         fireEvents(slot, wasListed ? fleet.getPreviousTruck(slot) : null, mayEnter ? truck : null);
     }
 
-    /** Applies the queued events of an unchanged truck. Returns whether it opened, so that others may need to list it. */
+    /**
+     * Applies the queued events of an unchanged truck. Returns whether it opened, so that others may need to list it.
+     */
     boolean applyEvents(int slot, EventQueue queue, Listener listener) {
         before.loadCopy(fleet.certificates[slot]);
         after.load(fleet.certificates[slot]);
@@ -111,7 +114,9 @@ final class Recertifier {
         return listsAllRivals && before.isClosed() && !after.isClosed();
     }
 
-    /** Fires at the unchanged trucks that list {@code previous}, and those that need {@code rival}. Null skips either. */
+    /**
+     * Fires at the unchanged trucks that list {@code previous}, and those that need {@code rival}. Null skips either.
+     */
     void fireEvents(int rivalSlot, byte @Nullable [] previous, byte @Nullable [] rival) {
         byte[] first = previous != null ? previous : rival;
         if (first == null) {

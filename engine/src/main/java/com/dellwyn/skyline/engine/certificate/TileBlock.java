@@ -7,9 +7,9 @@ import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
 
 /**
- * A block of 16 round tiles in the frame of one truck, which tests one {@link Curve} against all of them at once. In the
- * source array, a block is 16 values each of the centres' x, y and z and of the radii, which are chords. Sets of tiles are
- * bit masks. Mutable and reused.
+ * A block of 16 round tiles in the frame of one truck, which tests one {@link Curve} against all of them at once. In
+ * the source array, a block is 16 values each of the centres' x, y and z and of the radii, which are chords. Sets of
+ * tiles are bit masks. Mutable and reused.
  */
 public final class TileBlock {
     public static final int WIDTH = Sectors.COUNT;
@@ -33,7 +33,9 @@ public final class TileBlock {
         blocks[offset + RADIUS] = (float) (radius * 1.0001 + Direction.METRE);
     }
 
-    /** Loads the block at {@code offset}, and returns the tiles that may have a pickup within the chord {@code reach}. */
+    /**
+     * Loads the block at {@code offset}, and returns the tiles that may have a pickup within the chord {@code reach}.
+     */
     int project(Frame frame, float reach, float[] tiles, int offset) {
         long mask = 0;
         for (int lane = 0; lane < WIDTH; lane += FLOATS.length()) {

@@ -7,8 +7,8 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * One level of a {@link TruckIndex}: items in blocks of 32, which are tested with a few vector instructions. An item is a
- * truck, or a summary of a block of the level below. Results are bit masks of lanes.
+ * One level of a {@link TruckIndex}: items in blocks of 32, which are tested with a few vector instructions. An item is
+ * a truck, or a summary of a block of the level below. Results are bit masks of lanes.
  *
  * <p>Summaries store their floats by column. Trucks store them by row, since few of a block pass the test of criteria,
  * and each then costs one cache line.

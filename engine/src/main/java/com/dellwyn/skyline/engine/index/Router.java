@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A k-d tree that assigns trucks to the leaves of a {@link TruckIndex}. Trucks with few dominators are found fastest by
- * their static criteria, and the others by position. So every third split is by a coordinate, or every second if dominance
- * is common.
- * Splits fall on powers of two, so that each aligned run of 32 leaves is a subtree. The slot breaks ties.
+ * their static criteria, and the others by position. So every third split is by a coordinate, or every second if
+ * dominance is common. Splits fall on powers of two, so that each aligned run of 32 leaves is a subtree. The slot
+ * breaks ties.
  */
 final class Router {
     private static final int DIMENSION_COUNT = 6;

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A 32-ary tree over the static criteria and the position of trucks, which are named by slot. It has a fixed capacity,
- * and its owner replaces it when it is degraded. Each truck has two radii: that of its cloud, and its influence, within which other trucks can
- * matter to it. Searches with different frontiers may run concurrently while nothing changes.
+ * and its owner replaces it when it is degraded. Each truck has two radii: that of its cloud, and its influence, within
+ * which other trucks can matter to it. Searches with different frontiers may run concurrently while nothing changes.
  */
 public final class TruckIndex {
     private static final int TRUCKS_PER_LEAF = 24;

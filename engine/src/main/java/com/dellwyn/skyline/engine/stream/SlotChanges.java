@@ -8,8 +8,8 @@ import java.nio.ByteOrder;
  * filter that hides its truck. From a partition, the changes are facts. From a coordinator, they are feedback: a filter
  * is an offer, and an empty slot is the retraction of that slot's filter.
  *
- * <p>Little-endian encoding of a change: the slot (4 bytes), a length (2), then that many bytes of candidate. The length
- * is 0 for an empty slot, and -1 before the 24 bytes of a filter.
+ * <p>Little-endian encoding of a change: the slot (4 bytes), a length (2), then that many bytes of candidate. The
+ * length is 0 for an empty slot, and -1 before the 24 bytes of a filter.
  */
 public final class SlotChanges {
     public static final byte[] NONE = {};

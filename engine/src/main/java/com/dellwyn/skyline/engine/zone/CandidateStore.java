@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each truck of a zone one slot of the fleet, however many partitions ship a copy of it. An <em>origin</em> names
- * a copy by its partition and its slot there. During a handoff two origins hold a truck, and at a closed cut their copies
- * are equal, so either may stand for it.
+ * a copy by its partition and its slot there. During a handoff two origins hold a truck, and at a closed cut their
+ * copies are equal, so either may stand for it.
  */
 final class CandidateStore {
     private static final long NO_ORIGIN = -1;
@@ -125,7 +125,9 @@ final class CandidateStore {
         vacatedSlots.clear();
     }
 
-    /** Frees the slots of removed trucks. Until the fleet's batch has ended, a truck that returns must get its old slot. */
+    /**
+     * Frees the slots of removed trucks. Until the fleet's batch has ended, a truck that returns must get its old slot.
+     */
     void freeRemovedSlots() {
         for (int slot : removedTrucks.keySet().toIntArray()) {
             if (origins[slot] == NO_ORIGIN) {

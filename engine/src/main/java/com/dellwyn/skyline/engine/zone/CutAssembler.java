@@ -73,8 +73,8 @@ final class CutAssembler {
     }
 
     /**
-     * Passes on, in order per partition, the batches of the highest closed cut that advances only the partitions for which
-     * {@code mayAdvance} holds. Returns whether there were any.
+     * Passes on, in order per partition, the batches of the highest closed cut that advances only the partitions for
+     * which {@code mayAdvance} holds. Returns whether there were any.
      */
     boolean releaseBatches(IntPredicate mayAdvance, Consumer<CandidateBatch> consumer) {
         int[] counts = new int[cut.length];

@@ -12,8 +12,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the entry of one truck in one answer. The result is a pure function of the trucks and the query, bit for bit,
- * so evaluating the earlier state gives exactly the value that was last sent, and no answer needs to be stored.
+ * Computes the entry of one truck in one answer. The result is a pure function of the trucks and the query, bit for
+ * bit, so evaluating the earlier state gives exactly the value that was last sent, and no answer needs to be stored.
  */
 final class Evaluator {
     private final CertifiedFleet fleet;

@@ -5,8 +5,8 @@ import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 
 /**
- * Accumulates the exact chance that one truck is unbeaten, one rival at a time. A rival that dominates no fix changes no
- * bit of the result, and the result never rises. Mutable and reused.
+ * Accumulates the exact chance that one truck is unbeaten, one rival at a time. A rival that dominates no fix changes
+ * no bit of the result, and the result never rises. Mutable and reused.
  */
 final class Probability {
     private final long[] chords = new long[TruckRecord.MAX_FIX_COUNT];

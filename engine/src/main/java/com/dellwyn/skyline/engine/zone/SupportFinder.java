@@ -56,8 +56,8 @@ final class SupportFinder implements TruckIndex.Visitor {
     }
 
     /**
-     * Returns {@code supporterCount} supporters of the filter that {@code origin} uses, or all if there are fewer. If the
-     * filter was just offered and the supporters of its design still hold, no search is needed.
+     * Returns {@code supporterCount} supporters of the filter that {@code origin} uses, or all if there are fewer. If
+     * the filter was just offered and the supporters of its design still hold, no search is needed.
      */
     int[] selectSupporters(long origin, Filter newFilter, int supporterCount) {
         int[] designed = recentDesigns.remove(origin);

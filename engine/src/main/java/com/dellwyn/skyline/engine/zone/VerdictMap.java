@@ -20,8 +20,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For each of the {@link FixedTiles}, the set of certain and the set of undecided trucks. A new or moved query takes the
- * certain set as it is, and reads certificates only for the undecided trucks that reach its pickup.
+ * For each of the {@link FixedTiles}, the set of certain and the set of undecided trucks. A new or moved query takes
+ * the certain set as it is, and reads certificates only for the undecided trucks that reach its pickup.
  */
 final class VerdictMap {
     private static final int SAMPLE_COUNT = 2_000;
@@ -48,7 +48,10 @@ final class VerdictMap {
         tiles = new FixedTiles(zone, List.of());
     }
 
-    /** Starts a batch. Returns whether the fleet's size called for new tiles, so that every truck must be classified again. */
+    /**
+     * Starts a batch. Returns whether the fleet's size called for new tiles, so that every truck must be classified
+     * again.
+     */
     boolean startBatch() {
         if (2 * fleet.getSlotLimit() > tileSets.length) {
             growColumns(fleet.getSlotLimit());

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the {@link CandidateSource} of one term of one partition: each tick takes the queued input and seals a batch. */
+/**
+ * Runs the {@link CandidateSource} of one term of one partition: each tick takes the queued input and seals a batch.
+ */
 final class Leadership implements CandidateSource.Sink<Subscription> {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 

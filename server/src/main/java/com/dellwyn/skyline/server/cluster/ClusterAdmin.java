@@ -5,7 +5,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The operator's calls. Futures complete in bounded time, and fail with a {@link io.grpc.StatusRuntimeException}. */
 public interface ClusterAdmin {
-    /** Returns the control leader's status, or this node's last view without {@code control_leader} if there is none. */
+    /**
+     * Returns the control leader's status, or this node's last view without {@code control_leader} if there is none.
+     */
     CompletableFuture<StatusResponse> getStatus();
 
     /** Completes once the request is committed. The node then loses its replicas and zones in the background. */

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * The replicated state of the control group. A command is a whole {@link ClusterState}, which applies only if it has the
- * next version, so a decision that was made from an older state is discarded. The getters are thread-safe.
+ * The replicated state of the control group. A command is a whole {@link ClusterState}, which applies only if it has
+ * the next version, so a decision that was made from an older state is discarded. The getters are thread-safe.
  */
 final class ControlStateMachine implements StateMachine<Boolean> {
     static final long NOT_LEADER = -1;

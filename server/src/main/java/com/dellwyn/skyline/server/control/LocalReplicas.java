@@ -93,7 +93,9 @@ final class LocalReplicas {
         }
     }
 
-    /** Starts a transfer of each leadership, and returns whether any leadership is left that another node could take. */
+    /**
+     * Starts a transfer of each leadership, and returns whether any leadership is left that another node could take.
+     */
     boolean transferAllLeaderships(StateView view, int attempt) {
         List<Integer> ledGroupIds = new ArrayList<>();
         replicas.forEach((groupId, replica) -> {

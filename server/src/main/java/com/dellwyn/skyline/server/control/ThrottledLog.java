@@ -2,7 +2,9 @@ package com.dellwyn.skyline.server.control;
 
 import org.slf4j.Logger;
 
-/** Logs a recurring problem at intervals, and stays silent about one that ends within a few seconds. One thread only. */
+/**
+ * Logs a recurring problem at intervals, and stays silent about one that ends within a few seconds. One thread only.
+ */
 final class ThrottledLog {
     private static final long FIRST_DELAY_MS = 8000;
     private static final long REPEAT_INTERVAL_MS = 30_000;

@@ -61,7 +61,9 @@ final class PartitionLinks {
         }
     }
 
-    /** Returns whether a connection failed since the reconciliation before the last. A slow node does not cause that. */
+    /**
+     * Returns whether a connection failed since the reconciliation before the last. A slow node does not cause that.
+     */
     boolean hasBrokenLink() {
         return hasBrokenLink;
     }

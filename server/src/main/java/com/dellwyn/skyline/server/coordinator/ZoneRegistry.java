@@ -139,9 +139,9 @@ final class ZoneRegistry {
     }
 
     /**
-     * Gateways ask for another node's zones as soon as it is silent. If it was only slow, loading them would overload this
-     * node too, so they wait until control assigns them here, a connection breaks, or about one zone's loading time
-     * has passed.
+     * Gateways ask for another node's zones as soon as it is silent. If it was only slow, loading them would overload
+     * this node too, so they wait until control assigns them here, a connection breaks, or about one zone's loading
+     * time has passed.
      */
     private boolean isWorthLoading(Entry entry, long nowNs) {
         return views.get().isZoneAssigned(entry.actor.getKey(), nodeId)
@@ -149,7 +149,10 @@ final class ZoneRegistry {
                 || (entry.userCount > 0 && (links.hasBrokenLink() || nowNs - entry.creationNs >= loadDurationNs));
     }
 
-    /** A zone that does not fit waits, and its queries stay stale. Running out of memory would end the node's replicas too. */
+    /**
+     * A zone that does not fit waits, and its queries stay stale. Running out of memory would end the node's replicas
+     * too.
+     */
     private boolean hasMemoryForZone() {
         long usedBytes = getLoads().stream()
                 .mapToLong(load ->

@@ -32,8 +32,8 @@ public final class JvmOptions {
             "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=25", "-XX:MaxTenuringThreshold=1", "-XX:+UseCompactObjectHeaders");
 
     /**
-     * Threads of normal priority run at nice 5, so that Raft, the collector and the compilers get three times their share
-     * of a saturated machine. This needs no privilege. See journal/overload-and-cold-start.md.
+     * Threads of normal priority run at nice 5, so that Raft, the collector and the compilers get three times their
+     * share of a saturated machine. This needs no privilege. See journal/overload-and-cold-start.md.
      */
     private static final List<String> PRIORITY_FLAGS = List.of(
             "-XX:ThreadPriorityPolicy=1",

@@ -27,7 +27,8 @@ public final class LocalCluster {
     /**
      * The parameters of a new cluster.
      *
-     * @param basePort the first of {@code nodeCount} public ports, which as many peer ports follow; 0 selects free ports
+     * @param basePort the first of {@code nodeCount} public ports, which as many peer ports follow; 0 selects free
+     *     ports
      */
     public record Options(Path dataDirectory, int nodeCount, int partitionCount, int basePort) {}
 

@@ -10,8 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reserves the optimizing compiler for the engine on a node with few cores. Optimizing the network libraries takes about
- * a minute of CPU time, during which they run with slow profiling code and the engine's vector code waits its turn.
+ * Reserves the optimizing compiler for the engine on a node with few cores. Optimizing the network libraries takes
+ * about a minute of CPU time, during which they run with slow profiling code and the engine's vector code waits its
+ * turn.
  *
  * <p>This shortens a cold start severalfold, but the rest of the node stays at the quick compiler's speed. So it is off
  * on larger nodes. {@code -Dskyline.optimizeEngineOnly=true} turns it on where start-up matters more than throughput.

@@ -10,8 +10,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A gateway's access to all partitions: validation, routing, batching and retries. Thread-safe and non-blocking. Futures
- * complete in bounded time, and fail with a {@link io.grpc.StatusRuntimeException} that is fit for the client.
+ * A gateway's access to all partitions: validation, routing, batching and retries. Thread-safe and non-blocking.
+ * Futures complete in bounded time, and fail with a {@link io.grpc.StatusRuntimeException} that is fit for the client.
  */
 public interface Fleet {
     /** The fleet at one cut, read one page at a time. */

@@ -212,7 +212,10 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         environment.observer().onLeadershipLost(partition);
     }
 
-    /** A host skips an entry after an exception and stops the replica after an error. Other replicas may read this entry. */
+    /**
+     * A host skips an entry after an exception and stops the replica after an error. Other replicas may read this
+     * entry.
+     */
     private static Command parseOrStop(byte[] entry) {
         try {
             return Formats.parseCommand(entry);

@@ -15,7 +15,9 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 
-/** Sends the final replies of one call in one message, unless a partition is slow: then each is sent when it is ready. */
+/**
+ * Sends the final replies of one call in one message, unless a partition is slow: then each is sent when it is ready.
+ */
 final class ReplyStream {
     private static final Duration MAX_HOLD = Duration.ofMillis(50);
 

@@ -101,9 +101,9 @@ public final class RaftHost implements ReplicaHost {
     }
 
     /**
-     * Lets this node's replicas rejoin without hearing from {@code lostNodeIds}, and despite corruption on a majority of
-     * their disks, until the host closes. Each group still needs a running majority. Only an operator may decide this:
-     * see {@link #FORCE_RECOVERY_WARNING}.
+     * Lets this node's replicas rejoin without hearing from {@code lostNodeIds}, and despite corruption on a majority
+     * of their disks, until the host closes. Each group still needs a running majority. Only an operator may decide
+     * this: see {@link #FORCE_RECOVERY_WARNING}.
      */
     public void forceRecovery(Set<Integer> lostNodeIds) {
         LOG.warn("Forcing recovery without nodes {}. {}", lostNodeIds, FORCE_RECOVERY_WARNING);
@@ -112,9 +112,9 @@ public final class RaftHost implements ReplicaHost {
     }
 
     /**
-     * Sets the source of the nodes that currently host each group, or an empty list if unknown. A replica that starts with an empty log or
-     * as the only voter also waits to hear from those, so that it cannot found a group again that has grown or moved. Call this before
-     * {@link #openReplica}. {@code placement} runs on the groups' thread.
+     * Sets the source of the nodes that currently host each group, or an empty list if unknown. A replica that starts
+     * with an empty log or as the only voter also waits to hear from those, so that it cannot found a group again that
+     * has grown or moved. Call this before {@link #openReplica}. {@code placement} runs on the groups' thread.
      */
     public void setPlacementHint(IntFunction<List<Integer>> placement) {
         context.placement().set(placement);

@@ -101,7 +101,8 @@ final class RaftModels {
 
     /**
      * MicroRaft fails to restore a snapshot in which the local member's right to vote differs from the initial one. So
-     * the snapshot's members stand in as initial members, and {@link RaftGroup#mayCampaign} keeps non-voters from campaigning.
+     * the snapshot's members stand in as initial members, and {@link RaftGroup#mayCampaign} keeps non-voters from
+     * campaigning.
      */
     static RestoredRaftState toRestoredState(
             int nodeId, List<Integer> initialNodeIds, GroupState state, Optional<RaftSnapshotHeader> snapshot) {

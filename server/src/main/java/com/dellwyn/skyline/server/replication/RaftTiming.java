@@ -61,7 +61,9 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
                 .build();
     }
 
-    /** Sets the leader timeout from now on. Election timeouts grow in proportion, and heartbeats keep their interval. */
+    /**
+     * Sets the leader timeout from now on. Election timeouts grow in proportion, and heartbeats keep their interval.
+     */
     void setTimeoutMs(long timeoutMs) {
         baseClockMs = millis();
         slowdownStartMs = loop.getTimeMs();

@@ -74,8 +74,9 @@ final class RejoinGate {
     }
 
     /**
-     * Returns the voters according to the most up-to-date report. The local report must exist. An empty log, or one whose only voter is
-     * this replica, may predate a move of the group that no voter in it knows of, so the placement then counts too.
+     * Returns the voters according to the most up-to-date report. The local report must exist. An empty log, or one
+     * whose only voter is this replica, may predate a move of the group that no voter in it knows of, so the placement
+     * then counts too.
      */
     List<Integer> getVoterNodeIds() {
         Report best = getBestReport();

@@ -161,8 +161,8 @@ final class CoordinatorLink {
     }
 
     /**
-     * Prefers other coordinators if this one's cuts are stale although this gateway reaches every partition. Its queries
-     * stay open until their replacements answer, and do not return while it is cut off.
+     * Prefers other coordinators if this one's cuts are stale although this gateway reaches every partition. Its
+     * queries stay open until their replacements answer, and do not return while it is cut off.
      */
     private void onCutOff() {
         FreshnessMonitor freshness = services.freshness();

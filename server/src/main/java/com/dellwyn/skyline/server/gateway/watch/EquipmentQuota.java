@@ -6,7 +6,9 @@ import com.google.common.cache.CacheBuilder;
 import io.grpc.Status;
 import java.time.Duration;
 
-/** Limits the equipment names in queries, since each makes partitions and coordinators keep another index. Thread-safe. */
+/**
+ * Limits the equipment names in queries, since each makes partitions and coordinators keep another index. Thread-safe.
+ */
 final class EquipmentQuota {
     static final int MAX_NAME_COUNT = 64;
     static final Duration WINDOW = Duration.ofMinutes(10);

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * A standing query: what its client holds, and the changes that lead from there to its source's cut. Confined to its
  * session's event loop.
  *
- * <p>Invariant: the client's answer plus the pending changes is the exact answer at the source's cut. Closing the source
- * therefore discards the pending changes, and the next source starts with a reset. A reset is withheld until its cut and
- * revision cover what the client holds, so neither ever decreases.
+ * <p>Invariant: the client's answer plus the pending changes is the exact answer at the source's cut. Closing the
+ * source therefore discards the pending changes, and the next source starts with a reset. A reset is withheld until its
+ * cut and revision cover what the client holds, so neither ever decreases.
  */
 final class Query {
     /** How long a first answer may wait for a fresh cut. */
@@ -140,7 +140,9 @@ final class Query {
         }
     }
 
-    /** Returns whether the source has answered a subscribe, a move or a reopening, and the client still waits for it. */
+    /**
+     * Returns whether the source has answered a subscribe, a move or a reopening, and the client still waits for it.
+     */
     boolean hasUnsentFirstAnswer() {
         return source != null && (isResetPending || source.answeredRevision > sentRevision);
     }

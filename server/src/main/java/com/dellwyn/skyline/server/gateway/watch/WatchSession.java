@@ -22,8 +22,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * The queries of one client stream, whatever its transport. Confined to the connection's event loop.
  *
- * <p>A session writes only while its sink is ready, so a slow client's changes accumulate here. Past a limit, a query is
- * suspended: it drops its changes and leaves its coordinator, and reopens with a reset once the client reads again.
+ * <p>A session writes only while its sink is ready, so a slow client's changes accumulate here. Past a limit, a query
+ * is suspended: it drops its changes and leaves its coordinator, and reopens with a reset once the client reads again.
  */
 public final class WatchSession {
     private static final int MAX_QUERY_ID_BYTES = 128;

@@ -164,7 +164,9 @@ public final class ChangeFeed {
         return limit;
     }
 
-    /** Stores another replica's {@code page}, which starts at the gap that {@link #findGap} returned as {@code after}. */
+    /**
+     * Stores another replica's {@code page}, which starts at the gap that {@link #findGap} returned as {@code after}.
+     */
     synchronized void fillGap(long after, FeedPage page) throws IOException {
         if (isClosed) {
             return;
