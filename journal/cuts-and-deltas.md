@@ -41,3 +41,7 @@ as are a dropped sub-threshold rival, a skipped support check and an ignored han
 verdicts of the fixed tiles follow from the certificate's list. A rival that entered the list while its curve stayed undecided for a
 tile left the truck certain there, and the next pickup move got probability 1. Events now describe the list. An assertion that the
 recorded verdicts equal the certificate's catches the old code within 400 seeds.
+
+The next 100,000 seeds found a regression in four seeds. Merging three sector tests into one kernel had made the test for a witness
+strict. A witness exactly at its truck's antipode has no direction and so got no slack: it equalled its own bound, and its removal went
+unnoticed. Bounds now always have slack. An assertion that every guarded sector has a witness catches the old code at seed 129.

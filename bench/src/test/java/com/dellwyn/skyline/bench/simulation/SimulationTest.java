@@ -3,6 +3,8 @@ package com.dellwyn.skyline.bench.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     static final int SEED_COUNT = 400;
@@ -11,6 +13,13 @@ class SimulationTest {
     @Test
     void newRivalEndsACertainVerdict() {
         assertThat(Simulation.runSeeds(189_900, 189_901).verifiedCount()).isPositive();
+    }
+
+    /** In these seeds a witness at its truck's antipode changes. */
+    @ParameterizedTest
+    @ValueSource(longs = {141_612, 173_671, 176_277, 181_337})
+    void lossOfAnAntipodalWitnessIsDetected(long seed) {
+        assertThat(Simulation.runSeeds(seed, seed + 1).verifiedCount()).isPositive();
     }
 
     @Test

@@ -241,6 +241,11 @@ public final class Certificate {
         return unguarded == 0;
     }
 
+    /** The first half of the invariant, for assertions. */
+    boolean hasAllWitnesses() {
+        return isGuarded(getGuardedSectors());
+    }
+
     /** Returns whether the list has grown enough that tighter bounds probably exist. */
     boolean isOvergrown() {
         return rivalCount > 1.5f * data[trailer + INITIAL_RIVAL_COUNT] + 4;

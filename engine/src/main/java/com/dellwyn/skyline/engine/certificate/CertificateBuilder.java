@@ -26,6 +26,10 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     private static final float SLACK_SHARE = 0.15f;
 
     private static final float MAX_SLACK = (float) (1_000 * Direction.METRE);
+
+    /** Keeps a witness strictly beyond its own bound also where it is at the antipode, and so has no direction. */
+    private static final float MARGIN_SLACK_SHARE = 0.001f;
+
     private static final float MIN_SEARCH_RADIUS = (float) (300 * Direction.METRE);
     private static final float SEARCH_RADIUS_FACTOR = 1.25f;
     private static final float RADIUS_GROWTH = 3;
@@ -173,7 +177,8 @@ final class CertificateBuilder implements TruckIndex.Visitor {
             return;
         }
         float slack = Math.min(SLACK_SHARE, MAX_SLACK / curve.chord)
-                * (float) Math.sqrt(curve.a * curve.a + curve.b * curve.b);
+                        * (float) Math.sqrt(curve.a * curve.a + curve.b * curve.b)
+                + MARGIN_SLACK_SHARE * curve.margin;
         int raised = Sectors.raiseBounds(curve.a, curve.b, -curve.margin - slack, bounds) & openSectors;
         if (raised != 0) {
             for (int sectors = raised; sectors != 0; sectors &= sectors - 1) {

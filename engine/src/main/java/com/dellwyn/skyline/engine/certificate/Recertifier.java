@@ -110,6 +110,7 @@ final class Recertifier {
         } else if (after.getData() != fleet.certificates[slot] || after.getInfluence() > before.getInfluence()) {
             storeCertificate(slot);
         }
+        assert after.hasAllWitnesses() : "an event left a sector of slot " + slot + " unguarded";
         listener.onRivalsChanged(slot, before, after, events, isRebuilt);
         return listsAllRivals && before.isClosed() && !after.isClosed();
     }
@@ -189,6 +190,7 @@ final class Recertifier {
     }
 
     private void storeNewCertificate(int slot) {
+        assert after.hasAllWitnesses() : "a new certificate of slot " + slot + " has an unguarded sector";
         after.forEachRival(fleet::markListed);
         storeCertificate(slot);
     }
