@@ -69,8 +69,10 @@ class BenchCommandTest {
         String[] files = {
             directory.resolve("0.json").toString(), directory.resolve("1.json").toString()
         };
+        // On 2 cores the common pool has one thread, which the HTTP client needs.
         CompletableFuture<CommandOutput> second = CompletableFuture.supplyAsync(
-                () -> runBench(new BenchCommand(), options + " --shard 1/2 --output", files[1]));
+                () -> runBench(new BenchCommand(), options + " --shard 1/2 --output", files[1]),
+                task -> new Thread(task).start());
         assertVerified(runBench(new BenchCommand(), options + " --shard 0/2 --output", files[0]));
         assertThat(second.join().exitCode()).as(second.join().err()).isZero();
 
