@@ -87,13 +87,43 @@ Milliseconds as minimum / median / maximum, over rows 2 and 3. The minimums sugg
 
 On the shared 32-vCPU machine (load average 40 to 85, seed 601), 7 kills gave 708 to 938 ms and 1,928 to 3,937 ms.
 
+### The reviewer's runs
+
+Commit b998ddd, with the tightened checks, scale 0.02, 8 partitions and 7 shared vCPUs per run. The seeds were chosen
+beforehand, and each ran once. docs/guarantees.md has the recovery times.
+
+| fault | seed | faults | acknowledged updates | answers compared | violations |
+| --- | --- | --- | --- | --- | --- |
+| random | 9101 | 23 | 657,329 | 2,100 | 121 freshness |
+| random | 9102 | 22 | 649,526 | 1,933 | 335 freshness |
+| kill | 9103 | 8 | 276,237 | 799 | none; 5 kills took 2.9 to 4.0 s until fresh |
+| overload | 9104 | 1 | 1,105,526 | 213 | none; nothing was refused or timed out |
+
+The report describes ten violations per run. All twenty came after `old-disk-lagging`, where the last query was fresh 4.5
+and 5.4 s after every node was ready. `/readyz` does not wait for zones to load, which is the presumed cause. The
+restored `late_frame` rule had no hit in 3.8 million frames, and no partition was exempt from availability.
+
+The other faults were not repeated on this commit. Earlier, on three 8-vCPU machines at scales 0.05 and 0.1:
+
+| fault | count | writes resume | every query is fresh |
+| --- | --- | --- | --- |
+| SIGKILL of one node | 4 | 0.5–1.2 s | 2.8–6.7 s |
+| Power loss of one node | 3 | 0.9–2.7 s | 6.0–13.1 s |
+| The same with 80 ms between the nodes | 1 | 1.5 s | 3.7 s |
+| One node cut off for 10 s, both ways or one way | 2 | 1.8–2.0 s | 5–6 s after the repair |
+| Every disk full for 10 s | 1 | about 1 s after the repair | about 2 s after the repair |
+| Power loss of all nodes, restarted after 3 s | 2 | 18–21 s | 24 s |
+| 5% packet loss for 20 s | 1 | longest gap 0.5 s | not measured |
+
+A stream that stopped reading for 30 s had a backlog of 1.3 MB, while an equal stream received 112 MB.
+
 ## Findings
 
 1. **`RESOURCE_EXHAUSTED` for applied updates. Fixed.** During an outage many calls pass their deadline and reset their
    streams. Armeria's rapid-reset guard closed the connection with ENHANCE_YOUR_CALM, which gRPC reports as
    `RESOURCE_EXHAUSTED` for every call in flight. The guard is off, and the client library treats a refusal without
    trailers as unknown. It did not recur in 217 faults.
-2. **A cold start under load collapses when CPU is short. Open.** With 4 vCPUs per node at scale 0.05, a power loss of all
+2. **A cold start under load collapses when CPU is short. Reduced (see overload-and-cold-start.md), but open.** With 4 vCPUs per node at scale 0.05, a power loss of all
    nodes stopped writes for 42 to 52 s. The JIT took 1.1 to 1.7 cores and the Raft thread 0.12; 41 groups held 181
    elections in 20 s. With 8 vCPUs it took 18 s. A guess, not tested: heartbeats wait behind candidate snapshots on the
    shared event loops. The freshness violations came in runs with restarts or soon after the start; the three runs with
@@ -106,3 +136,4 @@ On the shared 32-vCPU machine (load average 40 to 85, seed 601), 7 kills gave 70
 5. **A lost region silences some queries.** Only 61% to 100% got frames while three of five nodes were down. The promise
    allows the delay. Partitions with a majority took writes in all 7 such faults.
 6. **A gateway that is cut off keeps its clients**, stale, although other gateways are fresh. The promise allows it.
+   The client library now moves to a fresh gateway after 3 s.
