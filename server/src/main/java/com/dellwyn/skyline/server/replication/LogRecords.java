@@ -92,6 +92,8 @@ final class LogRecords implements SegmentScanner.Visitor {
     }
 
     Map<Integer, GroupState> finishReplay() {
+        // A crash can leave the snapshot of a deleted group, which is then its state.
+        snapshotPositions.keySet().forEach(this::getGroup);
         groups.forEach((groupId, group) -> {
             RaftPosition last = group.getLastPosition();
             group.damaged |= Positions.isBefore(last, unlinkedPositions.getOrDefault(groupId, Positions.ZERO));
@@ -108,12 +110,13 @@ final class LogRecords implements SegmentScanner.Visitor {
         int term = records.getInt();
         int previousTerm = records.getInt();
         Payload.Kind kind = Payload.Kind.fromCode(records.get());
-        byte[] bytes = new byte[records.getInt()];
-        long address = recordsAddress + records.position();
-        records.get(bytes);
-        Payload payload = new Payload(kind, bytes);
-        payload.address = address;
-        payload.evictBytes();
+        int length = records.getInt();
+        int offset = records.position();
+        records.position(offset + length);
+        if (index <= group.getSnapshotPosition().getIndex()) {
+            return;
+        }
+        Payload payload = Payload.fromLog(kind, records.slice(offset, length), recordsAddress + offset);
         if (!group.addEntry(new GroupState.Entry(index, term, payload), previousTerm)) {
             unlinkedPositions.merge(groupId, Positions.of(term, index), (a, b) -> Positions.isBefore(a, b) ? b : a);
         }

@@ -40,7 +40,7 @@ final class MembershipChange {
         this.result = result;
     }
 
-    /** MicroRaft commits with only half of 4, 6 or more voters, which is no majority. */
+    /** 4, 6 or more voters tolerate no more failures than one fewer, so a group only passes through such sizes. */
     static boolean isValidTarget(List<Integer> nodeIds) {
         int count = nodeIds.size();
         return (count == 2 || count % 2 == 1) && Set.copyOf(nodeIds).size() == count;

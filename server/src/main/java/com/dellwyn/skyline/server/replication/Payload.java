@@ -37,10 +37,25 @@ final class Payload {
     long address;
 
     Payload(Kind kind, byte[] bytes) {
-        this.kind = kind;
-        length = bytes.length;
-        checksum = Disk.computeChecksum(ByteBuffer.wrap(bytes));
+        this(kind, ByteBuffer.wrap(bytes));
         cachedBytes = bytes;
+    }
+
+    private Payload(Kind kind, ByteBuffer bytes) {
+        this.kind = kind;
+        length = bytes.remaining();
+        checksum = Disk.computeChecksum(bytes);
+    }
+
+    /** Returns the payload that is stored at {@code address}. The bytes of a command are not copied. */
+    static Payload fromLog(Kind kind, ByteBuffer bytes, long address) {
+        Payload payload = new Payload(kind, bytes.duplicate());
+        payload.address = address;
+        if (kind != Kind.COMMAND) {
+            payload.cachedBytes = new byte[payload.length];
+            bytes.get(payload.cachedBytes);
+        }
+        return payload;
     }
 
     void evictBytes() {

@@ -69,7 +69,10 @@ final class RaftModels {
     }
 
     static RaftGroupMembersView toView(RaftMembers members, long logIndex) {
-        List<RaftEndpoint> voters = NodeEndpoint.fromNodeIds(members.getVoterNodeIdsList());
+        List<RaftEndpoint> voters = new ArrayList<>(NodeEndpoint.fromNodeIds(members.getVoterNodeIdsList()));
+        if (voters.size() > 2 && voters.size() % 2 == 0) {
+            voters.add(NodeEndpoint.PADDING_VOTER);
+        }
         List<RaftEndpoint> all = new ArrayList<>(voters);
         all.addAll(NodeEndpoint.fromNodeIds(members.getLearnerNodeIdsList()));
         return FACTORY.createRaftGroupMembersViewBuilder()

@@ -77,6 +77,9 @@ final class ReplicaLink implements Transport {
 
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
+        if (target.equals(NodeEndpoint.PADDING_VOTER)) {
+            return;
+        }
         int nodeId = NodeEndpoint.getNodeId(target);
         switch (message) {
             case AppendEntriesRequest request -> sendAppend(nodeId, request);

@@ -7,7 +7,6 @@ import com.dellwyn.skyline.server.proto.RaftMembersRequest;
 import com.dellwyn.skyline.server.proto.RaftSnapshotPart;
 import com.dellwyn.skyline.server.proto.RaftSnapshotRequest;
 import com.dellwyn.skyline.server.proto.ReplicationGrpc;
-import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -43,43 +42,35 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
     @Override
     public void fetchSnapshot(RaftSnapshotRequest request, StreamObserver<RaftSnapshotPart> responses) {
-        respond(
+        SnapshotSender sender = new SnapshotSender((ServerCallStreamObserver<RaftSnapshotPart>) responses);
+        callReplica(
                 request.getGroupId(),
                 responses,
-                replica -> replica.readSnapshot().thenAccept(snapshot -> {
-                    responses.onNext(RaftSnapshotPart.newBuilder()
-                            .setHeader(snapshot.header())
-                            .build());
-                    for (byte[] chunk : snapshot.chunks()) {
-                        responses.onNext(RaftSnapshotPart.newBuilder()
-                                .setChunk(UnsafeByteOperations.unsafeWrap(chunk))
-                                .build());
-                    }
-                }));
+                replica -> replica.readSnapshot().thenAccept(sender::sendSnapshot));
     }
 
     @Override
     public void changeMembers(RaftMembersRequest request, StreamObserver<RaftEmpty> responses) {
-        respond(
+        callReplica(
                 request.getGroupId(),
                 responses,
-                replica -> replica.changeMembers(request.getNodeIdsList())
-                        .thenRun(() -> responses.onNext(RaftEmpty.getDefaultInstance())));
+                replica -> replica.changeMembers(request.getNodeIdsList()).thenRun(() -> {
+                    responses.onNext(RaftEmpty.getDefaultInstance());
+                    responses.onCompleted();
+                }));
     }
 
-    private void respond(
+    /** Ends {@code responses} with an error if the group is not open or {@code handler} fails. */
+    private void callReplica(
             int groupId, StreamObserver<?> responses, Function<RaftReplica<?>, CompletableFuture<Void>> handler) {
         RaftReplica<?> replica = replicas.get(groupId);
         if (replica == null) {
             responses.onError(Failures.createNotLeader("group " + groupId + " is not open on this node"));
             return;
         }
-        var unused = handler.apply(replica).whenComplete((result, error) -> {
-            if (error == null) {
-                responses.onCompleted();
-            } else {
-                responses.onError(Failures.translate(error));
-            }
+        var unused = handler.apply(replica).exceptionally(error -> {
+            responses.onError(Failures.translate(error));
+            return null;
         });
     }
 

@@ -6,6 +6,7 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -100,6 +101,59 @@ class MembershipTest {
             group.stopNode(1);
             group.stopNode(2);
             group.startNode(2);
+            group.write(10);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void interruptedChangeWithFourVotersCommitsOnlyWithThree() {
+        try (TestGroup group = new TestGroup(directory, 1, 2, 3)) {
+            group.write(10);
+            group.startNode(4);
+            // Node 5 never starts, so the change stops after the promotion of node 4.
+            TestGroup.createWait().until(() -> {
+                Replica<Long> leader = group.getReplica(group.awaitLeader());
+                var unused = leader.changeMembers(List.of(1, 2, 3, 4, 5));
+                return leader.getMemberNodeIds().contains(4);
+            });
+            group.write(600);
+            group.awaitConvergence();
+            int leader = group.awaitLeader();
+            assertThat(group.getReplica(leader).getMemberNodeIds()).containsExactlyInAnyOrder(1, 2, 3, 4);
+            List<Integer> followers =
+                    Stream.of(1, 2, 3, 4).filter(nodeId -> nodeId != leader).toList();
+
+            group.cluster.isolateNode(followers.get(0));
+            assertThat(TestGroup.getFailureCode(group.propose(leader))).isEqualTo(Status.Code.OK);
+            group.cluster.isolateNode(followers.get(1));
+            assertThat(TestGroup.getFailureCode(group.propose(leader))).isNotEqualTo(Status.Code.OK);
+
+            group.cluster.healLinks();
+            List.of(1, 2, 3, 4).forEach(group::stopNode);
+            List.of(1, 2, 3, 4).forEach(group::startNode);
+            changeMembers(group, 1, 2, 4);
+            group.stopNode(3);
+            group.write(10);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void replicaRejoinsAfterCrashLeftSnapshotOfDeletedGroup() throws IOException {
+        try (TestGroup group = new TestGroup(directory, 1, 2, 3)) {
+            group.write(600);
+            group.awaitConvergence();
+            Path snapshots = group.cluster.getDataDirectory(3).resolve("raft/snapshots");
+            Path backup = directory.resolve("backup");
+            group.stopNode(3);
+            TestFiles.copyDirectory(snapshots, backup);
+            group.startNode(3);
+            group.deleteReplica(3);
+            group.stopNode(3);
+            TestFiles.copyDirectory(backup, snapshots);
+
+            group.startNode(3);
             group.write(10);
             group.awaitConvergence();
         }
