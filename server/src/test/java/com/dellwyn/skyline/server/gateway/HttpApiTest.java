@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.WatchCommand;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -155,6 +156,39 @@ class HttpApiTest {
         assertError("/v1/explain", request + ", \"equipment\": \"reefer\"}", 400, "FAILED_PRECONDITION", "reefer");
         fixture.fleet.truckVersions = readCount::incrementAndGet;
         assertError("/v1/explain", request + "}", 409, "ABORTED", "changed during each");
+    }
+
+    @Test
+    void refusedRequestsConsumeNoEquipmentQuota() throws Exception {
+        WatchClient client = new WatchClient(fixture, WatchClient.Transport.GRPC);
+        for (int index = 0; index < 65; index++) {
+            String fields = "{%s, \"equipment\": \"type_%d\", ".formatted(PICKUP, index);
+            String query = fields + "\"threshold\": 1, \"min_cut\": ";
+            assertInvalid("/v1/skyline", query + "[0]}", "min_cut has 1 entries");
+            assertError("/v1/skyline", query + "[0, 8]}", 400, "OUT_OF_RANGE", "min_cut[1] is 8");
+            assertInvalid("/v1/explain", fields + "\"truck_id\": \"T\", \"min_cut\": [0]}", "min_cut has 1 entries");
+            assertError("/v1/explain", fields + "\"truck_id\": \"absent\"}", 404, "NOT_FOUND", "no such truck");
+            assertError("/v1/explain", fields + "\"truck_id\": \"T\"}", 400, "FAILED_PRECONDITION", "type_");
+            client.sendCommand(WatchCommand.newBuilder()
+                    .setSubscribe(WatchClient.createSubscribe("q", 45)
+                            .setEquipment("type_" + index)
+                            .addMinCut(0)));
+        }
+
+        waitUntilAsserted(() -> assertThat(client.errors).hasSize(65));
+        assertThat(client.errors).allMatch(error -> error.getCode().equals("INVALID_ARGUMENT"));
+    }
+
+    @Test
+    void refusesAnEquipmentNamePastTheQuota() throws Exception {
+        String query = "{" + PICKUP + ", \"threshold\": 1, \"equipment\": \"type_%d\"}";
+        for (int index = 0; index < 64; index++) {
+            fetchJson("/v1/skyline", query.formatted(index));
+        }
+
+        assertError("/v1/skyline", query.formatted(64), 429, "RESOURCE_EXHAUSTED", "type_64");
+        waitUntilAsserted(() -> assertThat(fixture.sendRequest("/metrics", null).body())
+                .contains("skyline_gateway_queries 0", "skyline_gateway_streams 0"));
     }
 
     @Test

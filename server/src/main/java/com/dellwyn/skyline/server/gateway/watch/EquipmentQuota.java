@@ -1,43 +1,64 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import com.google.common.base.Ticker;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
 
 /**
- * Limits the equipment names in queries, since each makes partitions and coordinators keep another index. Thread-safe.
+ * Limits the equipment names in queries, since each makes partitions and coordinators keep another index. A name counts
+ * while a query uses it and for {@link #RETENTION} afterwards, as long as its zones stay loaded. Thread-safe.
  */
 final class EquipmentQuota {
     static final int MAX_NAME_COUNT = 64;
-    static final Duration WINDOW = Duration.ofMinutes(10);
+    static final Duration RETENTION = Duration.ofMinutes(10);
 
-    private final Cache<String, Boolean> recentNames;
-
-    EquipmentQuota(Ticker ticker) {
-        recentNames = CacheBuilder.newBuilder()
-                .ticker(ticker)
-                .expireAfterAccess(WINDOW)
-                .build();
+    private static final class Usage {
+        int queryCount;
+        long releasedNanos;
     }
 
-    /** Returns {@code definition}, or throws RESOURCE_EXHAUSTED if its equipment is one name too many. */
-    QueryDefinition admitQuery(QueryDefinition definition) {
-        if (!definition.equipment().isEmpty()) {
-            admitName(definition.equipment());
+    private final LongSupplier nanoClock;
+    private final Map<String, Usage> usageByName = new HashMap<>();
+
+    EquipmentQuota(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
+
+    /** Counts a query until {@link #releaseName}, or throws RESOURCE_EXHAUSTED if the name is one too many. */
+    void acquireName(String equipment) {
+        if (!equipment.isEmpty()) {
+            synchronized (this) {
+                if (!usageByName.containsKey(equipment)) {
+                    requireCapacity(equipment);
+                }
+                usageByName.computeIfAbsent(equipment, _ -> new Usage()).queryCount++;
+            }
         }
-        return definition;
     }
 
-    synchronized void admitName(String equipment) {
-        recentNames.cleanUp();
-        if (recentNames.getIfPresent(equipment) == null && recentNames.size() >= MAX_NAME_COUNT) {
+    void releaseName(String equipment) {
+        if (!equipment.isEmpty()) {
+            synchronized (this) {
+                Usage usage = Objects.requireNonNull(usageByName.get(equipment));
+                usage.queryCount--;
+                usage.releasedNanos = nanoClock.getAsLong();
+            }
+        }
+    }
+
+    private void requireCapacity(String equipment) {
+        long nowNanos = nanoClock.getAsLong();
+        usageByName
+                .values()
+                .removeIf(usage -> usage.queryCount == 0 && nowNanos - usage.releasedNanos > RETENTION.toNanos());
+        if (usageByName.size() >= MAX_NAME_COUNT) {
             throw Status.RESOURCE_EXHAUSTED
                     .withDescription("equipment is \"%s\", but queries may use at most %d different names in %d minutes"
-                            .formatted(equipment, MAX_NAME_COUNT, WINDOW.toMinutes()))
+                            .formatted(equipment, MAX_NAME_COUNT, RETENTION.toMinutes()))
                     .asRuntimeException();
         }
-        recentNames.put(equipment, true);
     }
 }

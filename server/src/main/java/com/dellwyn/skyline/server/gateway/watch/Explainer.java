@@ -31,8 +31,7 @@ final class Explainer {
 
     /** Blocks the calling thread. */
     ExplainResponse explainTruck(ExplainRequest request) {
-        QueryDefinition definition = services.equipmentQuota()
-                .admitQuery(QueryDefinition.parse(request.getPickup(), request.getEquipment()));
+        QueryDefinition definition = QueryDefinition.parse(request.getPickup(), request.getEquipment());
         Cut minCut =
                 Cut.parseMinCut(request.getMinCutList(), services.views().get().getPartitionCount());
         Cut confirmed = services.freshness().confirmCut().join();
@@ -46,7 +45,13 @@ final class Explainer {
                     partition -> Math.max(
                             Math.max(minCut.getSequence(partition), confirmed.getSequence(partition)),
                             partition == read.getPartition() ? read.getSequence() : 0));
-            ExplainResponse response = explainRecord(definition, read.getTruck(), requiredCut);
+            ExplainResponse response;
+            services.equipmentQuota().acquireName(definition.equipment());
+            try {
+                response = explainRecord(definition, read.getTruck(), requiredCut);
+            } finally {
+                services.equipmentQuota().releaseName(definition.equipment());
+            }
             latest = fleet.getTruck(request.getTruckId()).join();
             if (latest.getVersion() == read.getVersion()) {
                 Cut cut = Cut.create(response.getCutCount(), response::getCut);

@@ -24,7 +24,7 @@ final class OneShotQuery implements FrameSink {
     /** Throws INVALID_ARGUMENT for a bad {@code request}. */
     OneShotQuery(SkylineRequest request, WatchServices services) {
         this.services = services;
-        this.definition = services.equipmentQuota().admitQuery(QueryDefinition.parse(convertToSubscribe(request)));
+        this.definition = QueryDefinition.parse(convertToSubscribe(request));
         this.minCut =
                 Cut.parseMinCut(request.getMinCutList(), services.views().get().getPartitionCount());
     }

@@ -7,7 +7,6 @@ import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.peer.PeerChannels;
-import com.google.common.base.Ticker;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -47,7 +46,7 @@ public final class QueryService implements AutoCloseable {
                 views,
                 freshness,
                 new WatchMetrics(registry, freshness),
-                new EquipmentQuota(Ticker.systemTicker()),
+                new EquipmentQuota(System::nanoTime),
                 maxQueriesPerStream);
         this.explainer = new Explainer(fleet, services);
         eventLoops.forEach(eventLoop -> loops.put(eventLoop, new WatchLoop(eventLoop, services)));

@@ -135,7 +135,9 @@ public final class WatchSession {
         }
     }
 
+    /** Throws RESOURCE_EXHAUSTED, and changes nothing, if the query's equipment exceeds the quota. */
     void addQuery(Query query, OpeningWindow.Priority priority) {
+        services.equipmentQuota().acquireName(query.getDefinition().equipment());
         query.sessionIndex = queries.size();
         queries.add(query);
         queriesById.put(query.id, query);
@@ -265,7 +267,7 @@ public final class WatchSession {
                             "the gateway already has the maximum of %d queries".formatted(MAX_QUERIES_PER_GATEWAY))
                     .asRuntimeException();
         }
-        QueryDefinition definition = services.equipmentQuota().admitQuery(QueryDefinition.parse(request));
+        QueryDefinition definition = QueryDefinition.parse(request);
         Cut minCut =
                 Cut.parseMinCut(request.getMinCutList(), services.views().get().getPartitionCount());
         addQuery(new Query(this, queryId, definition, minCut, Cut.EMPTY), OpeningWindow.Priority.BULK);
@@ -298,5 +300,6 @@ public final class WatchSession {
         }
         unflushedQueryCount = Math.min(unflushedQueryCount, queries.size());
         services.metrics().queryCount.decrementAndGet();
+        services.equipmentQuota().releaseName(query.getDefinition().equipment());
     }
 }

@@ -3,28 +3,33 @@ package com.dellwyn.skyline.server.gateway.watch;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Ticker;
 import org.junit.jupiter.api.Test;
 
-class EquipmentQuotaTest extends Ticker {
+class EquipmentQuotaTest {
     private long nowNanos;
-
-    @Override
-    public long read() {
-        return nowNanos;
-    }
+    private final EquipmentQuota quota = new EquipmentQuota(() -> nowNanos);
 
     @Test
-    void refusesNewNamesPastTheLimitUntilOthersExpire() {
-        EquipmentQuota quota = new EquipmentQuota(this);
+    void nameCountsWhileAQueryUsesItAndForTheRetentionAfterwards() {
         for (int index = 0; index < EquipmentQuota.MAX_NAME_COUNT; index++) {
-            quota.admitName("type_" + index);
+            quota.acquireName("type_" + index);
         }
+        quota.acquireName("");
+        quota.acquireName("type_0");
+        quota.releaseName("type_0");
+        nowNanos += EquipmentQuota.RETENTION.toNanos() + 1;
+        assertRefused("reefer");
 
-        assertThatThrownBy(() -> quota.admitName("reefer"))
-                .hasMessageContainingAll("RESOURCE_EXHAUSTED", "reefer", "64");
-        assertThatCode(() -> quota.admitName("type_0")).doesNotThrowAnyException();
-        nowNanos += EquipmentQuota.WINDOW.toNanos() + 1;
-        assertThatCode(() -> quota.admitName("reefer")).doesNotThrowAnyException();
+        quota.releaseName("type_0");
+        assertRefused("reefer");
+
+        nowNanos += EquipmentQuota.RETENTION.toNanos() + 1;
+        assertThatCode(() -> quota.acquireName("reefer")).doesNotThrowAnyException();
+        assertRefused("flatbed");
+    }
+
+    private void assertRefused(String equipment) {
+        assertThatThrownBy(() -> quota.acquireName(equipment))
+                .hasMessageContainingAll("RESOURCE_EXHAUSTED", equipment, "64");
     }
 }
