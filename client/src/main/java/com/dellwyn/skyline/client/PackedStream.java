@@ -62,7 +62,11 @@ public final class PackedStream implements AutoCloseable {
 
     /** Starts a standing query. The listener can be called before this method returns. */
     public Subscription subscribe(SkylineRequest query, PackedListener listener) {
-        var subscription = new Subscription(this, query, listener);
+        return subscribe(query, listener, () -> {});
+    }
+
+    Subscription subscribe(SkylineRequest query, PackedListener listener, Runnable queryCloseHandler) {
+        var subscription = new Subscription(this, query, listener, queryCloseHandler);
         synchronized (commandLock) {
             if (closed) {
                 throw new IllegalStateException("the stream is closed");
@@ -84,14 +88,17 @@ public final class PackedStream implements AutoCloseable {
     /** Ends every query and closes the connection. */
     @Override
     public void close() {
+        List<Subscription> ended;
         synchronized (commandLock) {
             closed = true;
+            ended = List.copyOf(subscriptions.values());
             subscriptions.clear();
             WatchConnection current = connection;
             if (current != null) {
                 current.endCall(Status.CANCELLED);
             }
         }
+        ended.forEach(subscription -> subscription.closeHandler.run());
         closeHandler.accept(this);
     }
 

@@ -167,7 +167,7 @@ public final class SkylineClient implements AutoCloseable {
                 return call.apply(SkylineGrpc.newBlockingStub(gateways.getSharedChannel(gateway))
                         .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS));
             } catch (StatusRuntimeException e) {
-                Status status = e.getStatus();
+                Status status = RetryPolicy.classifyFailure(e);
                 long backoffNanos = RetryPolicy.computeBackoffNanos(attemptCount);
                 boolean retryable = RetryPolicy.isRetryable(status.getCode().name());
                 if (retryable) {

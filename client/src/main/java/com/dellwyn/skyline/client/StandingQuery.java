@@ -21,12 +21,13 @@ public final class StandingQuery {
     private int revision;
     private List<Long> cut = List.of();
     private boolean stale;
+    private boolean ended;
     private @Nullable Error failure;
 
     StandingQuery(PackedStream stream, SkylineRequest query, AnswerListener listener) {
         // Callbacks take this monitor first, so none sees the query before the subscription is assigned.
         synchronized (this) {
-            subscription = stream.subscribe(query, new Receiver(listener));
+            subscription = stream.subscribe(query, new Receiver(listener), this::markEnded);
         }
     }
 
@@ -76,14 +77,14 @@ public final class StandingQuery {
     /** Ends the query. Its last answer stays readable, and is marked stale. */
     public void unsubscribe() {
         subscription.unsubscribe();
-        markStale();
+        markEnded();
     }
 
     private synchronized AnswerChange applyAnswer(
             PackedAnswer answer, int newRevision, long[] newCut, boolean isStale) {
         revision = newRevision;
         cut = Arrays.stream(newCut).boxed().toList();
-        stale = isStale;
+        stale = isStale || ended;
         notifyAll();
         return state.applyAnswer(answer, revision, cut, stale);
     }
@@ -91,6 +92,12 @@ public final class StandingQuery {
     private synchronized void markStale() {
         stale = true;
         notifyAll();
+    }
+
+    /** A frame that is being delivered meanwhile cannot make the answer fresh again. */
+    private synchronized void markEnded() {
+        ended = true;
+        markStale();
     }
 
     private synchronized void markFailed(Error error) {

@@ -13,6 +13,10 @@ public final class Subscription {
     private static final double MIN_THRESHOLD = 1e-6;
 
     final PackedListener listener;
+
+    /** Runs when the stream is closed. It can overlap a call of the listener. */
+    final Runnable closeHandler;
+
     private final PackedStream stream;
 
     // Guarded by the stream's command lock.
@@ -24,10 +28,11 @@ public final class Subscription {
     long[] lastCut = {};
     int revisionOffset;
 
-    Subscription(PackedStream stream, SkylineRequest query, PackedListener listener) {
+    Subscription(PackedStream stream, SkylineRequest query, PackedListener listener, Runnable closeHandler) {
         this.stream = stream;
         this.query = query;
         this.listener = listener;
+        this.closeHandler = closeHandler;
     }
 
     /** Moves the pickup, and returns the revision of the answers for the new pickup. */

@@ -109,6 +109,9 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
-        endCall(status.isOk() ? Status.UNAVAILABLE.withDescription("the gateway ended the stream") : status);
+        endCall(
+                status.isOk()
+                        ? Status.UNAVAILABLE.withDescription("the gateway ended the stream")
+                        : RetryPolicy.classifyFailure(status.asException(trailers)));
     }
 }

@@ -20,7 +20,7 @@ public final class Watcher implements AutoCloseable {
         return new StandingQuery(stream, query, listener);
     }
 
-    /** Ends every query and closes the connection. */
+    /** Ends every query and closes the connection. The last answers stay readable, and are marked stale. */
     @Override
     public void close() {
         stream.close();

@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** A scripted gateway on a free loopback port. A handler that returns null never responds. */
-final class FakeGateway extends SkylineGrpc.SkylineImplBase implements AutoCloseable {
+class FakeGateway extends SkylineGrpc.SkylineImplBase implements AutoCloseable {
     volatile Function<UpdateRequest, UpdateResponse> updateHandler = _ -> null;
     volatile Function<SkylineRequest, SkylineResponse> queryHandler = _ -> null;
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -51,6 +52,27 @@ final class SkylineClientTest {
             };
             assertThatThrownBy(() -> client.querySkyline(QUERY)).hasMessage("INVALID_ARGUMENT: pickup is missing");
             assertThat(callCount).hasValue(1);
+        }
+    }
+
+    @Test
+    void retriesARefusalThatIsNotTheGateways() {
+        var callCount = new AtomicInteger();
+        try (var gateway = new FakeGateway() {
+                    @Override
+                    public void querySkyline(SkylineRequest request, StreamObserver<SkylineResponse> observer) {
+                        observer.onNext(ANSWER);
+                        if (callCount.incrementAndGet() == 1) {
+                            // After the response headers this status has empty trailers, as one from a GOAWAY has.
+                            observer.onError(Status.PERMISSION_DENIED.asException());
+                        } else {
+                            observer.onCompleted();
+                        }
+                    }
+                };
+                var client = new SkylineClient(gateway.getUrl())) {
+            assertThat(client.querySkyline(QUERY)).isEqualTo(ANSWER);
+            assertThat(callCount).hasValue(2);
         }
     }
 

@@ -25,6 +25,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 final class WatcherTest {
@@ -162,6 +164,36 @@ final class WatcherTest {
         StandingQuery query = client.openWatcher().subscribe(QUERY);
         firstGateway.takeWatchCall().frames().onError(Status.UNAUTHENTICATED.asException());
         assertThatThrownBy(() -> query.awaitAnswer(_ -> true, TIMEOUT)).hasMessageStartingWith("UNAUTHENTICATED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void closingTheWatcherOrTheClientMarksAnswersStale(boolean closesClient) throws Exception {
+        Watcher watcher = client.openWatcher();
+        StandingQuery query = watcher.subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        sendAnswer(call, call.takeCommand().getSubscribe(), 1, true, List.of(1L, 2L), "+A");
+        query.awaitAnswer(answer -> !answer.stale(), TIMEOUT);
+
+        (closesClient ? client : watcher).close();
+
+        assertThat(query.getAnswer().orElseThrow().stale()).isTrue();
+        assertThat(query.getAnswer().orElseThrow().members()).containsOnlyKeys("A");
+    }
+
+    @Test
+    void reconnectsAfterARefusalThatIsNotTheGateways() throws Exception {
+        StandingQuery query = client.openWatcher().subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        sendAnswer(call, call.takeCommand().getSubscribe(), 1, true, List.of(1L, 2L), "+A");
+        query.awaitAnswer(_ -> true, TIMEOUT);
+
+        // After the response headers this status has empty trailers, as one that gRPC derives from a GOAWAY has.
+        call.frames().onError(Status.PERMISSION_DENIED.asException());
+
+        assertThat(query.awaitAnswer(AnswerSnapshot::stale, TIMEOUT).members()).containsOnlyKeys("A");
+        assertThat(firstGateway.takeWatchCall().takeCommand().getSubscribe().getMinCutList())
+                .containsExactly(1L, 2L);
     }
 
     @Test
