@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.SkylineGrpc;
-import com.dellwyn.skyline.server.gateway.GatewayOptions.AccessLevel;
 import com.dellwyn.skyline.server.gateway.GatewayOptions.TokenVerifier;
+import com.dellwyn.skyline.server.security.AccessLevel;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -93,9 +93,8 @@ final class AccessControl implements ServerInterceptor {
                     token.isEmpty() ? "the header \"Authorization: Bearer TOKEN\" is missing" : "the token is unknown");
         }
         if (granted.get().compareTo(required) < 0) {
-            return Status.PERMISSION_DENIED.withDescription("the token has the role %s, but this call requires %s"
-                    .formatted(granted.get(), required)
-                    .toLowerCase(Locale.ROOT));
+            return Status.PERMISSION_DENIED.withDescription(
+                    "the token has the role %s, but this call requires %s".formatted(granted.get(), required));
         }
         return Status.OK;
     }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.gateway;
 
-import java.nio.file.Path;
+import com.dellwyn.skyline.server.security.AccessLevel;
+import com.dellwyn.skyline.server.security.TlsFiles;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -17,16 +18,6 @@ public record GatewayOptions(
         @Nullable TlsFiles tls,
         @Nullable TokenVerifier tokenVerifier,
         Limits limits) {
-
-    /** PEM files. */
-    public record TlsFiles(Path certificateChain, Path privateKey) {}
-
-    /** Each level includes the levels before it. */
-    public enum AccessLevel {
-        READ,
-        WRITE,
-        ADMIN
-    }
 
     /** Thread-safe and non-blocking. */
     @FunctionalInterface

@@ -3,10 +3,11 @@ package com.dellwyn.skyline.server.gateway;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.gateway.GatewayOptions.AccessLevel;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.security.AccessLevel;
+import com.dellwyn.skyline.server.security.TlsFiles;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -127,7 +128,7 @@ public final class GatewayRole implements AutoCloseable {
     }
 
     private ServerBuilder configureServer(GatewayOptions options, InetSocketAddress address) {
-        GatewayOptions.TlsFiles tls = options.tls();
+        TlsFiles tls = options.tls();
         ServerBuilder builder = Server.builder()
                 .port(address, tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
                 .workerGroup(eventLoops, false)
@@ -150,7 +151,7 @@ public final class GatewayRole implements AutoCloseable {
         return tls == null
                 ? builder
                 : builder.tls(TlsKeyPair.of(
-                        tls.privateKey().toFile(), tls.certificateChain().toFile()));
+                        tls.privateKey().toFile(), tls.certificate().toFile()));
     }
 
     private GrpcService createGrpcService(GrpcApi api, AccessControl access, GatewayOptions.Limits limits) {

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.launch;
 
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.peer.HostPort;
+import com.dellwyn.skyline.server.security.Credentials;
 import java.io.File;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -10,10 +11,14 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Starts, probes and stops node processes. */
 final class NodeLauncher {
@@ -67,9 +72,10 @@ final class NodeLauncher {
 
     static void waitUntilReady(List<NodeProcess> nodes) {
         for (NodeProcess node : nodes) {
+            SSLSocketFactory sockets = createSocketFactory(node);
             BooleanSupplier isNodeReady = () -> {
                 nodes.forEach(NodeLauncher::checkRunning);
-                return isReady(node);
+                return isReady(node, sockets);
             };
             if (!waitUntil(isNodeReady, READY_TIMEOUT)) {
                 throw createFailure(node, "was not ready after " + READY_TIMEOUT.toSeconds() + " s");
@@ -99,10 +105,28 @@ final class NodeLauncher {
         }
     }
 
-    private static boolean isReady(NodeProcess node) {
+    /** Returns sockets that trust the node's own authority, or null if the node serves plain text. */
+    private static @Nullable SSLSocketFactory createSocketFactory(NodeProcess node) {
+        Path securityDirectory = node.loadConfig().getSecurityDirectory().orElse(null);
+        if (securityDirectory == null) {
+            return null;
+        }
+        try {
+            return Credentials.createClientContext(
+                            Credentials.getNodeTlsFiles(securityDirectory).authorityCertificate())
+                    .getSocketFactory();
+        } catch (IOException e) {
+            throw new LaunchException("Cannot probe node %d: %s".formatted(node.id(), e.getMessage()), e);
+        }
+    }
+
+    private static boolean isReady(NodeProcess node, @Nullable SSLSocketFactory sockets) {
         try {
             HttpURLConnection connection = (HttpURLConnection)
                     URI.create(node.url() + "/readyz").toURL().openConnection(Proxy.NO_PROXY);
+            if (sockets != null && connection instanceof HttpsURLConnection secureConnection) {
+                secureConnection.setSSLSocketFactory(sockets);
+            }
             connection.setConnectTimeout(PROBE_TIMEOUT_MS);
             connection.setReadTimeout(PROBE_TIMEOUT_MS);
             try {
@@ -111,6 +135,12 @@ final class NodeLauncher {
                 connection.disconnect();
             }
         } catch (IOException e) {
+            if (e.getCause() instanceof CertificateException) {
+                throw new LaunchException(
+                        "The certificate of node %d is not valid for %s: %s"
+                                .formatted(node.id(), node.url(), e.getMessage()),
+                        e);
+            }
             return false;
         }
     }

@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -133,11 +132,6 @@ final class Node implements AutoCloseable {
         TlsFiles tls = Credentials.getNodeTlsFiles(securityDirectory);
         TokenTable tokens = Credentials.loadTokens(securityDirectory);
         return new GatewayOptions(
-                address.host(),
-                address.port(),
-                new GatewayOptions.TlsFiles(tls.certificate(), tls.privateKey()),
-                token -> tokens.findAccessLevel(token)
-                        .map(level -> GatewayOptions.AccessLevel.valueOf(level.toUpperCase(Locale.ROOT))),
-                GatewayOptions.Limits.DEFAULT);
+                address.host(), address.port(), tls, tokens::findAccessLevel, GatewayOptions.Limits.DEFAULT);
     }
 }

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.gateway.GatewayOptions;
+import com.dellwyn.skyline.server.security.TlsFiles;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.TlsKeyPair;
@@ -20,13 +21,13 @@ final class ProbeServer implements AutoCloseable {
     ProbeServer(GatewayOptions options, ClusterAdmin admin, PrometheusMeterRegistry registry) {
         InetSocketAddress address = new InetSocketAddress(options.host(), options.port());
         ServerBuilder builder = Server.builder().workerGroup(1).disableServerHeader();
-        GatewayOptions.TlsFiles tls = options.tls();
+        TlsFiles tls = options.tls();
         if (tls == null) {
             builder.http(address);
         } else {
             builder.https(address)
                     .tls(TlsKeyPair.of(
-                            tls.privateKey().toFile(), tls.certificateChain().toFile()));
+                            tls.privateKey().toFile(), tls.certificate().toFile()));
         }
         HttpService metrics = (_, _) -> HttpResponse.of("%s", registry.scrape());
         GatewayOptions.TokenVerifier verifier = options.tokenVerifier();

@@ -2,20 +2,27 @@ package com.dellwyn.skyline.server.security;
 
 import com.dellwyn.skyline.server.security.CertificateAuthority.Identity;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.SecureRandom;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 
 /** The directory that holds a cluster's certificates and tokens. */
 public final class Credentials {
-    private static final List<String> ACCESS_LEVELS = List.of("read", "write", "admin");
     private static final String TOKEN_HASHES_FILE = "token-hashes.properties";
     private static final int TOKEN_BYTE_COUNT = 32;
 
@@ -42,7 +49,7 @@ public final class Credentials {
         writeIdentity(directory, "client", authority.issueClientIdentity());
         StringBuilder hashes = new StringBuilder("# SHA-256 of a token = read, write or admin\n");
         SecureRandom random = new SecureRandom();
-        for (String level : ACCESS_LEVELS) {
+        for (AccessLevel level : AccessLevel.values()) {
             byte[] secret = new byte[TOKEN_BYTE_COUNT];
             random.nextBytes(secret);
             String token = level + "_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
@@ -61,7 +68,29 @@ public final class Credentials {
     }
 
     public static TokenTable loadTokens(Path directory) throws IOException {
-        return TokenTable.load(directory.resolve(TOKEN_HASHES_FILE), ACCESS_LEVELS);
+        return TokenTable.load(directory.resolve(TOKEN_HASHES_FILE));
+    }
+
+    /** Returns a client context that trusts every certificate in the PEM file {@code caFile}, and no other. */
+    public static SSLContext createClientContext(Path caFile) throws IOException {
+        try (InputStream input = Files.newInputStream(caFile)) {
+            KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+            trusted.load(null, null);
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                trusted.setCertificateEntry("ca-" + trusted.size(), certificate);
+            }
+            if (trusted.size() == 0) {
+                throw new CertificateException("the file has no certificate");
+            }
+            var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trustManagers.init(trusted);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trustManagers.getTrustManagers(), null);
+            return context;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new IOException("cannot read the CA certificate " + caFile + ": " + e, e);
+        }
     }
 
     private static void writeIdentity(Path directory, String name, Identity identity) throws IOException {

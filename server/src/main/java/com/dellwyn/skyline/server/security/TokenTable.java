@@ -14,31 +14,33 @@ import java.util.Properties;
 
 /** The access level of each bearer token. Nodes hold only hashes, so neither their files nor timing reveal a token. */
 public final class TokenTable {
-    private final Map<String, String> levelsByHash;
+    private final Map<String, AccessLevel> levelsByHash;
 
-    private TokenTable(Map<String, String> levelsByHash) {
+    private TokenTable(Map<String, AccessLevel> levelsByHash) {
         this.levelsByHash = levelsByHash;
     }
 
-    static TokenTable load(Path file, List<String> allowedLevels) throws IOException {
+    static TokenTable load(Path file) throws IOException {
         Properties properties = new Properties();
         try (Reader reader = Files.newBufferedReader(file)) {
             properties.load(reader);
         }
-        Map<String, String> levelsByHash = new HashMap<>();
+        Map<String, AccessLevel> levelsByHash = new HashMap<>();
         for (String hash : properties.stringPropertyNames()) {
-            String level = properties.getProperty(hash).strip();
-            if (!allowedLevels.contains(level)) {
-                throw new IOException(
-                        "%s has the access level '%s', but the levels are %s".formatted(file, level, allowedLevels));
-            }
+            String name = properties.getProperty(hash).strip();
+            List<AccessLevel> levels = List.of(AccessLevel.values());
+            AccessLevel level = levels.stream()
+                    .filter(candidate -> candidate.toString().equals(name))
+                    .findFirst()
+                    .orElseThrow(() -> new IOException(
+                            "%s has the access level '%s', but the levels are %s".formatted(file, name, levels)));
             levelsByHash.put(hash, level);
         }
         return new TokenTable(levelsByHash);
     }
 
-    /** Returns "read", "write" or "admin", or empty for an unknown token. */
-    public Optional<String> findAccessLevel(String token) {
+    /** Returns empty for an unknown token. */
+    public Optional<AccessLevel> findAccessLevel(String token) {
         return Optional.ofNullable(levelsByHash.get(computeHash(token)));
     }
 

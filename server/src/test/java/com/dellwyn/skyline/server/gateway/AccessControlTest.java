@@ -7,9 +7,10 @@ import com.dellwyn.skyline.api.DrainNodeRequest;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.UpdateRequest;
-import com.dellwyn.skyline.server.gateway.GatewayOptions.AccessLevel;
 import com.dellwyn.skyline.server.gateway.GatewayOptions.Limits;
+import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.Credentials;
+import com.dellwyn.skyline.server.security.TlsFiles;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -105,8 +106,7 @@ class AccessControlTest {
     @Test
     void servesOnlyTlsWhenConfigured(@TempDir Path directory) throws Exception {
         Credentials.create(directory, List.of());
-        GatewayOptions.TlsFiles tls =
-                new GatewayOptions.TlsFiles(directory.resolve("node.pem"), directory.resolve("node-key.pem"));
+        TlsFiles tls = Credentials.getNodeTlsFiles(directory);
         fixture = new GatewayFixture(new GatewayOptions(GatewayFixture.HOST, 0, tls, null, Limits.DEFAULT));
         ManagedChannel channel = Grpc.newChannelBuilderForAddress(
                         GatewayFixture.HOST,

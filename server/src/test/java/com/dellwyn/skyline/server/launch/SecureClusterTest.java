@@ -23,7 +23,7 @@ final class SecureClusterTest {
         Credentials.create(directory.resolve("security"), List.of());
         try (ClusterFixture fixture = new ClusterFixture(directory, 1)) {
             fixture.cluster.updateSettings(1, settings -> settings.setSecurityDir("security"));
-            fixture.cluster.spawnNode(1);
+            fixture.cluster.startStoppedNodes();
             String url = fixture.cluster.getNode(1).url();
             Update removal = Update.newBuilder().setTruckId("a").setRemove(true).build();
             try (SkylineClient writer = openClient(url, "write");

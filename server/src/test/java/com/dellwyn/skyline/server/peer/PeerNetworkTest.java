@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.server.launch.LoopbackPorts;
+import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.Credentials;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import io.grpc.health.v1.HealthCheckRequest;
@@ -88,7 +89,7 @@ final class PeerNetworkTest {
     void credentialsGrantOneLevelPerTokenAndAreNeverOverwritten() throws IOException {
         Credentials.create(directory, List.of());
 
-        for (String level : List.of("read", "write", "admin")) {
+        for (AccessLevel level : AccessLevel.values()) {
             String token = Files.readString(directory.resolve(level + ".token")).strip();
             assertThat(Credentials.loadTokens(directory).findAccessLevel(token)).contains(level);
             assertThat(Credentials.loadTokens(directory).findAccessLevel(token + "x"))

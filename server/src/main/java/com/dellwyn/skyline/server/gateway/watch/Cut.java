@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
 import io.grpc.Status;
 import java.util.Arrays;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.function.IntToLongFunction;
 /** An immutable vector of one sequence per partition. The queries of a zone share one instance per published cut. */
 public final class Cut {
     /** Marks a partition that a probe could not confirm. Every sequence covers it. */
-    static final long UNCONFIRMED = -1;
+    static final long UNCONFIRMED = SequenceConfirmer.UNCONFIRMED;
 
     /** Has no components, so every cut covers it. */
     static final Cut EMPTY = new Cut(new long[0]);

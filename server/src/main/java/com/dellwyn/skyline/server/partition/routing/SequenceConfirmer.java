@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * that has started, because that round may miss an update that was acknowledged before the call. Thread-safe.
  */
 public final class SequenceConfirmer {
-    private static final long UNCONFIRMED = -1;
+    /** Replaces the sequence of a partition that confirmed none. Every sequence is greater. */
+    public static final long UNCONFIRMED = -1;
 
     /** A result proves freshness for almost 2 s, so a slow cluster gets most of that time. */
     private static final Duration ROUND_TIMEOUT = Duration.ofMillis(1_300);
