@@ -1,7 +1,9 @@
 package com.dellwyn.skyline.bench;
 
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.launch.LocalCluster;
 import com.dellwyn.skyline.server.launch.NodeProcess;
+import com.dellwyn.skyline.server.node.NodeConfig;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -12,7 +14,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A local cluster whose nodes end with this process, however it ends. */
+/**
+ * A local cluster whose nodes end with this process, however it ends. Edits of their settings, such as the addresses of
+ * fault proxies, end with it too.
+ */
 public final class OwnedCluster implements AutoCloseable {
     /**
      * SIGKILL runs no shutdown hook, but it closes the pipe that this script reads. A session of its own, where setsid
@@ -42,6 +47,11 @@ public final class OwnedCluster implements AutoCloseable {
         if (cluster.getNodes().stream().anyMatch(NodeProcess::isRunning)) {
             throw new IllegalArgumentException(
                     "the cluster in %s is running; stop it, or connect with --url".formatted(directory));
+        }
+        // Backups remain if the machine went down during an earlier run.
+        restoreSettings(cluster);
+        for (NodeProcess node : cluster.getNodes()) {
+            AtomicFiles.replaceContent(getBackupFile(node), Files.readAllBytes(node.configFile()));
         }
         watchdog = startWatchdog();
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
@@ -90,7 +100,28 @@ public final class OwnedCluster implements AutoCloseable {
         cluster.stop();
         if (isTemporary) {
             deleteDirectory(directory);
+        } else {
+            restoreSettings(cluster);
         }
+    }
+
+    private static void restoreSettings(LocalCluster cluster) {
+        for (NodeProcess node : cluster.getNodes()) {
+            Path backupFile = getBackupFile(node);
+            if (Files.exists(backupFile)) {
+                cluster.updateSettings(
+                        node.id(), settings -> settings.clear().mergeFrom(NodeConfig.readSettings(backupFile)));
+                try {
+                    Files.delete(backupFile);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        }
+    }
+
+    private static Path getBackupFile(NodeProcess node) {
+        return Path.of(node.configFile() + ".backup");
     }
 
     private static void deleteDirectory(Path directory) {
