@@ -122,8 +122,24 @@ final class Scenario {
         if (random.nextInt(8) == 0) {
             query.setMaxPricePerMile(random.nextInt(valueCount) / 1000.0)
                     .setMinRating(random.nextInt(1 + valueCount / 2) / 100.0);
+            varyLimits(query);
         }
         return query.build();
+    }
+
+    /** Leaves any subset of the three limits. Its own generator keeps the regression seeds' scenarios unchanged. */
+    private void varyLimits(Subscribe.Builder query) {
+        var limitRandom =
+                new SplittableRandom(Double.doubleToLongBits(query.getPickup().getLat()));
+        if (limitRandom.nextBoolean()) {
+            query.clearMaxPricePerMile();
+        }
+        if (limitRandom.nextBoolean()) {
+            query.clearMinRating();
+        }
+        if (limitRandom.nextBoolean()) {
+            query.setMinHoursLeft(limitRandom.nextInt(1 + valueCount) / 100.0);
+        }
     }
 
     private Truck drawCloud(Truck.Builder truck, Pickup centre) {

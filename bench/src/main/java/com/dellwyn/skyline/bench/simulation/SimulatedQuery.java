@@ -38,9 +38,13 @@ public final class SimulatedQuery implements AnswerSink {
         Point pickup = Point.fromE7(
                 Quantity.LATITUDE.toStored("lat", request.getPickup().getLat()),
                 Quantity.LONGITUDE.toStored("lon", request.getPickup().getLon()));
-        long worstCriteria = request.hasMaxPricePerMile()
+        boolean hasLimits = request.hasMaxPricePerMile() || request.getMinRating() > 0 || request.getMinHoursLeft() > 0;
+        int maxPrice = request.hasMaxPricePerMile()
+                ? Quantity.PRICE.toStored("max_price_per_mile", request.getMaxPricePerMile())
+                : Criteria.MAX_PRICE;
+        long worstCriteria = hasLimits
                 ? Criteria.pack(
-                        Quantity.PRICE.toStored("max_price_per_mile", request.getMaxPricePerMile()),
+                        maxPrice,
                         Quantity.RATING.toStored("min_rating", request.getMinRating()),
                         Quantity.HOURS.toStored("min_hours_left", request.getMinHoursLeft()))
                 : Criteria.WORST;
