@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
 /** The {@code bench} command. */
@@ -56,6 +57,8 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        refuseCombination("--fault", "--output", "--protocol", "--start-at", "--one-shot-rate", "--verify-from-feed");
+        refuseCombination("--url", "--nodes", "--partitions", "--data-dir");
         RunSettings settings = load.createSettings();
         Workload workload = settings.workload();
         if (workload.shardCount() > 1 && target.urls.isEmpty()) {
@@ -79,6 +82,16 @@ public final class BenchCommand implements Callable<Integer> {
             result.writeFile(outputFile);
         }
         return exitCode;
+    }
+
+    private void refuseCombination(String option, String... ineffectiveOptions) {
+        ParseResult given = spec.commandLine().getParseResult();
+        for (String ineffective : ineffectiveOptions) {
+            if (given.hasMatchedOption(option) && given.hasMatchedOption(ineffective)) {
+                throw new IllegalArgumentException(
+                        "%s has no effect with %s; remove one of them".formatted(ineffective, option));
+            }
+        }
     }
 
     private RunResult runLoad(RunSettings settings, Endpoints endpoints) throws InterruptedException {

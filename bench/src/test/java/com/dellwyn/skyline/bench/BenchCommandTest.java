@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs against one real node. The first run finds it empty; the later ones verify from the change feed. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -89,6 +91,22 @@ class BenchCommandTest {
         assertThat(runBench(new BenchCommand(), "--workload hotspot --shard 2/2")
                         .err())
                 .contains("shard is 2/2, but must be I/N with 0 <= I < N");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--fault external --output result.json, --output has no effect with --fault",
+        "--fault external --protocol http, --protocol has no effect with --fault",
+        "--fault external --start-at 1, --start-at has no effect with --fault",
+        "--fault external --one-shot-rate 2, --one-shot-rate has no effect with --fault",
+        "--fault external --verify-from-feed, --verify-from-feed has no effect with --fault",
+        "--nodes 5, --nodes has no effect with --url"
+    })
+    void optionWithoutEffectIsRefused(String options, String expectedMessage) {
+        CommandOutput output = runBench(new BenchCommand(), "--workload independent " + options);
+
+        assertThat(output.err()).contains(expectedMessage);
+        assertThat(output.exitCode()).isNotZero();
     }
 
     private static CommandOutput runBench(BenchCommand command, String options, String... arguments) {
