@@ -103,33 +103,43 @@ public final class PackedChanges {
         });
     }
 
-    /** Passes each change of {@code changes} to {@code visitor}, in order. */
+    /** Passes each change to {@code visitor}, in order. Throws IllegalArgumentException at a malformed change. */
     public static void decode(ByteString changes, Visitor visitor) {
         byte[] bytes = changes.toByteArray();
         ByteBuffer buffer = wrap(bytes);
         while (buffer.hasRemaining()) {
             int header = Byte.toUnsignedInt(buffer.get());
-            int idOffset = buffer.position();
             int idLength = (header & ((1 << KIND_SHIFT) - 1)) + 1;
-            buffer.position(idOffset + idLength);
+            int idOffset = skipBytes(buffer, idLength);
             switch (header >> KIND_SHIFT) {
                 case REMOVAL -> visitor.onRemoval(bytes, idOffset, idLength);
                 case CERTAIN -> visitor.onUpsert(bytes, idOffset, idLength, 1);
-                case PROBABLE -> visitor.onUpsert(bytes, idOffset, idLength, buffer.getDouble());
+                case PROBABLE ->
+                    visitor.onUpsert(bytes, idOffset, idLength, buffer.getDouble(skipBytes(buffer, Double.BYTES)));
                 default -> visitor.onDetailedUpsert(readMember(bytes, buffer));
             }
         }
     }
 
     private static Member readMember(byte[] bytes, ByteBuffer buffer) {
-        int length = Short.toUnsignedInt(buffer.getShort());
-        int offset = buffer.position();
-        buffer.position(offset + length);
+        int length = Short.toUnsignedInt(buffer.getShort(skipBytes(buffer, Short.BYTES)));
+        int offset = skipBytes(buffer, length);
         try {
             return Member.parser().parseFrom(bytes, offset, length);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalArgumentException("changes hold a malformed member at offset " + offset, e);
         }
+    }
+
+    /** Returns the offset of the skipped bytes. */
+    private static int skipBytes(ByteBuffer buffer, int byteCount) {
+        int offset = buffer.position();
+        if (byteCount > buffer.remaining()) {
+            throw new IllegalArgumentException(
+                    "changes end inside the value of " + byteCount + " bytes at offset " + offset);
+        }
+        buffer.position(offset + byteCount);
+        return offset;
     }
 
     private void addHeader(int kind, byte[] id, int idOffset, int idLength, int bodyLength) {

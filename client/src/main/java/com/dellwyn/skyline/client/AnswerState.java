@@ -18,7 +18,7 @@ final class AnswerState {
         return Map.copyOf(members);
     }
 
-    /** Applies {@code answer} and returns the net change, also for a reset. */
+    /** Applies {@code answer} and returns the net change, also for a reset. A malformed answer changes nothing. */
     AnswerChange applyAnswer(PackedAnswer answer, int revision, List<Long> cut, boolean stale) {
         // The last value of each truck that the answer names; null stands for a removal.
         Map<String, @Nullable Member> newValues = new LinkedHashMap<>();

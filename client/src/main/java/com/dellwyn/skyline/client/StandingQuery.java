@@ -82,11 +82,13 @@ public final class StandingQuery {
 
     private synchronized AnswerChange applyAnswer(
             PackedAnswer answer, int newRevision, long[] newCut, boolean isStale) {
-        revision = newRevision;
-        cut = Arrays.stream(newCut).boxed().toList();
-        stale = isStale || ended;
+        AnswerChange change = state.applyAnswer(
+                answer, newRevision, Arrays.stream(newCut).boxed().toList(), isStale || ended);
+        revision = change.revision();
+        cut = change.cut();
+        stale = change.stale();
         notifyAll();
-        return state.applyAnswer(answer, revision, cut, stale);
+        return change;
     }
 
     private synchronized void markStale() {
@@ -114,7 +116,14 @@ public final class StandingQuery {
 
         @Override
         public void onAnswer(PackedAnswer answer, int revision, long[] cut, boolean stale) {
-            AnswerChange change = applyAnswer(answer, revision, cut, stale);
+            AnswerChange change;
+            try {
+                change = applyAnswer(answer, revision, cut, stale);
+            } catch (IllegalArgumentException e) {
+                unsubscribe();
+                onError(RetryPolicy.toError(Status.DATA_LOSS.withDescription(e.getMessage())));
+                return;
+            }
             try {
                 listener.onChange(StandingQuery.this, change);
             } catch (RuntimeException e) {

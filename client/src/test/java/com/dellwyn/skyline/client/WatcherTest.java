@@ -15,6 +15,7 @@ import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.client.FakeGateway.WatchCall;
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
@@ -194,6 +195,23 @@ final class WatcherTest {
         assertThat(query.awaitAnswer(AnswerSnapshot::stale, TIMEOUT).members()).containsOnlyKeys("A");
         assertThat(firstGateway.takeWatchCall().takeCommand().getSubscribe().getMinCutList())
                 .containsExactly(1L, 2L);
+    }
+
+    @Test
+    void malformedChangesEndTheQuery() throws Exception {
+        StandingQuery query = client.openWatcher().subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        PackedAnswer.Builder answer = PackedAnswer.newBuilder()
+                .setQueryId(call.takeCommand().getSubscribe().getQueryId())
+                .setRevision(1)
+                .setChanges(ByteString.fromHex("4541"));
+
+        call.frames()
+                .onNext(PackedFrames.newBuilder()
+                        .addFrames(PackedFrame.newBuilder().addAnswers(answer))
+                        .build());
+
+        assertThatThrownBy(() -> query.awaitAnswer(_ -> true, TIMEOUT)).hasMessageStartingWith("DATA_LOSS: changes ");
     }
 
     @Test
