@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Utf8;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
@@ -33,6 +34,9 @@ public final class JsonReader {
     /** Exceeds the 2.8 million tokens of the largest valid request: 10,000 updates with 32 fixes each. */
     private static final int MAX_TOKEN_COUNT = 4_000_000;
 
+    /** From here on, a double may be the rounded form of another integer. */
+    private static final double MIN_ROUNDED_INTEGER = 0x1p53;
+
     private static final int MAX_QUOTED_LENGTH = 80;
     private static final Pattern NUMBER =
             Pattern.compile("-?\\d{1,40}(\\.\\d{1,40})?([eE][-+]?\\d{1,3})?|NaN|-?Infinity");
@@ -56,6 +60,10 @@ public final class JsonReader {
     private JsonReader() {}
 
     public static JsonNode parseTree(byte[] json) {
+        // Jackson decodes some invalid sequences, such as overlong ones, to other characters.
+        if (!Utf8.isWellFormed(json)) {
+            throw createError("malformed JSON: the bytes are not valid UTF-8");
+        }
         try {
             return MAPPER.readTree(json);
         } catch (JsonProcessingException e) {
@@ -149,6 +157,9 @@ public final class JsonReader {
     private static long convertToLong(JsonNode node, String path) {
         if (node.isIntegralNumber() && node.canConvertToLong()) {
             return node.longValue();
+        }
+        if (node.isFloatingPointNumber() && Math.abs(node.doubleValue()) >= MIN_ROUNDED_INTEGER) {
+            throw createTypeError(path, node, "a 64-bit integer without a fraction or an exponent");
         }
         try {
             return new BigDecimal(node.isNumber() ? node.asText() : getNumberText(node, path)).longValueExact();
