@@ -18,8 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Seeded tests of export and import. The system property {@code fuzz.seeds} sets the number of seeds. */
+/** Seeded tests of export and import. The system properties {@code fuzz.firstSeed} and {@code fuzz.seeds} select other seeds. */
 final class TransferFuzzTest {
+    private static final int FIRST_SEED = Integer.getInteger("fuzz.firstSeed", 0);
     private static final int SEED_COUNT = Integer.getInteger("fuzz.seeds", 2_000);
     private static final List<String> FRAGMENTS = List.of(
             "'",
@@ -62,7 +63,7 @@ final class TransferFuzzTest {
     @ParameterizedTest
     @EnumSource
     void exportImportsBackToEqualUpdates(FileFormat format) throws IOException {
-        for (int seed = 0; seed < SEED_COUNT; seed++) {
+        for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
             List<Update> fleet = createFleet(new Random(seed));
             ParsedFile file = ParsedFile.parseBytes(exportFleet(format, fleet), ParsedFile.DEFAULT_OPTIONS);
             assertThat(file.errors()).as("seed %d", seed).isEmpty();
@@ -72,7 +73,7 @@ final class TransferFuzzTest {
 
     @Test
     void noTextCellStartsAFormulaOrLosesLeadingZeros() throws IOException {
-        for (int seed = 0; seed < SEED_COUNT; seed++) {
+        for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
             String text = new String(exportFleet(FileFormat.CSV, createFleet(new Random(seed))), UTF_8);
             for (CSVRecord row : CSVParser.parse(text, CSVFormat.RFC4180)) {
                 assertThat(List.of(row.get(0), row.get(4)))
@@ -87,7 +88,7 @@ final class TransferFuzzTest {
     @EnumSource
     void corruptFileNeverCrashesTheReader(FileFormat format) throws IOException {
         int errorCount = 0;
-        for (int seed = 0; seed < 5 * SEED_COUNT; seed++) {
+        for (int seed = FIRST_SEED; seed < FIRST_SEED + 5 * SEED_COUNT; seed++) {
             var random = new Random(seed);
             byte[] bytes = exportFleet(format, createFleet(random));
             for (int count = 1 + random.nextInt(4); count > 0; count--) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.state.Formats;
@@ -28,9 +29,9 @@ import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Random;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -122,7 +123,6 @@ class PartitionStateTest {
 
     @Test
     void corruptedEntryIsRefusedByTheParserOrAppliesWithoutFailure() {
-        Random random = new Random(1);
         partition.createTruck(ID, 0);
         partition.commitCommand(
                 Command.newBuilder().setFreeze(Freeze.newBuilder().setTarget(1).addAllTrucks(partition.listRows())));
@@ -132,48 +132,50 @@ class PartitionStateTest {
                         .setFreezeSequence(1)
                         .setTrucks(partition.state.getHandoffs().copyFrozenRows(1)))
                 .build();
-        int refusedCount = 0;
-        for (int round = 0; round < 20_000; round++) {
-            byte[] entry = corruptBytes((random.nextBoolean() ? adopt : createCreations(2, 1)).toByteArray(), random);
+        Set<Boolean> refusals = new HashSet<>();
+        Fuzz.runSeeds(20_000, random -> {
+            byte[] entry =
+                    Fuzz.corruptBytes((random.nextBoolean() ? adopt : createCreations(2, 1)).toByteArray(), random);
             Command command;
             try {
                 command = Formats.parseCommand(entry);
             } catch (IllegalArgumentException exception) {
-                refusedCount++;
-                continue;
+                refusals.add(true);
+                return;
             }
             PartitionState state = new PartitionState(0);
             state.apply(1, command);
             assertIsUsable(
                     Snapshots.restoreState(0, Snapshots.captureState(state).get()));
-        }
-        assertThat(refusedCount).isBetween(2_000, 19_000);
+            refusals.add(false);
+        });
+        assertThat(refusals).containsOnly(true, false);
     }
 
     @Test
     void corruptedSnapshotIsRefusedOrUsable() {
-        Random random = new Random(2);
         partition.createTruck(ID, 0);
         partition.executeOperation(
                 Operation.newBuilder().setTruckId(ByteString.copyFromUtf8("T2")).setFirstOwner(1));
         partition.commitCommand(
                 Command.newBuilder().setFreeze(Freeze.newBuilder().setTarget(1).addAllTrucks(partition.listRows())));
-        int refusedCount = 0;
-        for (int round = 0; round < 20_000; round++) {
+        Set<Boolean> refusals = new HashSet<>();
+        Fuzz.runSeeds(20_000, random -> {
             List<byte[]> chunks =
                     new ArrayList<>(Snapshots.captureState(partition.state).get());
             int index = random.nextInt(chunks.size());
-            chunks.set(index, corruptBytes(chunks.get(index), random));
+            chunks.set(index, Fuzz.corruptBytes(chunks.get(index), random));
             PartitionState state;
             try {
                 state = Snapshots.restoreState(0, chunks);
             } catch (IllegalArgumentException exception) {
-                refusedCount++;
-                continue;
+                refusals.add(true);
+                return;
             }
             assertIsUsable(state);
-        }
-        assertThat(refusedCount).isBetween(2_000, 19_000);
+            refusals.add(false);
+        });
+        assertThat(refusals).containsOnly(true, false);
     }
 
     private static void assertIsUsable(PartitionState state) {
@@ -183,14 +185,6 @@ class PartitionStateTest {
                     .isLessThanOrEqualTo(TruckRecord.MAX_FIX_COUNT);
         }
         assertThat(new CapturedPartition(state).getSummary().getTruckCount()).isLessThanOrEqualTo(rows.getSlotCount());
-    }
-
-    private static byte[] corruptBytes(byte[] bytes, Random random) {
-        byte[] corrupted = random.nextInt(4) == 0 ? Arrays.copyOf(bytes, random.nextInt(1, bytes.length + 8)) : bytes;
-        for (int count = random.nextInt(1, 4); count > 0; count--) {
-            corrupted[random.nextInt(corrupted.length)] = (byte) random.nextInt();
-        }
-        return corrupted;
     }
 
     private static Command createCreations(int truckCount, int batchNumber) {

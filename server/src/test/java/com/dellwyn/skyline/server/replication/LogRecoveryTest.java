@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -55,6 +56,26 @@ class LogRecoveryTest {
             assertThat(recovered.damaged()).as("seed %d", seed).isTrue();
             assertThat(history).as("seed %d", seed).contains(recovered.commands());
         }
+    }
+
+    /** Corruption at the end of the last segment is indistinguishable from a torn write. */
+    @Test
+    void corruptSegmentLosesNoEntryUnreported() {
+        Fuzz.runSeeds(50, random -> {
+            Path dataDirectory = directory.resolve("fuzz");
+            List<List<String>> history = writeHistory(dataDirectory, random);
+            List<Path> segments = TestFiles.listSegments(dataDirectory);
+            Path segment = segments.get(random.nextInt(segments.size()));
+            Files.write(segment, Fuzz.corruptBytes(Files.readAllBytes(segment), random));
+
+            RecoveredLog recovered = recoverLog(dataDirectory, 1);
+
+            assertThat(history).contains(recovered.commands());
+            if (!recovered.damaged() && !segment.equals(segments.getLast())) {
+                assertThat(recovered.commands()).isEqualTo(history.getLast());
+            }
+            TestFiles.deleteDirectory(dataDirectory);
+        });
     }
 
     @Test

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,5 +47,32 @@ class SnapshotFilesTest {
                         .isInstanceOf(SnapshotFiles.CorruptFileException.class);
             }
         }
+    }
+
+    @Test
+    void corruptFileIsReportedOrYieldsTheWrittenSnapshot() throws IOException {
+        SnapshotFiles files = new SnapshotFiles(directory, StorageOptions.DEFAULT.disk());
+        Random contentRandom = new Random(1);
+        List<byte[]> chunks = Stream.generate(() -> Fuzz.createBytes(contentRandom, 0, 60))
+                .limit(4)
+                .toList();
+        RaftSnapshotHeader header = RaftSnapshotHeader.newBuilder()
+                .setGroupId(GROUP_ID)
+                .setChunkCount(chunks.size())
+                .build();
+        files.writeSnapshot(new Snapshot(header, chunks));
+        Path file = Disk.listFiles(directory, ".snapshot").getFirst();
+        byte[] intact = Files.readAllBytes(file);
+
+        Fuzz.runSeeds(1_000, random -> {
+            Files.write(file, Fuzz.corruptBytes(intact, random));
+            try {
+                Snapshot snapshot = files.readSnapshot(GROUP_ID).orElseThrow();
+                assertThat(snapshot.header()).isEqualTo(header);
+                assertThat(snapshot.chunks()).containsExactlyElementsOf(chunks);
+            } catch (SnapshotFiles.CorruptFileException e) {
+                assertThat(e).hasMessageContaining(file.toString());
+            }
+        });
     }
 }

@@ -2,7 +2,9 @@ package com.dellwyn.skyline.server.partition.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import io.grpc.Status;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -76,6 +79,37 @@ class ChangeFeedTest {
         feed = openFeed("first");
         assertThat(feed.readPage(0, 10).getThrough()).isEqualTo(4);
         assertThat(feed.readPage(4, 10).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+    }
+
+    @Test
+    void corruptSegmentYieldsWholePagesOrAGap() {
+        Fuzz.runSeeds(200, random -> {
+            feed = openFeed("fuzz");
+            byte[] row = Arrays.copyOf(TruckRecord.allocate(new byte[] {'T'}, new byte[0], 0, 0, 1), 76);
+            for (long sequence = 1; sequence <= 10; sequence++) {
+                feed.addEntry(
+                        new ChangeFeed.Entry(sequence - 1, sequence, Collections.nCopies(random.nextInt(3), row)));
+            }
+            List<Change> expected =
+                    new ArrayList<>(FeedBlocks.decodePage(feed.readPage(0, 10)).getChangesList());
+            Path file = directory.resolve("fuzz").resolve("0" + FeedSegment.SUFFIX);
+            Files.write(file, Fuzz.corruptBytes(Files.readAllBytes(file), random));
+            if (random.nextBoolean()) {
+                feed = openFeed("fuzz");
+            }
+            long after = random.nextInt(10);
+
+            FeedPage page = feed.readPage(after, 10);
+
+            if (page.getCoverage() == FeedPage.Coverage.COVERED) {
+                assertThat(page.getThrough()).isBetween(after + 1, 10L);
+                expected.removeIf(change -> change.getSequence() <= after || change.getSequence() > page.getThrough());
+                assertThat(FeedBlocks.decodePage(page).getChangesList()).isEqualTo(expected);
+            } else {
+                assertThat(page.getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+            }
+            feed.deleteFeed();
+        });
     }
 
     @Test
