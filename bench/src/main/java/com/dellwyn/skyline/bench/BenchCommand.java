@@ -98,7 +98,7 @@ public final class BenchCommand implements Callable<Integer> {
         try (Transport transport = transportDecorator.apply(settings.protocol().openTransport(endpoints));
                 BenchRun run = new BenchRun(settings, endpoints, transport, this::logMessage)) {
             run.prepareLoad();
-            return run.measureLoad(() -> {});
+            return run.measureLoad();
         }
     }
 

@@ -2,10 +2,10 @@ package com.dellwyn.skyline.bench;
 
 import com.dellwyn.skyline.bench.transport.Endpoints;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that name the cluster of a run, or describe the one to start. */
@@ -15,23 +15,11 @@ final class TargetOptions {
             paramLabel = "URL",
             split = ",",
             description = "The gateways of a running cluster, in which the run overwrites trucks T0, T1 and so on."
-                    + " Default: start a local cluster.")
+                    + " The token must allow writes. Default: start a local cluster.")
     List<String> urls = List.of();
 
-    @Option(
-            names = "--ca",
-            paramLabel = "FILE",
-            defaultValue = "${env:SKYLINE_CA}",
-            description = "The CA certificate for https URLs. Default: the SKYLINE_CA variable.")
-    @Nullable
-    Path caCertificate;
-
-    @Option(
-            names = "--token-file",
-            paramLabel = "FILE",
-            description = "A file with a token that may write. Default: the token in the SKYLINE_TOKEN variable.")
-    @Nullable
-    Path tokenFile;
+    @Mixin
+    CredentialOptions credentials = new CredentialOptions();
 
     @Option(names = "--nodes", paramLabel = "N", description = "Nodes of the local cluster. Default: 3.")
     int nodeCount = 3;
@@ -53,7 +41,6 @@ final class TargetOptions {
     }
 
     Endpoints createEndpoints(List<String> gatewayUrls) throws IOException {
-        String token = tokenFile == null ? System.getenv("SKYLINE_TOKEN") : Files.readString(tokenFile);
-        return new Endpoints(gatewayUrls, caCertificate, token == null || token.isBlank() ? null : token.strip());
+        return new Endpoints(gatewayUrls, credentials.getCaCertificate(), credentials.readToken());
     }
 }

@@ -31,15 +31,14 @@ final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        String file = configFile.toString();
         if (printsJvmFlags) {
             NodeConfig config = NodeConfig.load(configFile);
             if (!insecure) {
                 config.checkExposure();
             }
-            JvmOptions.main(new String[] {file});
+            JvmOptions.createFlags(config).forEach(System.out::println);
         } else {
-            List<String> arguments = new ArrayList<>(List.of(file));
+            List<String> arguments = new ArrayList<>(List.of(configFile.toString()));
             if (insecure) {
                 arguments.add("--insecure");
             }

@@ -90,12 +90,8 @@ public final class BenchRun implements AutoCloseable {
         }
     }
 
-    /**
-     * Runs the warm-up and the measured window.
-     *
-     * @param onWindowStart runs on the calling thread when the measured window starts, and must not block
-     */
-    public RunResult measureLoad(Runnable onWindowStart) throws InterruptedException {
+    /** Runs the warm-up and the measured window. */
+    public RunResult measureLoad() throws InterruptedException {
         Verifier verifier = history == null ? null : new Verifier(history, queries.getHeldAnswers(), log);
         Timeline timeline = createTimeline();
         var newQueries = new NewQueryLoad(workload, timeline, events);
@@ -116,7 +112,6 @@ public final class BenchRun implements AutoCloseable {
                 });
             }
             sampler.sampleWindow("warm-up", timeline.warmup());
-            onWindowStart.run();
             figures.putAll(sampler.sampleWindow("measure", timeline.measured()));
             waitUntilDrained(
                     () -> updates.hasSentUpdatesBefore(timeline.measured().getEndNanos())

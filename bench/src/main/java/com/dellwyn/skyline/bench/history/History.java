@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Frames share their cuts, and no record is compared.
 public final class History {
-    private static final Set<String> REFUSAL_CODES = Set.of("INVALID_ARGUMENT", "NOT_FOUND", "RESOURCE_EXHAUSTED");
+    /** The error codes which promise that an update was not applied. */
+    public static final Set<String> REFUSAL_CODES = Set.of("INVALID_ARGUMENT", "NOT_FOUND", "RESOURCE_EXHAUSTED");
 
     /** An update, which has {@code observed_at_ms}, and its final result. */
     public record Write(Update update, long sentNs, long endNs, UpdateResult result) {

@@ -55,11 +55,6 @@ public final class Report {
         collectFailures();
     }
 
-    /** Adds a field of another checker. */
-    public void putField(String name, Object value) {
-        fields.put(name, value);
-    }
-
     /** Adds a reason for a non-zero exit code. */
     public void addFailure(String message) {
         failures.add(message);

@@ -2,13 +2,13 @@ package com.dellwyn.skyline.bench.verify;
 
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.measure.Cuts;
 import com.dellwyn.skyline.bench.oracle.Oracle;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -18,7 +18,6 @@ import java.util.concurrent.LinkedBlockingQueue;
  * requires a cluster that starts empty and has no other writer.
  */
 public final class AcknowledgedHistory implements FleetHistory {
-    private static final Set<String> NOT_APPLIED_CODES = Set.of("INVALID_ARGUMENT", "NOT_FOUND", "RESOURCE_EXHAUSTED");
     /** Bounds the messages that are retained while the fleet loads. */
     private static final int MAX_RETAINED_LOAD_UPDATES = 150_000;
 
@@ -88,7 +87,8 @@ public final class AcknowledgedHistory implements FleetHistory {
 
     private void applyEntry(Update update, UpdateResult result) {
         if (result.hasError()) {
-            hasUnknownOutcome |= !NOT_APPLIED_CODES.contains(result.getError().getCode());
+            hasUnknownOutcome |=
+                    !History.REFUSAL_CODES.contains(result.getError().getCode());
         } else {
             oracle.applyUpdate(update);
         }

@@ -15,10 +15,6 @@ public record QueryParameters(
     /** Half of the tolerance of 1e-9, so that rounding can neither drop an exact tie nor admit a truck below it. */
     private static final double THRESHOLD_TOLERANCE = 5e-10;
 
-    public static QueryParameters createPlain(Point pickup, double threshold) {
-        return new QueryParameters(pickup, threshold, Criteria.WORST, Long.MAX_VALUE, false);
-    }
-
     double getCutoff() {
         return threshold - THRESHOLD_TOLERANCE;
     }

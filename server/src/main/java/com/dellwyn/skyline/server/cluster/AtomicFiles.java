@@ -19,7 +19,8 @@ public final class AtomicFiles {
         syncPath(file.toAbsolutePath().resolveSibling("."));
     }
 
-    private static void syncPath(Path path) throws IOException {
+    /** Makes the content of a file, or the entries of a directory, survive a power loss. */
+    public static void syncPath(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.cluster;
 
 import com.dellwyn.skyline.engine.geometry.Tile;
-import com.dellwyn.skyline.server.proto.TileBounds;
+import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.Locale;
 
@@ -11,20 +11,14 @@ public final class ZoneKeys {
 
     public static ZoneKey create(Tile tile, String equipment, int shard) {
         return ZoneKey.newBuilder()
-                .setTile(TileBounds.newBuilder()
-                        .setFace(tile.face())
-                        .setMinU(tile.minU())
-                        .setMaxU(tile.maxU())
-                        .setMinV(tile.minV())
-                        .setMaxV(tile.maxV()))
+                .setTile(Messages.toBounds(tile))
                 .setEquipment(equipment)
                 .setShard(shard)
                 .build();
     }
 
     public static Tile getTile(ZoneKey zone) {
-        TileBounds tile = zone.getTile();
-        return new Tile(tile.getFace(), tile.getMinU(), tile.getMaxU(), tile.getMinV(), tile.getMaxV());
+        return Messages.toTile(zone.getTile());
     }
 
     /** Returns a name such as {@code 0:-0.5200..0.0312,-0.2700..0.2700/reefer#1}: face, u, v, equipment and shard. */

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.gateway;
 
-import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.server.gateway.json.JsonWriter;
+import com.dellwyn.skyline.server.model.Statuses;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.ContentTooLargeException;
 import com.linecorp.armeria.common.HttpData;
@@ -53,13 +53,6 @@ final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
                 yield Status.INTERNAL.withDescription("the request failed; the gateway's log has the cause");
             }
         };
-    }
-
-    static Error convertToError(Status status) {
-        return Error.newBuilder()
-                .setCode(status.getCode().name())
-                .setMessage(Objects.requireNonNullElse(status.getDescription(), ""))
-                .build();
     }
 
     static AggregatedHttpResponse createResponse(Status status) {
@@ -119,7 +112,7 @@ final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
             headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }
         return AggregatedHttpResponse.of(
-                headers.build(), HttpData.wrap(JsonWriter.encodeError(convertToError(status))));
+                headers.build(), HttpData.wrap(JsonWriter.encodeError(Statuses.toError(status))));
     }
 
     private static HttpStatus convertToHttpStatus(Status.Code code) {

@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.gateway.json.JsonReader;
 import com.dellwyn.skyline.server.gateway.json.JsonWriter;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
+import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.security.AccessLevel;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -25,7 +26,6 @@ import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import io.grpc.Status;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -128,9 +128,8 @@ final class HttpApi {
     private HttpResponse getChanges(ServiceRequestContext context, HttpRequest request) {
         for (String name : context.queryParams().names()) {
             if (!name.equals("after")) {
-                throw Status.INVALID_ARGUMENT
-                        .withDescription("%s is an unknown parameter; the only parameter is after".formatted(name))
-                        .asRuntimeException();
+                throw Statuses.createInvalidArgument(
+                        "%s is an unknown parameter; the only parameter is after".formatted(name));
             }
         }
         return createResponse(fleet.getChanges(ChangesRequest.newBuilder()
@@ -206,8 +205,7 @@ final class HttpApi {
         if (text.matches("\\d{1,18}") && Long.parseLong(text) <= maximum) {
             return Long.parseLong(text);
         }
-        throw Status.INVALID_ARGUMENT
-                .withDescription("%s is \"%s\", but must be an integer in [0, %d]".formatted(name, text, maximum))
-                .asRuntimeException();
+        throw Statuses.createInvalidArgument(
+                "%s is \"%s\", but must be an integer in [0, %d]".formatted(name, text, maximum));
     }
 }

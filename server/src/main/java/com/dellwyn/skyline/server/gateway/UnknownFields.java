@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.server.model.Statuses;
 import com.google.protobuf.Message;
-import io.grpc.Status;
 
 /** Refuses protobuf fields that this version does not know: ignoring a newer client's limit would change the answer. */
 final class UnknownFields {
@@ -20,12 +20,10 @@ final class UnknownFields {
 
     static void requireNoneAtTopLevel(Message message) {
         if (!message.getUnknownFields().isEmpty()) {
-            throw Status.INVALID_ARGUMENT
-                    .withDescription("%s has unknown fields with the numbers %s"
-                            .formatted(
-                                    message.getDescriptorForType().getName(),
-                                    message.getUnknownFields().asMap().keySet()))
-                    .asRuntimeException();
+            throw Statuses.createInvalidArgument("%s has unknown fields with the numbers %s"
+                    .formatted(
+                            message.getDescriptorForType().getName(),
+                            message.getUnknownFields().asMap().keySet()));
         }
     }
 }

@@ -5,10 +5,11 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.gateway.json.JsonReader;
+import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,18 +19,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** The updates of one request. An update that cannot be decoded gets its error here, and does not fail the others. */
 final class UpdateBatch {
-    private static final int MAX_UPDATE_COUNT = 10_000;
-
     private final UpdateRequest.Builder decoded = UpdateRequest.newBuilder();
     private final SortedMap<Integer, UpdateResult> errorsByIndex = new TreeMap<>();
 
     private UpdateBatch(int updateCount) {
-        if (updateCount > MAX_UPDATE_COUNT) {
-            throw Status.INVALID_ARGUMENT
-                    .withDescription(
-                            "updates has %d entries, but must have at most %d".formatted(updateCount, MAX_UPDATE_COUNT))
-                    .asRuntimeException();
-        }
+        UpdateRouter.checkUpdateCount(updateCount);
     }
 
     static UpdateBatch decodeJson(JsonNode request) {
@@ -75,9 +69,7 @@ final class UpdateBatch {
         Update.Builder update = JsonReader.mergeObject(json, Update.newBuilder());
         // Protobuf cannot distinguish an empty list from an absent one.
         if (json.hasNonNull("fixes") && update.getFixesCount() == 0 && !update.getRemove()) {
-            throw Status.INVALID_ARGUMENT
-                    .withDescription("fixes has 0 entries, but must have 1 to 32")
-                    .asRuntimeException();
+            throw Statuses.createInvalidArgument("fixes has 0 entries, but must have 1 to 32");
         }
         return update;
     }
@@ -87,7 +79,7 @@ final class UpdateBatch {
                 index,
                 UpdateResult.newBuilder()
                         .setTruckId(truckId)
-                        .setError(Errors.convertToError(failure.getStatus()))
+                        .setError(Statuses.toError(failure.getStatus()))
                         .build());
     }
 

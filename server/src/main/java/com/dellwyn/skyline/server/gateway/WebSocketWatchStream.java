@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.gateway.watch.FrameSink;
 import com.dellwyn.skyline.server.gateway.watch.PlainEncoder;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.gateway.watch.WatchSession;
+import com.dellwyn.skyline.server.model.Statuses;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.linecorp.armeria.common.websocket.WebSocket;
 import com.linecorp.armeria.common.websocket.WebSocketCloseStatus;
@@ -119,10 +120,8 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, FrameSin
         String queryId = "";
         try {
             if (json.length > MAX_COMMAND_BYTES) {
-                throw Status.INVALID_ARGUMENT
-                        .withDescription("the command has %d bytes, but must have at most %d"
-                                .formatted(json.length, MAX_COMMAND_BYTES))
-                        .asRuntimeException();
+                throw Statuses.createInvalidArgument(
+                        "the command has %d bytes, but must have at most %d".formatted(json.length, MAX_COMMAND_BYTES));
             }
             JsonNode command = JsonReader.parseTree(json);
             queryId = command.findPath("query_id").asText("");

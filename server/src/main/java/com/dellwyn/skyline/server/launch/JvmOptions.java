@@ -1,11 +1,9 @@
 package com.dellwyn.skyline.server.launch;
 
-import com.dellwyn.skyline.server.node.ConfigException;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -43,17 +41,7 @@ public final class JvmOptions {
 
     private JvmOptions() {}
 
-    /** Prints the flags for the configuration file {@code arguments[0]}, one per line, for a launcher script. */
-    public static void main(String[] arguments) {
-        try {
-            createFlags(NodeConfig.load(Path.of(arguments[0]))).forEach(System.out::println);
-        } catch (ConfigException e) {
-            System.err.println(e.getMessage());
-            System.exit(ConfigException.EXIT_CODE);
-        }
-    }
-
-    static List<String> createFlags(NodeConfig config) {
+    public static List<String> createFlags(NodeConfig config) {
         long memoryMb =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         return createFlags(config.getSettings(), memoryMb, System.getenv().getOrDefault(EXTRA_FLAGS_VARIABLE, ""));

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.model;
 
-import io.grpc.Status;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -18,10 +17,8 @@ public final class Equipment {
                 SEPARATORS.matcher(name.strip().toLowerCase(Locale.ROOT)).replaceAll("_");
         int byteCount = normalized.getBytes(StandardCharsets.UTF_8).length;
         if (byteCount > MAX_BYTE_COUNT) {
-            throw Status.INVALID_ARGUMENT
-                    .withDescription("equipment has %d bytes of UTF-8, but must have at most %d"
-                            .formatted(byteCount, MAX_BYTE_COUNT))
-                    .asRuntimeException();
+            throw Statuses.createInvalidArgument(
+                    "equipment has %d bytes of UTF-8, but must have at most %d".formatted(byteCount, MAX_BYTE_COUNT));
         }
         return normalized;
     }

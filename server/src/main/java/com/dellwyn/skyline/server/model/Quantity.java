@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.model;
 
-import io.grpc.Status;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
@@ -53,10 +52,8 @@ public enum Quantity {
         if (value >= minimum && value <= maximum) {
             return value;
         }
-        throw Status.INVALID_ARGUMENT
-                .withDescription("%s is %s, but must be in [%s, %s]"
-                        .formatted(field, format(value), format(minimum), format(maximum)))
-                .asRuntimeException();
+        throw Statuses.createInvalidArgument(
+                "%s is %s, but must be in [%s, %s]".formatted(field, format(value), format(minimum), format(maximum)));
     }
 
     private static String format(double value) {

@@ -2,13 +2,13 @@ package com.dellwyn.skyline.server.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -39,19 +39,13 @@ interface Disk {
         return target.array();
     }
 
-    static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
-    }
-
     /** Creates {@code directory} and its missing ancestors so that they survive a power loss. */
     static void createDirectories(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
             Path parent = requireNonNull(directory.toAbsolutePath().getParent());
             createDirectories(parent);
             Files.createDirectories(directory);
-            syncDirectory(parent);
+            AtomicFiles.syncPath(parent);
         }
     }
 

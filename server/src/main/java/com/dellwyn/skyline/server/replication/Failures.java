@@ -22,10 +22,6 @@ final class Failures {
         return Status.UNAVAILABLE.withDescription(description).asRuntimeException();
     }
 
-    static StatusRuntimeException createInvalidArgument(String description) {
-        return Status.INVALID_ARGUMENT.withDescription(description).asRuntimeException();
-    }
-
     /** Maps a failure of MicroRaft. Only those that precede the append promise that a command never applies. */
     static StatusRuntimeException translate(Throwable error) {
         Throwable cause = unwrap(error);

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
@@ -114,7 +115,7 @@ final class RaftReplica<R> implements Replica<R> {
     public CompletableFuture<Void> changeMembers(List<Integer> nodeIds) {
         List<Integer> targetNodeIds = List.copyOf(nodeIds);
         if (!MembershipChange.isValidTarget(targetNodeIds)) {
-            return CompletableFuture.failedFuture(Failures.createInvalidArgument(
+            return CompletableFuture.failedFuture(Statuses.createInvalidArgument(
                     "nodeIds is " + nodeIds + ", expected 2 or an odd number of distinct nodes"));
         }
         CompletableFuture<Void> result = new CompletableFuture<>();

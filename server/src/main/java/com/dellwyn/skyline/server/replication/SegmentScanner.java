@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.replication;
 
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -50,7 +51,7 @@ final class SegmentScanner {
                 sizes.put(number, intactBytes);
             }
         }
-        Disk.syncDirectory(directory);
+        AtomicFiles.syncPath(directory);
         return sizes;
     }
 

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.replication;
 
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -86,7 +87,7 @@ final class SegmentWriter {
             disk.write(segment, frame, offset);
             disk.sync(segment);
             if (isFirstFrame) {
-                Disk.syncDirectory(directory);
+                AtomicFiles.syncPath(directory);
             }
         } catch (IOException e) {
             if (failure == null) {

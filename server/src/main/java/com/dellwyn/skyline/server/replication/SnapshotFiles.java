@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.replication;
 
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.proto.RaftPosition;
 import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
 import java.io.IOException;
@@ -58,7 +59,7 @@ final class SnapshotFiles {
                 LOG.error("{}", e.getMessage());
             }
         }
-        Disk.syncDirectory(directory);
+        AtomicFiles.syncPath(directory);
     }
 
     Map<Integer, RaftPosition> getPositions() {
@@ -100,14 +101,14 @@ final class SnapshotFiles {
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
-        Disk.syncDirectory(directory);
+        AtomicFiles.syncPath(directory);
         positions.put(groupId, header.getPosition());
     }
 
     void deleteSnapshot(int groupId) throws IOException {
         positions.remove(groupId);
         Files.deleteIfExists(resolveFile(groupId, SUFFIX));
-        Disk.syncDirectory(directory);
+        AtomicFiles.syncPath(directory);
     }
 
     private void writeFile(Path file, Snapshot snapshot) throws IOException {

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +71,7 @@ final class SnapshotStore {
     void deleteSegment(Path file) {
         var unused = submitTask(() -> {
             Files.deleteIfExists(file);
-            Disk.syncDirectory(requireNonNull(file.getParent()));
+            AtomicFiles.syncPath(requireNonNull(file.getParent()));
             return true;
         });
     }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.json;
 
+import com.dellwyn.skyline.server.model.Statuses;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -14,7 +15,6 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.Message;
-import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.CharConversionException;
 import java.io.IOException;
@@ -71,12 +71,12 @@ public final class JsonReader {
             String position = location == null
                     ? ""
                     : " at line %d, column %d".formatted(location.getLineNr(), location.getColumnNr());
-            throw createError("malformed JSON%s: %s"
+            throw Statuses.createInvalidArgument("malformed JSON%s: %s"
                     .formatted(
                             position,
                             PARSER_DETAILS.matcher(e.getOriginalMessage()).replaceAll("")));
         } catch (CharConversionException e) {
-            throw createError("malformed JSON: " + e.getMessage());
+            throw Statuses.createInvalidArgument("malformed JSON: " + e.getMessage());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -97,7 +97,7 @@ public final class JsonReader {
         for (Map.Entry<String, JsonNode> property : node.properties()) {
             FieldDescriptor field = type.findFieldByName(property.getKey());
             if (field == null) {
-                throw createError("%s%s is an unknown field; the fields are %s"
+                throw Statuses.createInvalidArgument("%s%s is an unknown field; the fields are %s"
                         .formatted(
                                 prefix,
                                 truncateText(property.getKey()),
@@ -114,7 +114,7 @@ public final class JsonReader {
     private static void mergeField(JsonNode node, Message.Builder builder, FieldDescriptor field, String path) {
         OneofDescriptor oneof = field.getRealContainingOneof();
         if (oneof != null && builder.hasOneof(oneof)) {
-            throw createError("%s and %s are both set, but a %s must have only one"
+            throw Statuses.createInvalidArgument("%s and %s are both set, but a %s must have only one"
                     .formatted(builder.getOneofFieldDescriptor(oneof).getName(), path, oneof.getName()));
         }
         if (!field.isRepeated()) {
@@ -177,14 +177,10 @@ public final class JsonReader {
 
     private static StatusRuntimeException createTypeError(String path, JsonNode node, String expected) {
         String actual = node.isMissingNode() ? "empty" : truncateText(node.toString());
-        return createError("%s is %s, but must be %s".formatted(path, actual, expected));
+        return Statuses.createInvalidArgument("%s is %s, but must be %s".formatted(path, actual, expected));
     }
 
     private static String truncateText(String text) {
         return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
-    }
-
-    private static StatusRuntimeException createError(String message) {
-        return Status.INVALID_ARGUMENT.withDescription(message).asRuntimeException();
     }
 }

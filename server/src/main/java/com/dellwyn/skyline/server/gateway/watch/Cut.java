@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
+import com.dellwyn.skyline.server.model.Statuses;
 import io.grpc.Status;
 import java.util.Arrays;
 import java.util.List;
@@ -30,17 +31,13 @@ public final class Cut {
     /** Validates a client's {@code min_cut}, and throws INVALID_ARGUMENT for a wrong length or a negative entry. */
     static Cut parseMinCut(List<Long> minCut, int partitionCount) {
         if (!minCut.isEmpty() && minCut.size() != partitionCount) {
-            throw Status.INVALID_ARGUMENT
-                    .withDescription("min_cut has %d entries, but must have 0 or %d, one per partition"
-                            .formatted(minCut.size(), partitionCount))
-                    .asRuntimeException();
+            throw Statuses.createInvalidArgument("min_cut has %d entries, but must have 0 or %d, one per partition"
+                    .formatted(minCut.size(), partitionCount));
         }
         for (int partition = 0; partition < minCut.size(); partition++) {
             if (minCut.get(partition) < 0) {
-                throw Status.INVALID_ARGUMENT
-                        .withDescription(
-                                "min_cut[%d] is %d, but must be at least 0".formatted(partition, minCut.get(partition)))
-                        .asRuntimeException();
+                throw Statuses.createInvalidArgument(
+                        "min_cut[%d] is %d, but must be at least 0".formatted(partition, minCut.get(partition)));
             }
         }
         return minCut.isEmpty() ? EMPTY : create(partitionCount, minCut::get);

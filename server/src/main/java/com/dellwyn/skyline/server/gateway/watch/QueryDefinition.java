@@ -6,8 +6,8 @@ import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.server.model.Equipment;
 import com.dellwyn.skyline.server.model.Quantity;
+import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.proto.QuerySpec;
-import io.grpc.Status;
 
 /** A validated query. The factories throw INVALID_ARGUMENT. */
 record QueryDefinition(QuerySpec spec, String equipment, FacePoint pickup) {
@@ -66,9 +66,7 @@ record QueryDefinition(QuerySpec spec, String equipment, FacePoint pickup) {
 
     private static void requirePresent(boolean isPresent, String field, String range) {
         if (!isPresent) {
-            throw Status.INVALID_ARGUMENT
-                    .withDescription("%s is missing, but must be a number in %s".formatted(field, range))
-                    .asRuntimeException();
+            throw Statuses.createInvalidArgument("%s is missing, but must be a number in %s".formatted(field, range));
         }
     }
 }

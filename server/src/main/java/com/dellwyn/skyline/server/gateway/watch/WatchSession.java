@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.WatchCommand;
+import com.dellwyn.skyline.server.model.Statuses;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.nio.charset.StandardCharsets;
@@ -14,7 +15,6 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -82,9 +82,8 @@ public final class WatchSession {
                 case MOVE -> moveQuery(command.getMove());
                 case UNSUBSCRIBE -> removeQuery(getQuery(getQueryId(command)));
                 case COMMAND_NOT_SET ->
-                    throw Status.INVALID_ARGUMENT
-                            .withDescription("a command must have one of the fields subscribe, move and unsubscribe")
-                            .asRuntimeException();
+                    throw Statuses.createInvalidArgument(
+                            "a command must have one of the fields subscribe, move and unsubscribe");
             }
         } catch (StatusRuntimeException e) {
             sendError(getQueryId(command), e.getStatus());
@@ -92,11 +91,7 @@ public final class WatchSession {
     }
 
     public void sendError(String queryId, Status status) {
-        Error error = Error.newBuilder()
-                .setQueryId(queryId)
-                .setCode(status.getCode().name())
-                .setMessage(Objects.requireNonNullElse(status.getDescription(), ""))
-                .build();
+        Error error = Statuses.toError(status).toBuilder().setQueryId(queryId).build();
         errors.add(error);
         errorByteCount += error.getSerializedSize();
         if (errorByteCount > MAX_ERROR_BYTES) {
@@ -246,10 +241,8 @@ public final class WatchSession {
         String queryId = request.getQueryId();
         int idByteCount = queryId.getBytes(StandardCharsets.UTF_8).length;
         if (idByteCount == 0 || idByteCount > MAX_QUERY_ID_BYTES) {
-            throw Status.INVALID_ARGUMENT
-                    .withDescription("query_id has %d bytes of UTF-8, but must have 1 to %d"
-                            .formatted(idByteCount, MAX_QUERY_ID_BYTES))
-                    .asRuntimeException();
+            throw Statuses.createInvalidArgument(
+                    "query_id has %d bytes of UTF-8, but must have 1 to %d".formatted(idByteCount, MAX_QUERY_ID_BYTES));
         }
         if (queriesById.containsKey(queryId)) {
             throw Status.ALREADY_EXISTS

@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.partition.feed;
 
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -111,8 +111,8 @@ public final class ChangeFeed {
         }
         paths.add(directory);
         for (Path path : paths) {
-            try (FileChannel channel = FileChannel.open(path)) {
-                channel.force(true);
+            try {
+                AtomicFiles.syncPath(path);
             } catch (NoSuchFileException exception) {
                 LOG.debug("{} was deleted before its sync", path, exception);
             } catch (IOException exception) {

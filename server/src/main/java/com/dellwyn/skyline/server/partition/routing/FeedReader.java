@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Quantity;
+import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.feed.FeedBlocks;
 import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
@@ -37,7 +38,7 @@ public final class FeedReader {
         int partition = request.getPartition();
         Quantity.requireInRange("partition", partition, 0, views.get().getPartitionCount() - 1);
         if (request.getAfter() < 0) {
-            throw UpdateValidator.createInvalid("after is " + request.getAfter() + ", but must be at least 0");
+            throw Statuses.createInvalidArgument("after is " + request.getAfter() + ", but must be at least 0");
         }
         FeedRequest feedRequest = FeedRequest.newBuilder()
                 .setPartition(partition)

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -13,7 +14,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The results of one client request so far. After construction, only the router's thread uses it. */
@@ -72,12 +72,7 @@ final class PendingRequest {
     }
 
     void setError(int index, Status status) {
-        setResult(
-                index,
-                UpdateResult.newBuilder()
-                        .setError(com.dellwyn.skyline.api.Error.newBuilder()
-                                .setCode(status.getCode().name())
-                                .setMessage(Objects.requireNonNullElse(status.getDescription(), ""))));
+        setResult(index, UpdateResult.newBuilder().setError(Statuses.toError(status)));
     }
 
     private void setResult(int index, UpdateResult.Builder result) {

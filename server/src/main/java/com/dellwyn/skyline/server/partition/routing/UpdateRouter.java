@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition.routing;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
@@ -35,8 +36,7 @@ import org.jspecify.annotations.Nullable;
  * node and flush. Partitions execute a batch at most once, so every batch can be resent after a failure.
  */
 public final class UpdateRouter implements AutoCloseable {
-    public static final int MAX_REQUEST_UPDATE_COUNT = 10_000;
-
+    private static final int MAX_REQUEST_UPDATE_COUNT = 10_000;
     private static final int MAX_PENDING_UPDATE_COUNT = 500_000;
     private static final Duration MAX_FLUSH_DELAY = Duration.ofMillis(10);
     private static final Duration TIMER_INTERVAL = Duration.ofMillis(25);
@@ -76,13 +76,18 @@ public final class UpdateRouter implements AutoCloseable {
         Tasks.repeatTask(executor, TIMER_INTERVAL, this::onTimer);
     }
 
+    /** Throws INVALID_ARGUMENT if one request may not have {@code updateCount} updates. */
+    public static void checkUpdateCount(int updateCount) {
+        if (updateCount > MAX_REQUEST_UPDATE_COUNT) {
+            throw Statuses.createInvalidArgument("updates has %d entries, but must have at most %d"
+                    .formatted(updateCount, MAX_REQUEST_UPDATE_COUNT));
+        }
+    }
+
     /** Validates {@code request} on the calling thread. Throws if it is refused as a whole. */
     public CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request) {
         int updateCount = request.getUpdatesCount();
-        if (updateCount > MAX_REQUEST_UPDATE_COUNT) {
-            throw UpdateValidator.createInvalid("updates has %d entries, but must have at most %d"
-                    .formatted(updateCount, MAX_REQUEST_UPDATE_COUNT));
-        }
+        checkUpdateCount(updateCount);
         if (updateCount == 0) {
             return CompletableFuture.completedFuture(UpdateResponse.getDefaultInstance());
         }

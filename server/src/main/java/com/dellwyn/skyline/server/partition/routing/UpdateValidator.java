@@ -6,12 +6,12 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.model.Equipment;
 import com.dellwyn.skyline.server.model.Quantity;
+import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -29,12 +29,12 @@ final class UpdateValidator {
     static ByteString validateId(String truckId) {
         ByteString id = ByteString.copyFromUtf8(truckId);
         if (id.isEmpty() || id.size() > TruckIds.MAX_BYTE_COUNT) {
-            throw createInvalid("truck_id has %d bytes of UTF-8, but must have 1 to %d"
+            throw Statuses.createInvalidArgument("truck_id has %d bytes of UTF-8, but must have 1 to %d"
                     .formatted(id.size(), TruckIds.MAX_BYTE_COUNT));
         }
         // The encoder replaces an unpaired surrogate with '?', which would merge distinct ids.
         if (!id.toStringUtf8().equals(truckId)) {
-            throw createInvalid("truck_id has an unpaired surrogate, but must be valid UTF-8");
+            throw Statuses.createInvalidArgument("truck_id has an unpaired surrogate, but must be valid UTF-8");
         }
         return id;
     }
@@ -46,7 +46,7 @@ final class UpdateValidator {
                 || update.hasEquipment()
                 || update.getFixesCount() > 0;
         if (hasField == update.getRemove()) {
-            throw createInvalid(
+            throw Statuses.createInvalidArgument(
                     hasField
                             ? "remove is true, so price_per_mile, rating, hours_left, fixes and equipment must be absent"
                             : "the update is empty, but must have price_per_mile, rating, hours_left, 1 to 32 fixes,"
@@ -82,15 +82,16 @@ final class UpdateValidator {
 
     private static long validateTime(long timeMs, long nowMs) {
         if (timeMs < 0 || timeMs > nowMs + MAX_CLOCK_LEAD_MS) {
-            throw createInvalid("observed_at_ms is %d, but must be in [0, %d], at most 5 minutes ahead of the server"
-                    .formatted(timeMs, nowMs + MAX_CLOCK_LEAD_MS));
+            throw Statuses.createInvalidArgument(
+                    "observed_at_ms is %d, but must be in [0, %d], at most 5 minutes ahead of the server"
+                            .formatted(timeMs, nowMs + MAX_CLOCK_LEAD_MS));
         }
         return timeMs;
     }
 
     private static ByteString encodeFixes(List<Fix> fixes) {
         if (fixes.size() > TruckRecord.MAX_FIX_COUNT) {
-            throw createInvalid(
+            throw Statuses.createInvalidArgument(
                     "fixes has %d entries, but must have 1 to %d".formatted(fixes.size(), TruckRecord.MAX_FIX_COUNT));
         }
         ByteBuffer buffer = ByteBuffer.allocate(fixes.size() * Rows.FIX_BYTES).order(ByteOrder.LITTLE_ENDIAN);
@@ -98,7 +99,7 @@ final class UpdateValidator {
             try {
                 encodeFix(fixes.get(index), buffer);
             } catch (StatusRuntimeException exception) {
-                throw createInvalid(
+                throw Statuses.createInvalidArgument(
                         "fixes[" + index + "]." + exception.getStatus().getDescription());
             }
         }
@@ -107,7 +108,7 @@ final class UpdateValidator {
 
     private static void encodeFix(Fix fix, ByteBuffer buffer) {
         if (!fix.hasLat() || !fix.hasLon()) {
-            throw createInvalid(
+            throw Statuses.createInvalidArgument(
                     fix.hasLat()
                             ? "lon is missing, but must be in [-180, 180]"
                             : "lat is missing, but must be in [-90, 90]");
@@ -118,9 +119,5 @@ final class UpdateValidator {
                         fix.hasWeight()
                                 ? Quantity.requireInRange("weight", fix.getWeight(), MIN_WEIGHT, MAX_WEIGHT)
                                 : 1);
-    }
-
-    static StatusRuntimeException createInvalid(String message) {
-        return Status.INVALID_ARGUMENT.withDescription(message).asRuntimeException();
     }
 }

@@ -1,0 +1,35 @@
+package com.dellwyn.skyline.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The CA certificate and the token of every command that connects to a cluster. */
+public final class CredentialOptions {
+    @Option(
+            names = "--ca",
+            paramLabel = "FILE",
+            defaultValue = "${env:SKYLINE_CA}",
+            description = "The CA certificate for https URLs. Default: the SKYLINE_CA variable.")
+    @Nullable
+    Path caCertificate;
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            description = "A file that holds the access token. Default: the token in the SKYLINE_TOKEN variable.")
+    @Nullable
+    Path tokenFile;
+
+    public @Nullable Path getCaCertificate() {
+        return caCertificate;
+    }
+
+    /** Returns null if the token is absent or blank. */
+    public @Nullable String readToken() throws IOException {
+        String token = tokenFile == null ? System.getenv("SKYLINE_TOKEN") : Files.readString(tokenFile);
+        return token == null || token.isBlank() ? null : token.strip();
+    }
+}
