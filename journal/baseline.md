@@ -3,7 +3,7 @@
 Commit `c204c1d846bf537e77c556319efcf778b2e305d5`, tagged `baseline`, is the first version with the whole design. Later
 versions are measured against it.
 
-All runs are single runs on AMD EPYC (family 26) virtual machines, one node per machine, after 60 s of warm-up. Many ran
+Except in the last section, all runs are single runs on AMD EPYC (family 26) virtual machines, one node per machine, after 60 s of warm-up. Many ran
 at the same time on shared hosts, which costs up to twice the CPU time: see [scale-out.md](scale-out.md). Times are in ms.
 
 ## With default flags
@@ -65,3 +65,21 @@ the machines do, so these pairs prove no gain.
   instead of 0.94 and 0.30. No cluster run sampled it. Commit `8c32577` fixes it.
 - **A failover storm.** On 16 or 24 machines of 2 vCPUs, the 30,000 subscriptions of scale 1.0 had not finished after
   4 minutes. Gateways took busy coordinators for dead about 11,000 times, and each failover loaded the zone again.
+
+## Against a later commit
+
+Scale 1.0 with seed 4242, on one 32-core machine with the driver, in three alternating runs of each commit.
+
+| | `baseline` | `b998ddd` |
+| --- | --- | --- |
+| freshness p99 of each run | 7,418, 6,504, 18,301 | 33,112, 35,586, 35,324 |
+| load held | 2 of 3 | 0 of 3 |
+| server cores | 23.7 to 24.3 | 24.7 to 24.9 |
+| zones | 37 | 44 to 45 |
+| candidates of the largest zone | 163,347 to 190,311 | 318,093 to 348,990 |
+| changes shipped per update | 4.1 to 4.4 | 5.8 to 7.4 |
+| disconnects | 0 | 25,826 to 65,534 |
+| verified / wrong | 29 / 0 | 12 / 0 |
+
+The later commit is 4.8 times worse at the median when the CPUs are saturated. The cause is not isolated. Candidates are the
+zone limit (`910d38d`), zone division (`b62d2ca`), shared batches (`22c25a7`) and gateway switching (`e7fc95f`).

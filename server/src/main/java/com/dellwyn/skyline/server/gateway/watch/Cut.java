@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
 import com.dellwyn.skyline.server.model.Statuses;
+import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
 import io.grpc.Status;
 import java.util.Arrays;
 import java.util.List;
