@@ -62,7 +62,7 @@ public final class JsonReader {
     public static JsonNode parseTree(byte[] json) {
         // Jackson decodes some invalid sequences, such as overlong ones, to other characters.
         if (!Utf8.isWellFormed(json)) {
-            throw createError("malformed JSON: the bytes are not valid UTF-8");
+            throw Statuses.createInvalidArgument("malformed JSON: the bytes are not valid UTF-8");
         }
         try {
             return MAPPER.readTree(json);
