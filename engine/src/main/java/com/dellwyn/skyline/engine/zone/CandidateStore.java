@@ -77,6 +77,10 @@ final class CandidateStore {
         return slot;
     }
 
+    int getIdHash(int slot) {
+        return idHashes.getInt(slot);
+    }
+
     boolean holdsId(int slot, byte[] truck) {
         return TruckRecord.hasSameId(getLastTruck(slot), truck);
     }
@@ -165,7 +169,7 @@ final class CandidateStore {
         return truck != null ? truck : Objects.requireNonNull(removedTrucks.get(slot));
     }
 
-    private static int hashId(byte[] truck) {
+    static int hashId(byte[] truck) {
         long hash = 0;
         for (int index = 0; index < TruckRecord.getIdLength(truck); index++) {
             hash = hash * 257 + truck[TruckRecord.ID_OFFSET + index];

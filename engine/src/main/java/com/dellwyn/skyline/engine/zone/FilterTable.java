@@ -31,6 +31,7 @@ final class FilterTable {
     private final LongConsumer onRetraction;
     private final List<@Nullable Filter> filters = new ArrayList<>();
     private final LongArrayList origins = new LongArrayList();
+    private final IntArrayList hiddenIdHashes = new IntArrayList();
     private final IntArrayList freeIndices = new IntArrayList();
     private final BitSet isRetracted = new BitSet();
     private final IntLinkedOpenHashSet uncheckedIndices = new IntLinkedOpenHashSet();
@@ -56,11 +57,12 @@ final class FilterTable {
     }
 
     /** Records that {@code origin} uses {@code filter}, and returns the filter's index. */
-    int addFilter(long origin, Filter filter) {
+    int addFilter(long origin, Filter filter, int hiddenIdHash) {
         if (freeIndices.isEmpty()) {
             freeIndices.add(filters.size());
             filters.add(null);
             origins.add(0);
+            hiddenIdHashes.add(0);
             for (int count = 0; count < reserveDepth; count++) {
                 supporterSlots.add(NONE);
                 nextLinks.add(NONE);
@@ -70,9 +72,28 @@ final class FilterTable {
         int index = freeIndices.popInt();
         filters.set(index, filter);
         origins.set(index, origin);
+        hiddenIdHashes.set(index, hiddenIdHash);
         isRetracted.clear(index);
         uncheckedIndices.add(index);
         return index;
+    }
+
+    /** Returns the hash of the id of the truck for which the filter was offered. It is only a hint. */
+    int getHiddenIdHash(int index) {
+        return hiddenIdHashes.getInt(index);
+    }
+
+    boolean isRetracted(int index) {
+        return isRetracted.get(index);
+    }
+
+    /** Gives the filter to {@code origin} and returns true, if it is not retracted and hides {@code truck}. */
+    boolean tryMoveFilter(int index, long origin, byte[] truck) {
+        boolean isUsable = !isRetracted(index) && getFilter(index).hides(area, truck);
+        if (isUsable) {
+            origins.set(index, origin);
+        }
+        return isUsable;
     }
 
     void removeFilter(int index) {
@@ -148,7 +169,7 @@ final class FilterTable {
         }
     }
 
-    private Filter getFilter(int index) {
+    Filter getFilter(int index) {
         return Objects.requireNonNull(filters.get(index));
     }
 
