@@ -3,6 +3,7 @@ package com.dellwyn.skyline.cli.transfer;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateOrBuilder;
+import com.dellwyn.skyline.server.model.Equipment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -58,8 +59,7 @@ final class RowGroup {
         if (row.hasEquipment()) {
             if (equipment == null) {
                 equipment = row.getEquipment().intern();
-            } else if (!equipment.equals(row.getEquipment())
-                    && !Column.normalizeName(equipment).equals(Column.normalizeName(row.getEquipment()))) {
+            } else if (!Equipment.isSame(equipment, row.getEquipment())) {
                 throw createConflict(Column.EQUIPMENT, equipment, row.getEquipment());
             }
         }

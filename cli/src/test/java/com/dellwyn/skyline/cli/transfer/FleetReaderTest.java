@@ -84,6 +84,14 @@ final class FleetReaderTest {
         assertThat(file.errors().getFirst()).startsWith("line 2: truck_id").contains("--encoding");
     }
 
+    @Test
+    void rowsAgreeOnlyOnEquipmentThatIsStoredAlike() throws IOException {
+        ParsedFile file = parseText("truck_id,equipment\nA,Dry Van\nA,dry-van\nB,van 53+\nB,van 53\n");
+
+        assertThat(file.getTruckIds()).containsExactly("A");
+        assertThat(file.errors()).singleElement().asString().startsWith("line 5: equipment is \"van 53\"");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             A,cheap,4,8,41,-88,1     | price_per_mile is "cheap"; expected a decimal number

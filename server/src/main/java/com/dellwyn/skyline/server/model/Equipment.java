@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.model;
 
 import java.nio.charset.StandardCharsets;
+import java.text.Normalizer;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -13,13 +14,22 @@ public final class Equipment {
 
     /** Returns the stored form of {@code name}, or throws INVALID_ARGUMENT. The empty string means no equipment. */
     public static String normalize(String name) {
-        String normalized =
-                SEPARATORS.matcher(name.strip().toLowerCase(Locale.ROOT)).replaceAll("_");
+        String normalized = toStoredForm(name);
         int byteCount = normalized.getBytes(StandardCharsets.UTF_8).length;
         if (byteCount > MAX_BYTE_COUNT) {
             throw Statuses.createInvalidArgument(
                     "equipment has %d bytes of UTF-8, but must have at most %d".formatted(byteCount, MAX_BYTE_COUNT));
         }
         return normalized;
+    }
+
+    public static boolean isSame(String left, String right) {
+        return left.equals(right) || toStoredForm(left).equals(toStoredForm(right));
+    }
+
+    private static String toStoredForm(String name) {
+        // NFKC also turns a no-break space into a space.
+        String composed = Normalizer.normalize(name, Normalizer.Form.NFKC);
+        return SEPARATORS.matcher(composed.strip().toLowerCase(Locale.ROOT)).replaceAll("_");
     }
 }
