@@ -69,7 +69,7 @@ final class WatchCommand extends ClientCommand {
                 .addAllUpserts(change.upserts())
                 .addAllRemovals(change.removals());
         lastFrame.clear().addAllCut(change.cut()).setStale(change.stale()).addAnswers(answer);
-        out.println(Json.formatMessage(lastFrame));
+        out.println(Json.formatMessage(lastFrame.build()));
     }
 
     /** Repeats the last cut as stale, so that a script learns of a lost connection. */

@@ -1,28 +1,19 @@
 package com.dellwyn.skyline.cli.output;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.MessageOrBuilder;
-import com.google.protobuf.util.JsonFormat;
+import com.dellwyn.skyline.server.gateway.json.JsonWriter;
+import com.google.protobuf.Message;
+import java.nio.charset.StandardCharsets;
 
-/** API messages as single lines of JSON, with the field names of the HTTP API. */
+/** API messages as single lines of JSON, as the HTTP API prints them. */
 public final class Json {
-    private static final JsonFormat.Printer PRINTER = JsonFormat.printer()
-            .preservingProtoFieldNames()
-            .alwaysPrintFieldsWithNoPresence()
-            .omittingInsignificantWhitespace();
-
     private Json() {}
 
-    public static String formatMessage(MessageOrBuilder message) {
-        try {
-            // The printer escapes C0 controls only. An escape of another character is the same JSON string.
-            return PRINTER.print(message)
-                    .chars()
-                    .collect(StringBuilder::new, Json::appendEscaped, StringBuilder::append)
-                    .toString();
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("a response cannot be printed as JSON", e);
-        }
+    public static String formatMessage(Message message) {
+        // The writer escapes C0 controls only. An escape of another character is the same JSON string.
+        return new String(JsonWriter.encodeMessage(message), StandardCharsets.UTF_8)
+                .chars()
+                .collect(StringBuilder::new, Json::appendEscaped, StringBuilder::append)
+                .toString();
     }
 
     private static void appendEscaped(StringBuilder text, int character) {

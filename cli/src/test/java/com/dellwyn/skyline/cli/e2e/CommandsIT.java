@@ -158,9 +158,10 @@ final class CommandsIT {
     }
 
     private Map<String, Double> queryAsJson(String options) {
-        return readProbabilities(parseJson(
-                        cluster.startCommand("query --json " + options + QUERY).awaitSuccess())
-                .get("trucks"));
+        JsonNode answer = parseJson(
+                cluster.startCommand("query --json " + options + QUERY).awaitSuccess());
+        assertThat(answer.get("cut")).isNotEmpty().allMatch(JsonNode::isIntegralNumber);
+        return readProbabilities(answer.get("trucks"));
     }
 
     private static void assertFailure(Program program, int exitCode, String message) {
