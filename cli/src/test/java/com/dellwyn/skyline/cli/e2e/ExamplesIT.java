@@ -55,6 +55,6 @@ final class ExamplesIT {
         assertThat(distribution
                         .startProgram(java, "-cp", "lib/*", "examples/Dispatch.java", url)
                         .awaitSuccess())
-                .contains("revision 1: [java-1]\n", "revision 2: [java-1]\n");
+                .isEqualTo("revision 1: [java-1]\nrevision 2: [java-1]\n");
     }
 }
