@@ -51,6 +51,7 @@ final class Node implements AutoCloseable {
      */
     void run(Optional<Set<Integer>> lostNodeIds) throws IOException {
         config.checkExposure();
+        config.checkSecurityFiles();
         GatewayOptions gatewayOptions = createGatewayOptions();
         lockDataDirectory();
         CompilerDirectives.applyIfFewCores(settings.getNodesPerMachine(), config.getDataDirectory());

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.peer.HostPort;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeSettings;
+import com.dellwyn.skyline.server.security.Credentials;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -106,6 +108,17 @@ public final class NodeConfig {
     public void checkExposure() {
         checkExposure("public_address", settings.getPublicAddress());
         checkExposure("peer_address", settings.getPeerAddress());
+    }
+
+    /** Refuses a {@code security_dir} that lacks one of a node's files. */
+    public void checkSecurityFiles() {
+        for (Path file : getSecurityDirectory().map(Credentials::listNodeFiles).orElse(List.of())) {
+            if (!Files.isReadable(file)) {
+                throw new ConfigException(
+                        "security_dir is '%s', but %s is missing or not readable. 'skyline credentials' creates it"
+                                .formatted(settings.getSecurityDir(), file.normalize()));
+            }
+        }
     }
 
     private void checkExposure(String field, String address) {

@@ -67,6 +67,13 @@ public final class Credentials {
                 directory.resolve("ca.pem"), directory.resolve("node.pem"), directory.resolve("node-key.pem"));
     }
 
+    /** Returns the files that a node reads. */
+    public static List<Path> listNodeFiles(Path directory) {
+        TlsFiles tls = getNodeTlsFiles(directory);
+        return List.of(
+                tls.authorityCertificate(), tls.certificate(), tls.privateKey(), directory.resolve(TOKEN_HASHES_FILE));
+    }
+
     public static TokenTable loadTokens(Path directory) throws IOException {
         return TokenTable.load(directory.resolve(TOKEN_HASHES_FILE));
     }

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.security.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,6 +49,19 @@ final class NodeConfigTest {
                 .doesNotThrowAnyException();
         assertThatCode(parseConfig(WILDCARD + ", 'security_dir': 'tls'")::checkExposure)
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void namesAMissingSecurityFile(@TempDir Path directory) throws IOException {
+        Credentials.create(directory, List.of());
+        NodeConfig config = parseConfig("'security_dir': '%s'".formatted(directory));
+        assertThatCode(config::checkSecurityFiles).doesNotThrowAnyException();
+
+        Files.delete(directory.resolve("node-key.pem"));
+
+        assertThatThrownBy(config::checkSecurityFiles)
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContainingAll("security_dir", "node-key.pem is missing");
     }
 
     @ParameterizedTest
