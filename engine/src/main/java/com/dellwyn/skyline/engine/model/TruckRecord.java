@@ -12,19 +12,25 @@ import java.util.Arrays;
  */
 public final class TruckRecord {
     public static final int MAX_FIX_COUNT = 32;
+    public static final int ID_LENGTH_OFFSET = 16;
+    public static final int FIX_COUNT_OFFSET = 18;
     public static final int ID_OFFSET = 19;
 
     private static final int FIX_TIME_OFFSET = 8;
-    private static final int ID_LENGTH_OFFSET = 16;
     private static final int EQUIPMENT_LENGTH_OFFSET = 17;
-    private static final int FIX_COUNT_OFFSET = 18;
     private static final int FIX_BYTES = 16;
 
     private TruckRecord() {}
 
     /** Allocates a record. The caller must then call {@link #setFix} for each of the {@code fixCount} fixes. */
     public static byte[] allocate(byte[] id, byte[] equipment, long criteria, long fixTimeMs, int fixCount) {
-        byte[] record = new byte[ID_OFFSET + id.length + equipment.length + fixCount * FIX_BYTES];
+        return allocate(id, equipment, criteria, fixTimeMs, fixCount, 0);
+    }
+
+    /** Allocates a record that is followed by {@code trailerBytes} zero bytes. */
+    public static byte[] allocate(
+            byte[] id, byte[] equipment, long criteria, long fixTimeMs, int fixCount, int trailerBytes) {
+        byte[] record = new byte[ID_OFFSET + id.length + equipment.length + fixCount * FIX_BYTES + trailerBytes];
         setCriteria(record, criteria);
         Bytes.LONG.set(record, FIX_TIME_OFFSET, fixTimeMs);
         record[ID_LENGTH_OFFSET] = (byte) id.length;

@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The trucks of one partition at one sequence. It shares the immutable rows with the live state. */
+/** The trucks of one partition at one sequence. */
 public final class CapturedPartition {
     private static final int PAGE_BYTES = 512 << 10;
 

@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The captures that a node holds for open exports. They keep replaced rows in memory, so they are limited. */
+/** The captures that a node holds for open exports. Each is a copy of its rows, so they are limited. */
 public final class ExportCaptures {
     private static final int MAX_EXPORT_COUNT = 8;
 

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.handoff;
 
+import com.dellwyn.skyline.server.partition.state.RowTable;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.engine.geometry.Direction;
@@ -25,6 +26,8 @@ import java.util.Set;
 public final class HandoffPlanner {
     /** Trucks for one target. */
     public record Plan(int target, List<Ownership> trucks) {}
+
+    private record Scan(RowRange rows, int slotCount, int truckCount, long ageMs) {}
 
     /** Bounds the size of an entry, the trucks that are locked at once, and the engine's work per batch. */
     private static final int MAX_BATCH_TRUCK_COUNT = 500;
@@ -53,11 +56,9 @@ public final class HandoffPlanner {
 
     /** Scans the next rows, and returns a batch for the longest-waiting target that is not in {@code busyTargets}. */
     public Optional<Plan> planHandoff(ClusterView view, Set<Integer> busyTargets) {
-        scanRows(view);
-        int maxBatchSize = Math.clamp(
-                source.readState(state -> state.getTrucks().getTruckCount()) / 100,
-                MIN_BATCH_TRUCK_COUNT,
-                MAX_BATCH_TRUCK_COUNT);
+        Scan scan = readScan();
+        scanRows(scan, view);
+        int maxBatchSize = Math.clamp(scan.truckCount() / 100, MIN_BATCH_TRUCK_COUNT, MAX_BATCH_TRUCK_COUNT);
         Optional<Integer> next = waitingTrucks.keySet().stream()
                 .filter(target -> !busyTargets.contains(target))
                 .findFirst();
@@ -74,17 +75,21 @@ public final class HandoffPlanner {
         return lastFoundCount >= MIN_BATCH_TRUCK_COUNT;
     }
 
-    private void scanRows(ClusterView view) {
-        lastFoundCount = 0;
-        record Scan(RowRange rows, int slotCount, long ageMs) {}
+    private Scan readScan() {
         int firstSlot = nextSlot;
         Scan scan = source.readState(state -> {
-            int slotCount = state.getTrucks().getSlotCount();
-            int scanCount = Math.max(MIN_SCAN_SLOT_COUNT, slotCount / MAX_SCANS_PER_CYCLE);
-            return new Scan(state.getTrucks().copyRange(firstSlot, scanCount), slotCount, state.getAgeMs());
+            RowTable trucks = state.getTrucks();
+            int scanCount = Math.max(MIN_SCAN_SLOT_COUNT, trucks.getSlotCount() / MAX_SCANS_PER_CYCLE);
+            return new Scan(
+                    trucks.copyRange(firstSlot, scanCount), trucks.getSlotCount(), trucks.getTruckCount(), state.getAgeMs());
         });
         int endSlot = firstSlot + scan.rows().getSlotCount();
         nextSlot = endSlot < scan.slotCount() ? endSlot : 0;
+        return scan;
+    }
+
+    private void scanRows(Scan scan, ClusterView view) {
+        lastFoundCount = 0;
         for (int index = 0; index < scan.rows().getSlotCount(); index++) {
             byte[] row = scan.rows().getRow(index);
             int target = row == null ? source.getPartition() : selectOwner(row, view, scan.ageMs());

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.state;
 
+import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.proto.partition.Ownership;
@@ -7,26 +8,26 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable copy of consecutive slots of a {@link RowTable}. */
 public final class RowRange {
-    private final byte[] @Nullable [] rows;
+    private final IntFunction<byte @Nullable []> rows;
     private final int[] epochs;
 
-    RowRange(byte[] @Nullable [] rows, int[] epochs) {
+    RowRange(IntFunction<byte @Nullable []> rows, int[] epochs) {
         this.rows = rows;
         this.epochs = epochs;
     }
 
     public int getSlotCount() {
-        return rows.length;
+        return epochs.length;
     }
 
     /** Returns the row at {@code index}, or null for a free slot. */
     public byte @Nullable [] getRow(int index) {
-        return rows[index];
+        return rows.apply(index);
     }
 
     /** Returns the row at {@code index} if it is a truck, or else null. */
     public byte @Nullable [] getTruck(int index) {
-        byte[] row = rows[index];
+        byte[] row = rows.apply(index);
         return row != null && Rows.isTruck(row) ? row : null;
     }
 
@@ -36,7 +37,7 @@ public final class RowRange {
 
     public Ownership toOwnership(int index) {
         return Ownership.newBuilder()
-                .setTruckId(Rows.getId(requireNonNull(rows[index])))
+                .setTruckId(Rows.getId(requireNonNull(rows.apply(index))))
                 .setEpoch(epochs[index])
                 .build();
     }

@@ -21,7 +21,7 @@ public final class RowTable {
     private static final int INITIAL_CAPACITY = 64;
 
     private final IntArrayList freeSlots = new IntArrayList();
-    private byte[] @Nullable [] rows = new byte[INITIAL_CAPACITY][];
+    private final RowStore rows = new RowStore();
     private int[] epochs = new int[INITIAL_CAPACITY];
     private int slotCount;
     private int truckCount;
@@ -48,22 +48,20 @@ public final class RowTable {
         for (int hash : hashes) {
             sum += (int) buckets[hash & mask];
         }
-        byte[] @Nullable [] found = new byte[hashes.length][];
+        int[] slots = new int[hashes.length];
         for (int index = 0; index < hashes.length; index++) {
             int bucket = hashes[index] & mask;
             while (buckets[bucket] != 0 && (int) (buckets[bucket] >>> 32) != hashes[index]) {
                 bucket = (bucket + 1) & mask;
             }
-            found[index] = rows[Math.max(0, (int) buckets[bucket] - 1)];
+            slots[index] = (int) buckets[bucket] - 1;
         }
-        for (byte[] row : found) {
-            sum += row == null ? 0 : row[row.length / 2] + row[row.length - 1];
-        }
-        prefetchSum += sum;
+        prefetchSum += sum + rows.prefetchRows(slots);
     }
 
+    /** Returns a copy of the row in {@code slot}, which must not be free. */
     public byte[] getRow(int slot) {
-        return requireNonNull(rows[slot]);
+        return requireNonNull(rows.copyRow(slot));
     }
 
     public int getEpoch(int slot) {
@@ -94,11 +92,14 @@ public final class RowTable {
     public RowRange copyRange(int firstSlot, int maxCount) {
         int start = Math.min(firstSlot, slotCount);
         int end = start + Math.min(maxCount, slotCount - start);
-        return new RowRange(Arrays.copyOfRange(rows, start, end), Arrays.copyOfRange(epochs, start, end));
+        byte[] @Nullable [] copies = new byte[end - start][];
+        Arrays.setAll(copies, index -> rows.copyRow(start + index));
+        return new RowRange(index -> copies[index], Arrays.copyOfRange(epochs, start, end));
     }
 
+    /** Copies all slots, for use on another thread. */
     public RowRange copyAll() {
-        return copyRange(0, slotCount);
+        return new RowRange(rows.copyStore()::copyRow, Arrays.copyOf(epochs, slotCount));
     }
 
     /** Returns a systematic sample of about {@code sampleCount} trucks, in which every truck is equally likely. */
@@ -106,18 +107,16 @@ public final class RowTable {
         double stride = Math.max(1, (double) truckCount / sampleCount);
         List<byte[]> sample = new ArrayList<>();
         for (double position = random.nextDouble(stride); position < slotCount; position += stride) {
-            byte[] row = rows[(int) position];
-            if (row != null && Rows.isTruck(row)) {
-                sample.add(row);
+            if (rows.isTruck((int) position)) {
+                sample.add(getRow((int) position));
             }
         }
         return sample;
     }
 
-    void replaceRow(int slot, byte @Nullable [] row) {
-        byte[] previous = rows[slot];
-        truckCount += (row != null && Rows.isTruck(row) ? 1 : 0) - (previous != null && Rows.isTruck(previous) ? 1 : 0);
-        rows[slot] = row;
+    void replaceRow(int slot, byte[] row) {
+        truckCount += (Rows.isTruck(row) ? 1 : 0) - (rows.isTruck(slot) ? 1 : 0);
+        rows.putRow(slot, row);
     }
 
     /** Inserts or replaces the row of {@code id}, and returns its slot. */
@@ -142,7 +141,8 @@ public final class RowTable {
             return;
         }
         int slot = (int) buckets[vacant] - 1;
-        replaceRow(slot, null);
+        truckCount -= rows.isTruck(slot) ? 1 : 0;
+ rows.removeRow(slot);
         freeSlots.add(slot);
         // Backward-shift deletion keeps every probe sequence free of empty buckets.
         int mask = buckets.length - 1;
@@ -161,7 +161,7 @@ public final class RowTable {
         int mask = buckets.length - 1;
         for (int bucket = hash & mask; ; bucket = (bucket + 1) & mask) {
             long entry = buckets[bucket];
-            if (entry == 0 || ((int) (entry >>> 32) == hash && Rows.hasId(getRow((int) entry - 1), id))) {
+            if (entry == 0 || ((int) (entry >>> 32) == hash && rows.hasId((int) entry - 1, id))) {
                 return bucket;
             }
         }
@@ -171,9 +171,8 @@ public final class RowTable {
         if (!freeSlots.isEmpty()) {
             return freeSlots.popInt();
         }
-        if (slotCount == rows.length) {
-            rows = Arrays.copyOf(rows, slotCount + slotCount / 2);
-            epochs = Arrays.copyOf(epochs, rows.length);
+        if (slotCount == epochs.length) {
+            epochs = Arrays.copyOf(epochs, slotCount + slotCount / 2);
         }
         return slotCount++;
     }

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The immutable rows of a partition. Each starts with a {@link TruckRecord}, so observers use a row as a record.
+ * The rows of a partition, as arrays that are never modified once they are shared. Each starts with a {@link TruckRecord}, so observers use a row as a record.
  *
  * <ul>
  *   <li>A truck: the record, then its version and the time of each {@link Field}, 8 little-endian bytes each.
@@ -43,16 +43,16 @@ public final class Rows {
 
     private Rows() {}
 
-    /** Appends a trailer to {@code record}. The caller must then set the time of each field. */
-    static byte[] appendTrailer(byte[] record, long version) {
-        byte[] row = Arrays.copyOf(record, record.length + TRAILER_BYTES);
-        LONG.set(row, record.length, version);
+    /** Allocates a truck or a tombstone. The caller must then set the fixes and the time of each field. */
+    static byte[] allocateRow(
+            ByteString id, byte[] equipment, long criteria, long fixTimeMs, int fixCount, long version) {
+        byte[] row = TruckRecord.allocate(id.toByteArray(), equipment, criteria, fixTimeMs, fixCount, TRAILER_BYTES);
+        LONG.set(row, row.length - TRAILER_BYTES, version);
         return row;
     }
 
     static byte[] createTombstone(ByteString id, long version, long removalTimeMs, long ageMs) {
-        byte[] row =
-                appendTrailer(TruckRecord.allocate(id.toByteArray(), NO_EQUIPMENT, ageMs, removalTimeMs, 0), version);
+        byte[] row = allocateRow(id, NO_EQUIPMENT, ageMs, removalTimeMs, 0, version);
         for (Field field : FIELDS) {
             setTimeMs(row, field, removalTimeMs);
         }
@@ -67,12 +67,14 @@ public final class Rows {
         return ByteString.copyFrom(row, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(row));
     }
 
-    static boolean hasId(byte[] row, ByteString id) {
-        if (TruckRecord.getIdLength(row) != id.size()) {
+    /** Returns whether the row at {@code offset} of {@code bytes} has {@code id}. */
+    static boolean hasId(byte[] bytes, int offset, ByteString id) {
+        int length = id.size();
+        if (bytes[offset + TruckRecord.ID_LENGTH_OFFSET] != length) {
             return false;
         }
-        for (int index = 0; index < id.size(); index++) {
-            if (row[TruckRecord.ID_OFFSET + index] != id.byteAt(index)) {
+        for (int index = 0; index < length; index++) {
+            if (bytes[offset + TruckRecord.ID_OFFSET + index] != id.byteAt(index)) {
                 return false;
             }
         }
@@ -82,6 +84,11 @@ public final class Rows {
     static byte[] getEquipment(byte[] row) {
         return Arrays.copyOfRange(
                 row, TruckRecord.ID_OFFSET + TruckRecord.getIdLength(row), TruckRecord.getFixOffset(row, 0));
+    }
+
+    /** Returns whether the row at {@code offset} of {@code bytes} is a truck. */
+    static boolean isTruck(byte[] bytes, int offset) {
+        return bytes[offset + TruckRecord.FIX_COUNT_OFFSET] > 0;
     }
 
     /** Returns whether {@code row} is a truck, and not a tombstone or a pointer. */

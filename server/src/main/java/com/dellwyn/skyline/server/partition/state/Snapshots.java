@@ -17,7 +17,7 @@ public final class Snapshots {
 
     private Snapshots() {}
 
-    /** Copies the references to the immutable rows. The supplier encodes them later, on any thread. */
+    /** Copies the rows. The supplier encodes them later, on any thread. */
     public static Supplier<List<byte[]>> captureState(PartitionState state) {
         SnapshotHeader header = state.createHeader();
         RowRange trucks = state.getTrucks().copyAll();

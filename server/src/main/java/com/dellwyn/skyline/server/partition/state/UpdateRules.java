@@ -56,22 +56,20 @@ public final class UpdateRules {
         }
         long criteria = TruckRecord.getCriteria(row);
         int fixCount = fixes ? update.getFixes().size() / Rows.FIX_BYTES : TruckRecord.getFixCount(row);
-        byte[] record = TruckRecord.allocate(
-                id.toByteArray(),
+        byte[] merged = Rows.allocateRow(id,
                 equipment ? update.getEquipment().toByteArray() : Rows.getEquipment(row),
                 Criteria.pack(
                         price ? update.getPrice() : Criteria.getPrice(criteria),
                         rating ? update.getRating() : Criteria.getRating(criteria),
                         hours ? update.getHours() : Criteria.getHours(criteria)),
                 fixes ? timeMs : TruckRecord.getFixTimeMs(row),
-                fixCount);
-        int fixOffset = TruckRecord.getFixOffset(record, 0);
+                fixCount, Rows.getVersion(row) + 1);
+        int fixOffset = TruckRecord.getFixOffset(merged, 0);
         if (fixes) {
-            update.getFixes().copyTo(record, fixOffset);
+            update.getFixes().copyTo(merged, fixOffset);
         } else {
-            System.arraycopy(row, TruckRecord.getFixOffset(row, 0), record, fixOffset, fixCount * Rows.FIX_BYTES);
+            System.arraycopy(row, TruckRecord.getFixOffset(row, 0), merged, fixOffset, fixCount * Rows.FIX_BYTES);
         }
-        byte[] merged = Rows.appendTrailer(record, Rows.getVersion(row) + 1);
         Rows.setTimeMs(merged, Field.PRICE, price ? timeMs : Rows.getTimeMs(row, Field.PRICE));
         Rows.setTimeMs(merged, Field.RATING, rating ? timeMs : Rows.getTimeMs(row, Field.RATING));
         Rows.setTimeMs(merged, Field.HOURS, hours ? timeMs : Rows.getTimeMs(row, Field.HOURS));
