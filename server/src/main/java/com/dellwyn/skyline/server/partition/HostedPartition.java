@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.handoff.LeaderTasks;
@@ -118,6 +120,11 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     <T> CompletableFuture<T> readLocal(Function<PartitionState, T> reader) {
         return CompletableFuture.supplyAsync(
                 () -> reader.apply(state), getReplica().getExecutor());
+    }
+
+    /** For the group's thread only. */
+    Screening screenBatch(UpdateBatch batch) {
+        return state.screenBatch(batch);
     }
 
     static <T> T awaitReplica(Future<T> future) {

@@ -56,7 +56,7 @@ public final class PartitionRole implements AutoCloseable {
         proposalExecutor = Tasks.createScheduler("proposal-batcher");
         feeds = new FeedMaintenance(nodeId, partitions.values(), peers, views);
         ExportCaptures exports = new ExportCaptures();
-        service = new PartitionService(partitions, exports, proposalExecutor);
+        service = new PartitionService(partitions, exports, proposalExecutor, host.getExecutor());
         Tasks.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeIdleExports);
     }
 

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition;
 
+import java.util.concurrent.Executor;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.dellwyn.skyline.server.partition.export.CapturedPartition;
@@ -56,11 +57,13 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
 
     private final Map<Integer, HostedPartition> partitions;
     private final ScheduledExecutorService executor;
+    private final Executor groupExecutor;
     private final ProposalBatcher batcher;
     private final ExportCaptures exports;
 
     PartitionService(
-            Map<Integer, HostedPartition> partitions, ExportCaptures exports, ScheduledExecutorService executor) {
+            Map<Integer, HostedPartition> partitions, ExportCaptures exports, ScheduledExecutorService executor, Executor groupExecutor) {
+ this.groupExecutor = groupExecutor;
         this.partitions = partitions;
         this.executor = executor;
         this.batcher = new ProposalBatcher(executor);
@@ -68,32 +71,8 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     }
 
     @Override
-    public void applyBatches(UpdateBatches request, StreamObserver<BatchReplies> observer) {
-        try {
-            checkArgument(request.getBatchesCount() > 0, "batches is empty");
-            request.getBatchesList().forEach(Formats::checkBatch);
-        } catch (IllegalArgumentException exception) {
-            observer.onError(toInvalidArgument(exception));
-            return;
-        }
-        ReplyStream replies =
-                new ReplyStream((ServerCallStreamObserver<BatchReplies>) observer, request.getBatchesCount(), executor);
-        List<CompletableFuture<Void>> screenings = new ArrayList<>();
-        for (UpdateBatch batch : request.getBatchesList()) {
-            HostedPartition hosted = partitions.get(batch.getPartition());
-            if (hosted == null || hosted.getLeaderTerm() == HostedPartition.NOT_LEADER) {
-                replies.addReply(ReplyStream.createFailure(
-                        batch,
-                        HostedPartition.createNotLeader(batch.getPartition()).getStatus()));
-            } else {
-                screenings.add(screenAndSubmit(hosted, batch, replies));
-            }
-        }
-        // Redirects and rejections do not wait for the commits of the call's other operations.
-        Tasks.observeFuture(
-                CompletableFuture.allOf(screenings.toArray(new CompletableFuture<?>[0])),
-                _ -> replies.sendHeldReplies(),
-                _ -> {});
+    public StreamObserver<UpdateBatches> applyBatches(StreamObserver<BatchReplies> observer) {
+        return new BatchReceiver((ServerCallStreamObserver<BatchReplies>) observer, partitions, batcher, groupExecutor);
     }
 
     @Override
@@ -199,21 +178,6 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
         exports.removeExport(request.getExportId());
         observer.onNext(CloseExportResponse.getDefaultInstance());
         observer.onCompleted();
-    }
-
-    private CompletableFuture<Void> screenAndSubmit(HostedPartition hosted, UpdateBatch batch, ReplyStream replies) {
-        CompletableFuture<Screening> screened = batch.getResent()
-                ? CompletableFuture.completedFuture(Screening.getDefaultInstance())
-                : hosted.readLocal(state -> state.screenBatch(batch))
-                        .exceptionally(_ -> Screening.getDefaultInstance());
-        return screened.thenAccept(screening -> {
-            if (screening.getOperationIndicesCount() > 0) {
-                replies.addScreening(batch, screening);
-            }
-            if (!Screenings.withdrawsAll(batch, screening)) {
-                batcher.submitBatch(hosted, Screenings.withdrawOperations(batch, screening), replies::addReply);
-            }
-        });
     }
 
     private HostedPartition getPartition(int partition) {

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
 import com.dellwyn.skyline.server.partition.routing.Pacer;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
@@ -27,7 +28,11 @@ import java.util.function.Consumer;
  * moment, so their entries can share an fsync and a message per follower. Thread-safe.
  */
 final class ProposalBatcher {
-    private static final Duration MAX_FLUSH_DELAY = Duration.ofMillis(20);
+    private static final Duration FLUSH_PERIOD = UpdateRouter.FLUSH_PERIOD.multipliedBy(2);
+
+    /** Leaves time for the batches that gateways sent at the same tick to arrive. */
+    private static final Duration FLUSH_PHASE = Duration.ofMillis(5);
+
     private static final int MAX_ENTRY_BYTES = 256 << 10;
 
     /** Keeps the changes of one entry, which a feed page cannot split, within gRPC's default message limit. */
@@ -43,7 +48,7 @@ final class ProposalBatcher {
     private final Pacer pacer;
 
     ProposalBatcher(ScheduledExecutorService executor) {
-        pacer = new Pacer(executor, MAX_FLUSH_DELAY, this::flushQueue);
+        pacer = new Pacer(executor, FLUSH_PERIOD, FLUSH_PHASE, this::flushQueue);
     }
 
     /** Queues {@code batch} until the next flush. {@code callback} must not block. */

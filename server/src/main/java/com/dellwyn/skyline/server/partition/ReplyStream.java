@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Executor;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.Screenings;
 import com.dellwyn.skyline.server.proto.partition.BatchReplies;
@@ -16,56 +18,48 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 
 /**
- * Sends the final replies of one call in one message, unless a partition is slow: then each is sent when it is ready.
+ * Sends the replies to one gateway. Those that the groups' thread adds before it reaches the queued send share a
+ * message, so a slow partition delays no other. Thread-safe.
  */
 final class ReplyStream {
-    private static final Duration MAX_HOLD = Duration.ofMillis(50);
+    private final StreamObserver<BatchReplies> call;
+    private final Executor groupExecutor;
+    private final BatchReplies.Builder unsentReplies = BatchReplies.newBuilder();
+    private boolean isClosed;
 
-    private final StreamObserver<BatchReplies> observer;
-    private final BatchReplies.Builder heldReplies = BatchReplies.newBuilder();
-    private final Future<?> timer;
-    private int pendingCount;
-    private boolean isHolding = true;
-
-    /** {@code replyCount} must be positive. */
-    ReplyStream(ServerCallStreamObserver<BatchReplies> observer, int replyCount, ScheduledExecutorService executor) {
-        this.observer = observer;
-        this.pendingCount = replyCount;
+    ReplyStream(ServerCallStreamObserver<BatchReplies> call, Executor groupExecutor) {
+        this.call = call;
+        this.groupExecutor = groupExecutor;
         // With a handler, a write to a cancelled call is discarded instead of throwing.
-        observer.setOnCancelHandler(() -> {});
-        this.timer = Tasks.scheduleTask(executor, MAX_HOLD.toNanos(), this::stopHolding);
+        call.setOnCancelHandler(() -> {});
     }
 
     synchronized void addReply(BatchReply reply) {
-        heldReplies.addReplies(reply);
-        if (--pendingCount == 0) {
-            timer.cancel(false);
-            sendHeldReplies();
-            observer.onCompleted();
-        } else if (!isHolding) {
-            sendHeldReplies();
+        if (unsentReplies.addReplies(reply).getRepliesCount() == 1) {
+            try {
+                groupExecutor.execute(this::sendReplies);
+            } catch (RejectedExecutionException exception) {
+                sendReplies();
+            }
         }
     }
 
-    synchronized void addScreening(UpdateBatch batch, Screening screening) {
-        BatchReply reply = createReply(batch).setScreening(screening).build();
-        if (Screenings.withdrawsAll(batch, screening)) {
-            addReply(reply);
-        } else {
-            heldReplies.addReplies(reply);
+    private synchronized void sendReplies() {
+        if (!isClosed) {
+            call.onNext(unsentReplies.build());
+        }
+        unsentReplies.clear();
+    }
+
+    synchronized void closeStream(Status status) {
+        if (!isClosed) {
+            isClosed = true;
+            call.onError(status.asRuntimeException());
         }
     }
 
-    synchronized void sendHeldReplies() {
-        if (heldReplies.getRepliesCount() > 0) {
-            observer.onNext(heldReplies.build());
-            heldReplies.clear();
-        }
-    }
-
-    private synchronized void stopHolding() {
-        isHolding = false;
-        sendHeldReplies();
+    static BatchReply createScreening(UpdateBatch batch, Screening screening) {
+        return createReply(batch).setScreening(screening).build();
     }
 
     static BatchReply createSuccess(UpdateBatch batch, BatchResult result) {

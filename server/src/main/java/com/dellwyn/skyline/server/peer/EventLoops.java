@@ -47,7 +47,7 @@ final class EventLoops {
             clientGroups.put(
                     lane,
                     new MultiThreadIoEventLoopGroup(
-                            lane == Lane.CONSENSUS ? 1 : threadCount,
+                            lane == Lane.CONSENSUS || lane == Lane.UPDATES ? 1 : threadCount,
                             new DefaultThreadFactory(
                                     "peer-" + lane.name().toLowerCase(Locale.ROOT),
                                     true,

@@ -13,6 +13,7 @@ public interface PeerChannels {
     /** Each lane has its own connection and threads, so bulk transfers cannot delay heartbeats. */
     enum Lane {
         CONSENSUS,
+        UPDATES,
         REQUESTS,
         BULK
     }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.replication;
 
+import java.util.concurrent.Executor;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -87,6 +88,11 @@ public final class RaftHost implements ReplicaHost {
         context.loop().execute(replica::open);
         return replica;
     }
+
+    @Override
+    public Executor getExecutor() {
+ return context.loop();
+ }
 
     @Override
     public void deleteReplica(int groupId) {

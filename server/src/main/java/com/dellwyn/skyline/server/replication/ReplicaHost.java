@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.replication;
 
+import java.util.concurrent.Executor;
 import java.util.List;
 
 /** Runs the Raft groups of one node over one log and one stream per peer. */
@@ -17,6 +18,9 @@ public interface ReplicaHost extends AutoCloseable {
 
     /** Stops a replica that has left its group, and deletes its state. */
     void deleteReplica(int groupId);
+
+    /** Returns an executor for the thread that runs all groups. It rejects tasks once the host is closed. */
+    Executor getExecutor();
 
     @Override
     void close();

@@ -1,44 +1,56 @@
 package com.dellwyn.skyline.server.partition.routing;
 
+import com.dellwyn.skyline.server.peer.Ticks;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 
 /**
- * Runs a flush on request, but not sooner after the previous flush than a delay that grows with that flush's size. A
- * single operation thus hardly waits, and a steady load is flushed once per maximum delay. Thread-safe.
+ * Runs a flush on request. Under load it waits for the next of the {@link Ticks}. Otherwise it waits only for a delay
+ * that grows with the size of the previous flush, so a single operation hardly waits. Thread-safe.
  */
 public final class Pacer {
-    private static final long DELAY_PER_OPERATION_NANOS = Duration.ofMillis(1).toNanos();
+    private static final long DELAY_PER_OPERATION_NANOS = Duration.ofMillis(2).toNanos();
+
+    /** A flush of this size counts as load for {@link #LOAD_DURATION_NANOS}. */
+    private static final int LOAD_OPERATION_COUNT = 4;
+
+    private static final long LOAD_DURATION_NANOS = Duration.ofMillis(200).toNanos();
 
     private final ScheduledExecutorService executor;
-    private final long maxDelayNanos;
+    private final Duration period;
+    private final Duration phase;
     private final IntSupplier flush;
     private final AtomicBoolean isScheduled = new AtomicBoolean();
     private volatile long earliestNanos = System.nanoTime();
+    private volatile long loadEndNanos = System.nanoTime();
 
     /** {@code flush} runs on {@code executor}, which must have one thread, and returns its number of operations. */
-    public Pacer(ScheduledExecutorService executor, Duration maxDelay, IntSupplier flush) {
+    public Pacer(ScheduledExecutorService executor, Duration period, Duration phase, IntSupplier flush) {
         this.executor = executor;
-        this.maxDelayNanos = maxDelay.toNanos();
+        this.period = period;
+        this.phase = phase;
         this.flush = flush;
     }
 
     public void requestFlush() {
         if (!isScheduled.get() && isScheduled.compareAndSet(false, true)) {
-            Tasks.scheduleTask(executor, earliestNanos - System.nanoTime(), this::runFlush);
+            long nowNanos = System.nanoTime();
+            long delayNanos =
+                    nowNanos - loadEndNanos < 0 ? Ticks.computeDelayNanos(period, phase) : earliestNanos - nowNanos;
+            Tasks.scheduleTask(executor, delayNanos, this::runFlush);
         }
     }
 
     private void runFlush() {
         long nowNanos = System.nanoTime();
-        if (nowNanos - earliestNanos < 0) {
-            // The request came during the previous flush, before its delay was known.
-            Tasks.scheduleTask(executor, earliestNanos - nowNanos, this::runFlush);
-            return;
-        }
         isScheduled.set(false);
-        earliestNanos = nowNanos + Math.min(maxDelayNanos, flush.getAsInt() * DELAY_PER_OPERATION_NANOS);
+        int operationCount = flush.getAsInt();
+        if (operationCount >= LOAD_OPERATION_COUNT) {
+            loadEndNanos = nowNanos + LOAD_DURATION_NANOS;
+        } else {
+            earliestNanos = nowNanos + operationCount * DELAY_PER_OPERATION_NANOS;
+        }
     }
 }

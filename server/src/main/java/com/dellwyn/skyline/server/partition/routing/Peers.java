@@ -26,9 +26,8 @@ public final class Peers {
         return PartitionsGrpc.newBlockingStub(channels.getChannel(nodeId, lane)).withDeadlineAfter(timeout);
     }
 
-    PartitionsGrpc.PartitionsStub createAsyncStub(int nodeId, Duration timeout) {
-        return PartitionsGrpc.newStub(channels.getChannel(nodeId, Lane.REQUESTS))
-                .withDeadlineAfter(timeout);
+    PartitionsGrpc.PartitionsStub createUpdateStub(int nodeId) {
+        return PartitionsGrpc.newStub(channels.getChannel(nodeId, Lane.UPDATES));
     }
 
     /** Starts a unary call. {@code callback} runs on a network thread, with an empty response after any failure. */

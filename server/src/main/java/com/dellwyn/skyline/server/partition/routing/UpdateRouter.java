@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.routing;
 
+import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
@@ -36,10 +37,11 @@ import org.jspecify.annotations.Nullable;
  * node and flush. Partitions execute a batch at most once, so every batch can be resent after a failure.
  */
 public final class UpdateRouter implements AutoCloseable {
+    public static final Duration FLUSH_PERIOD = Duration.ofNanos(12_500_000);
+
     private static final int MAX_REQUEST_UPDATE_COUNT = 10_000;
     private static final int MAX_PENDING_UPDATE_COUNT = 500_000;
-    private static final Duration MAX_FLUSH_DELAY = Duration.ofMillis(10);
-    private static final Duration TIMER_INTERVAL = Duration.ofMillis(25);
+    private static final Duration TIMER_PERIOD = FLUSH_PERIOD.multipliedBy(2);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final long HANDOFF_RETRY_NANOS = Duration.ofMillis(2).toNanos();
     private static final int MAX_HANDOFF_RETRY_STEPS = 50;
@@ -56,11 +58,13 @@ public final class UpdateRouter implements AutoCloseable {
     private final Counter resendCounter;
     private final long sessionId = new SecureRandom().nextLong();
     private final ScheduledExecutorService executor = Tasks.createScheduler("update-router");
-    private final Pacer pacer = new Pacer(executor, MAX_FLUSH_DELAY, this::flushOutboxes);
+    private final Pacer pacer = new Pacer(executor, FLUSH_PERIOD, Duration.ZERO, this::flushOutboxes);
     private final Queue<PendingRequest> arrivals = new ConcurrentLinkedQueue<>();
     private final AtomicInteger pendingUpdateCount = new AtomicInteger();
     private final Deque<PendingRequest> requests = new ArrayDeque<>();
     private final Map<Integer, Outbox> outboxes = new HashMap<>();
+    private final Map<Integer, BatchStream> streams = new HashMap<>();
+    private boolean isTimerScheduled;
     private boolean isClosed;
 
     public UpdateRouter(
@@ -73,7 +77,6 @@ public final class UpdateRouter implements AutoCloseable {
         redirectCounter = registry.counter("skyline.router.redirects");
         resendCounter = registry.counter("skyline.router.failed.attempts");
         registry.gauge("skyline.router.pending.updates", pendingUpdateCount);
-        Tasks.repeatTask(executor, TIMER_INTERVAL, this::onTimer);
     }
 
     /** Throws INVALID_ARGUMENT if one request may not have {@code updateCount} updates. */
@@ -119,9 +122,20 @@ public final class UpdateRouter implements AutoCloseable {
         executor.close();
         requests.addAll(arrivals);
         requests.forEach(request -> request.failRemaining(CLOSED));
+        streams.values().forEach(BatchStream::cancelCall);
+    }
+
+    /** The timer runs only while something is pending. */
+    private void scheduleTimer() {
+        if (!isTimerScheduled && !(requests.isEmpty() && streams.values().stream().allMatch(BatchStream::isIdle))) {
+            isTimerScheduled = true;
+            Tasks.scheduleTask(executor, Ticks.computeDelayNanos(TIMER_PERIOD), this::onTimer);
+        }
     }
 
     private void onTimer() {
+        isTimerScheduled = false;
+        scheduleTimer();
         long nowNanos = System.nanoTime();
         requests.removeIf(request -> {
             if (nowNanos - request.startNanos > REQUEST_TIMEOUT.toNanos()) {
@@ -129,6 +143,7 @@ public final class UpdateRouter implements AutoCloseable {
             }
             return request.isFinished();
         });
+        streams.values().forEach(stream -> stream.checkTimeout(nowNanos));
         if (!outboxes.values().stream().allMatch(Outbox::isEmpty)) {
             pacer.requestFlush();
         }
@@ -141,7 +156,6 @@ public final class UpdateRouter implements AutoCloseable {
         }
         long nowNanos = System.nanoTime();
         ClusterView view = views.get();
-        Map<Integer, BatchCall> calls = new HashMap<>();
         int operationCount = 0;
         for (Map.Entry<Integer, Outbox> entry : outboxes.entrySet()) {
             int partition = entry.getKey();
@@ -156,12 +170,13 @@ public final class UpdateRouter implements AutoCloseable {
             }
             int nodeId = leaders.getLeader(partition);
             for (PendingBatch batch : outbox.collectDueBatches(nodeId, leaders, view, nowNanos)) {
-                calls.computeIfAbsent(nodeId, _ -> new BatchCall(nodeId, executor, this::onReply))
+                getStream(nodeId)
                         .addBatch(batch, nowNanos);
                 operationCount += batch.message.getOperationsCount();
             }
         }
-        calls.values().forEach(call -> call.startCall(peers));
+        streams.values().forEach(BatchStream::sendBatches);
+ scheduleTimer();
         return operationCount;
     }
 
@@ -287,6 +302,14 @@ public final class UpdateRouter implements AutoCloseable {
     private void retryAfterHandoff(PendingTruck truck, int partition) {
         long delayNanos = HANDOFF_RETRY_NANOS * Math.min(truck.handoffRetryCount++, MAX_HANDOFF_RETRY_STEPS);
         Tasks.scheduleTask(executor, delayNanos, () -> resumeAtOwner(truck, partition));
+    }
+
+    private BatchStream getStream(int nodeId) {
+        return streams.compute(
+                nodeId,
+                (_, stream) -> stream == null || stream.isClosed()
+                        ? new BatchStream(nodeId, peers, executor, this::onReply)
+                        : stream);
     }
 
     private Outbox getOutbox(int partition) {

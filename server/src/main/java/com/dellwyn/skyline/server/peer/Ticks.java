@@ -1,0 +1,24 @@
+package com.dellwyn.skyline.server.peer;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/**
+ * Instants that all nodes share: the multiples of a period on the wall clock. Work that starts at a tick shares its
+ * thread wake-ups, messages and syncs with that of other nodes. A clock that is wrong or jumps only loses that gain,
+ * because no delay exceeds its period. See journal/write-path.md.
+ */
+public final class Ticks {
+    private Ticks() {}
+
+    /** Returns the time until {@code phase} after a multiple of {@code period}, in (0, period]. */
+    public static long computeDelayNanos(Duration period, Duration phase) {
+        long nowNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
+        return period.toNanos() - Math.floorMod(nowNanos - phase.toNanos(), period.toNanos());
+    }
+
+    public static long computeDelayNanos(Duration period) {
+        return computeDelayNanos(period, Duration.ZERO);
+    }
+}
