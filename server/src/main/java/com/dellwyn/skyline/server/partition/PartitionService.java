@@ -56,7 +56,6 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     private static final Duration SEARCH_TIMEOUT = Duration.ofMillis(200);
 
     private final Map<Integer, HostedPartition> partitions;
-    private final ScheduledExecutorService executor;
     private final Executor groupExecutor;
     private final ProposalBatcher batcher;
     private final ExportCaptures exports;
@@ -65,7 +64,6 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
             Map<Integer, HostedPartition> partitions, ExportCaptures exports, ScheduledExecutorService executor, Executor groupExecutor) {
  this.groupExecutor = groupExecutor;
         this.partitions = partitions;
-        this.executor = executor;
         this.batcher = new ProposalBatcher(executor);
         this.exports = exports;
     }
@@ -90,18 +88,16 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
 
     @Override
     public void confirmSequences(ConfirmRequest request, StreamObserver<ConfirmResponse> observer) {
-        respondBlocking(observer, () -> {
-            List<CompletableFuture<Map.Entry<Integer, Long>>> reads = request.getPartitionsList().stream()
-                    .map(partitions::get)
-                    .filter(Objects::nonNull)
-                    .map(hosted ->
-                            hosted.readLinearizable(state -> Map.entry(hosted.getPartition(), state.getSequence())))
-                    .toList();
+        List<CompletableFuture<Map.Entry<Integer, Long>>> reads = request.getPartitionsList().stream()
+                .map(partitions::get)
+                .filter(Objects::nonNull)
+                .map(hosted -> hosted.readLinearizable(state -> Map.entry(hosted.getPartition(), state.getSequence())))
+                .toList();
+        sendResponse(observer, Tasks.gatherResults(reads, CONFIRM_TIMEOUT).thenApply(results -> {
             ConfirmResponse.Builder response = ConfirmResponse.newBuilder();
-            Tasks.collectResults(reads, CONFIRM_TIMEOUT)
-                    .forEach(read -> response.putSequences(read.getKey(), read.getValue()));
+            results.forEach(read -> response.putSequences(read.getKey(), read.getValue()));
             return response.build();
-        });
+        }));
     }
 
     @Override
@@ -197,8 +193,12 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     }
 
     private static <T> void respondBlocking(StreamObserver<T> observer, Supplier<T> handler) {
+        sendResponse(observer, Tasks.startBlocking(handler));
+    }
+
+    private static <T> void sendResponse(StreamObserver<T> observer, CompletableFuture<T> result) {
         Tasks.observeFuture(
-                Tasks.startBlocking(handler),
+                result,
                 response -> {
                     observer.onNext(response);
                     observer.onCompleted();

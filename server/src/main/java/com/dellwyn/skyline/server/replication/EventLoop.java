@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.replication;
 
+import java.time.Duration;
+import com.dellwyn.skyline.server.peer.Ticks;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -26,8 +28,10 @@ final class EventLoop implements Executor {
 
     private static final long MAX_TASK_PHASE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long MAX_CLOCK_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    /** Deadlines are rounded up to this, so that the heartbeats of many groups share a batch. */
     private static final long TIMER_RESOLUTION_MS = 10;
+
+    /** A multiple of every period of {@link #scheduleAtTick}. */
+    private static final Duration TICK_CYCLE = Duration.ofMillis(100);
 
     private record ScheduledTask(long deadlineMs, Runnable task) {}
 
@@ -39,6 +43,9 @@ final class EventLoop implements Executor {
     private volatile boolean idle;
     private volatile boolean stopped;
     private long clockNanos;
+
+    /** The time of one tick on this loop's clock. */
+    private long tickTimeMs;
 
     EventLoop(String threadName) {
         thread = Thread.ofPlatform()
@@ -74,8 +81,16 @@ final class EventLoop implements Executor {
 
     /** Runs {@code task} after {@code delayMs}. For the loop's own thread only. */
     void schedule(long delayMs, Runnable task) {
-        long deadlineMs = Math.ceilDiv(getTimeMs() + delayMs, TIMER_RESOLUTION_MS) * TIMER_RESOLUTION_MS;
-        timers.add(new ScheduledTask(deadlineMs, task));
+        scheduleAtTick(delayMs, TIMER_RESOLUTION_MS, task);
+    }
+
+    /**
+     * Runs {@code task} at the first of the {@link Ticks} of {@code periodMs} that is at least {@code minDelayMs} away.
+     * For the loop's own thread only.
+     */
+    void scheduleAtTick(long minDelayMs, long periodMs, Runnable task) {
+        long earliestMs = getTimeMs() + minDelayMs;
+        timers.add(new ScheduledTask(earliestMs + Math.floorMod(tickTimeMs - earliestMs, periodMs), task));
     }
 
     long getTimeMs() {
@@ -95,6 +110,7 @@ final class EventLoop implements Executor {
             long startNanos = System.nanoTime();
             clockNanos += Math.min(startNanos - previousStartNanos, MAX_CLOCK_STEP_NANOS);
             previousStartNanos = startNanos;
+            alignTicks();
             boolean ranTask = runTasks(startNanos + MAX_TASK_PHASE_NANOS);
             while (!timers.isEmpty() && timers.element().deadlineMs() <= getTimeMs()) {
                 runLogged(timers.remove().task());
@@ -108,6 +124,14 @@ final class EventLoop implements Executor {
         }
         while (!tasks.isEmpty()) {
             runTasks(System.nanoTime() + MAX_TASK_PHASE_NANOS);
+        }
+    }
+
+    /** Ignores a difference of 1 ms, which is rounding, so that timers for the same tick have equal deadlines. */
+    private void alignTicks() {
+        long nextTickMs = TimeUnit.NANOSECONDS.toMillis(clockNanos + Ticks.computeDelayNanos(TICK_CYCLE));
+        if (Math.floorMod(nextTickMs - tickTimeMs + 1, TICK_CYCLE.toMillis()) > 2) {
+            tickTimeMs = nextTickMs;
         }
     }
 

@@ -59,7 +59,7 @@ final class RaftGroup {
         rejoin = new RejoinProtocol(this, host);
         link = new ReplicaLink(this, host);
         snapshotter = new Snapshotter(this, host, stateMachine, snapshot.orElse(null));
-        timing = new RaftTiming(host.loop(), host.getWriteAheadLog(), this::runTimer);
+        timing = new RaftTiming(host.loop(), host.getWriteAheadLog(), this::runTimer, link::hasLiveLeader);
         // The limit also sizes MicroRaft's ring buffer, which must hold every restored entry.
         int maxPendingEntries =
                 2 * MAX_UNCOMMITTED_ENTRIES + log.getState().getEntries().size();

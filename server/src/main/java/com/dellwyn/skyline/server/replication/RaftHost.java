@@ -184,7 +184,7 @@ public final class RaftHost implements ReplicaHost {
     }
 
     private void onTick() {
-        context.loop().schedule(TICK_INTERVAL_MS, this::onTick);
+        context.loop().scheduleAtTick(1, TICK_INTERVAL_MS, this::onTick);
         replicas.values().forEach(RaftReplica::onTick);
         context.logs().compactLog().ifPresent(context.snapshots()::deleteSegment);
         logBytes.set(context.getWriteAheadLog().getClosedBytes());

@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.replication;
 
+import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderBackoffResetTask;
+import java.util.function.BooleanSupplier;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.FlushTask;
@@ -31,6 +34,7 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
     private final EventLoop loop;
     private final WriteAheadLog log;
     private final Consumer<Runnable> timerRunner;
+    private final BooleanSupplier hasLiveLeader;
 
     private double slowdownFactor = 1;
     private long slowdownStartMs;
@@ -41,8 +45,9 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
     /** The clock at {@link #slowdownStartMs}. It starts above the timeout, because "no heartbeat yet" is time 0. */
     private long baseClockMs = LEADER_TIMEOUT_MS * TIME_SCALE;
 
-    /** {@code timerRunner} runs each expired timer. */
-    RaftTiming(EventLoop loop, WriteAheadLog log, Consumer<Runnable> timerRunner) {
+    /** {@code timerRunner} runs each expired timer. {@code hasLiveLeader} is true while no election is near. */
+    RaftTiming(EventLoop loop, WriteAheadLog log, Consumer<Runnable> timerRunner, BooleanSupplier hasLiveLeader) {
+        this.hasLiveLeader = hasLiveLeader;
         this.loop = loop;
         this.log = log;
         this.timerRunner = timerRunner;
@@ -90,6 +95,11 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
         long delayMs = unit.toMillis(delay) / TIME_SCALE;
+        if (task instanceof LeaderBackoffResetTask || (task instanceof HeartbeatTask && hasLiveLeader.getAsBoolean())) {
+            // The timers of all groups share one cycle, and their heartbeats one message per peer.
+            loop.scheduleAtTick(1, delayMs, () -> timerRunner.accept(task));
+            return;
+        }
         // MicroRaft's own jitter shrinks with the scale, and would be too small to prevent split votes.
         double jitter = ThreadLocalRandom.current().nextDouble();
         if (task instanceof LeaderElectionTimeoutTask) {

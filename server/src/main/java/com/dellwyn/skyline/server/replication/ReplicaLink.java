@@ -43,12 +43,16 @@ final class ReplicaLink implements Transport {
     /** An append that only announces a commit is skipped this soon after another, which halves the messages. */
     private static final long COMMIT_NOTICE_DELAY_MS = 60;
 
+    private static final long LIVE_LEADER_SILENCE_MS = RaftTiming.LEADER_TIMEOUT_MS / 3;
+
     private final RaftGroup group;
     private final HostContext host;
     private final PreVoteArbiter arbiter;
     private final Map<Integer, Long> lastAppendTimesMs = new HashMap<>();
     /** The followers that have sent no result since they were last sent entries. */
     private final Set<Integer> awaitedNodeIds = new HashSet<>();
+    private long liveLeaderUntilMs;
+
     /** The request that MicroRaft is handling. */
     private RaftEnvelope.Append currentAppend = RaftEnvelope.Append.getDefaultInstance();
 
@@ -73,6 +77,11 @@ final class ReplicaLink implements Transport {
             case KEEP_ALIVE -> onKeepAlive(senderNodeId, envelope.getTerm());
             default -> group.getNode().handle(MessageCodec.decodeMessage(senderNodeId, envelope));
         }
+    }
+
+    /** Returns whether this replica leads, or has just heard from a leader. */
+    boolean hasLiveLeader() {
+        return group.isLeading() || host.loop().getTimeMs() < liveLeaderUntilMs;
     }
 
     @Override
@@ -133,6 +142,7 @@ final class ReplicaLink implements Transport {
 
     private void onAppend(int leaderNodeId, RaftEnvelope envelope) {
         arbiter.onAppend();
+        liveLeaderUntilMs = host.loop().getTimeMs() + LIVE_LEADER_SILENCE_MS;
         if (!group.getLog().isSynced()) {
             group.sendNow(
                     leaderNodeId,
@@ -140,13 +150,13 @@ final class ReplicaLink implements Transport {
                             .setTerm(group.getState().term())
                             .setKeepAlive(RaftEmpty.getDefaultInstance()));
         }
-        RaftEnvelope.Builder accepted = envelope.toBuilder();
+        RaftEnvelope accepted = envelope;
         if (host.getWriteAheadLog().getRefusal() != null) {
             // Without its flow sequence, the result lets the leader back off.
-            accepted.getAppendBuilder().clearEntries().clearFlowSequence();
+            accepted = envelope.toBuilder().setAppend(envelope.getAppend().toBuilder().clearEntries().clearFlowSequence()).build();
         }
         currentAppend = envelope.getAppend();
-        group.getNode().handle(MessageCodec.decodeMessage(leaderNodeId, accepted.build()));
+        group.getNode().handle(MessageCodec.decodeMessage(leaderNodeId, accepted));
         currentAppend = RaftEnvelope.Append.getDefaultInstance();
     }
 

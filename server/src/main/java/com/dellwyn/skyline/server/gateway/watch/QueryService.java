@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import java.time.Duration;
+import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.api.ExplainRequest;
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.SkylineRequest;
@@ -50,11 +52,14 @@ public final class QueryService implements AutoCloseable {
                 maxQueriesPerStream);
         this.explainer = new Explainer(fleet, services);
         eventLoops.forEach(eventLoop -> loops.put(eventLoop, new WatchLoop(eventLoop, services)));
-        this.prober = eventLoops.scheduleWithFixedDelay(
+        // Probes of several gateways that arrive together share the leaders' rounds of messages.
+        Duration probeInterval = Duration.ofMillis(FreshnessMonitor.PROBE_INTERVAL_MS);
+        workers.execute(freshness::sendProbe);
+        this.prober = eventLoops.scheduleAtFixedRate(
                 () -> workers.execute(freshness::sendProbe),
-                0,
-                FreshnessMonitor.PROBE_INTERVAL_MS,
-                TimeUnit.MILLISECONDS);
+                Ticks.computeDelayNanos(probeInterval),
+                probeInterval.toNanos(),
+                TimeUnit.NANOSECONDS);
     }
 
     /** Must be called on {@code eventLoop}, as must every method of the session. */

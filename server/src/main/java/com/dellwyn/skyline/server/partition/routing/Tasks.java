@@ -80,14 +80,19 @@ public final class Tasks {
     /** Waits until {@code futures} are done or {@code timeout} has passed, and returns the successful results. */
     @CanIgnoreReturnValue
     public static <T> List<T> collectResults(Collection<CompletableFuture<T>> futures, Duration timeout) {
-        CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
+        return gatherResults(futures, timeout).join();
+    }
+
+    /** Does what {@link #collectResults} does, without blocking. */
+    public static <T> CompletableFuture<List<T>> gatherResults(
+            Collection<CompletableFuture<T>> futures, Duration timeout) {
+        return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
                 .handle((_, _) -> true)
                 .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
-                .join();
-        return futures.stream()
-                .filter(future -> future.state() == Future.State.SUCCESS)
-                .map(CompletableFuture::resultNow)
-                .toList();
+                .thenApply(_ -> futures.stream()
+                        .filter(future -> future.state() == Future.State.SUCCESS)
+                        .map(CompletableFuture::resultNow)
+                        .toList());
     }
 
     /** Calls one of the two callbacks on the thread that completes {@code future}. */
