@@ -10,5 +10,5 @@ package com.dellwyn.skyline.server.replication;
  */
 record StorageOptions(
         int segmentBytes, int minSnapshotIntervalBytes, int maxSnapshotIntervalEntries, int cacheBytes, Disk disk) {
-    static final StorageOptions DEFAULT = new StorageOptions(32 << 20, 4 << 20, 16_384, 16 << 20, Disk.SYSTEM);
+    static final StorageOptions DEFAULT = new StorageOptions(32 << 20, 4 << 20, 16_384, 4 << 20, Disk.SYSTEM);
 }

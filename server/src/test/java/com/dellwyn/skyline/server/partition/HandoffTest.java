@@ -115,6 +115,16 @@ class HandoffTest {
     }
 
     @Test
+    void plannerDelaysASmallBatchForAtMost30Scans() {
+        IntStream.range(0, 600).forEach(index -> source.createTruck(ByteString.copyFromUtf8("T" + index), -91.1));
+        source.createTruck(ID, -90.98);
+        HandoffPlanner planner = new HandoffPlanner(source);
+
+        IntStream.range(0, 30).forEach(_ -> assertThat(planner.planHandoff(VIEW, Set.of())).isEmpty());
+        assertThat(planner.planHandoff(VIEW, Set.of()).orElseThrow().trucks()).hasSize(1);
+    }
+
+    @Test
     void tombstoneExpiresAtItsDirectoryAfter24HoursAndTheVersionContinues() {
         SimulatedPartition directory = fleet.partitions.get(TruckIds.findDirectory(ID, 2));
         RowCollector collector = new RowCollector(directory, fleet);

@@ -27,6 +27,8 @@ public final class HandoffPlanner {
     /** Trucks for one target. */
     public record Plan(int target, List<Ownership> trucks) {}
 
+    private record WaitingTrucks(Set<Ownership> trucks, long firstScanNumber) {}
+
     private record Scan(RowRange rows, int slotCount, int truckCount, long ageMs) {}
 
     /** Bounds the size of an entry, the trucks that are locked at once, and the engine's work per batch. */
@@ -34,6 +36,14 @@ public final class HandoffPlanner {
 
     /** A batch locks at most 1% of a partition's trucks, so that few requests wait for it, unless that is fewer. */
     private static final int MIN_BATCH_TRUCK_COUNT = 64;
+
+    /**
+     * A handoff costs four commits whatever its size, so a batch waits until it has this share of the partition's trucks,
+     * or for {@link #MAX_WAIT_SCAN_COUNT} scans.
+     */
+    private static final double DUE_TRUCK_SHARE = 0.002;
+
+    private static final int MAX_WAIT_SCAN_COUNT = 30;
 
     private static final int MAX_WAITING_TRUCK_COUNT = 4 * MAX_BATCH_TRUCK_COUNT;
     private static final int MIN_SCAN_SLOT_COUNT = 2_000;
@@ -45,8 +55,9 @@ public final class HandoffPlanner {
     private final LedPartition source;
 
     /** By target, in the order in which targets are served. */
-    private final Map<Integer, Set<Ownership>> waitingTrucks = new LinkedHashMap<>();
+    private final Map<Integer, WaitingTrucks> waitingTrucks = new LinkedHashMap<>();
 
+    private long scanNumber;
     private int nextSlot;
     private int lastFoundCount;
 
@@ -54,16 +65,21 @@ public final class HandoffPlanner {
         this.source = source;
     }
 
-    /** Scans the next rows, and returns a batch for the longest-waiting target that is not in {@code busyTargets}. */
+    /** Scans the next rows, and returns the longest-waiting batch that is due for a target not in {@code busyTargets}. */
     public Optional<Plan> planHandoff(ClusterView view, Set<Integer> busyTargets) {
+        scanNumber++;
         Scan scan = readScan();
         scanRows(scan, view);
         int maxBatchSize = Math.clamp(scan.truckCount() / 100, MIN_BATCH_TRUCK_COUNT, MAX_BATCH_TRUCK_COUNT);
-        Optional<Integer> next = waitingTrucks.keySet().stream()
+        double dueTruckCount = Math.min(scan.truckCount() * DUE_TRUCK_SHARE, maxBatchSize);
+        Optional<Integer> next = waitingTrucks.entrySet().stream()
+                .filter(entry -> entry.getValue().trucks().size() >= dueTruckCount
+                        || scanNumber - entry.getValue().firstScanNumber() >= MAX_WAIT_SCAN_COUNT)
+                .map(Map.Entry::getKey)
                 .filter(target -> !busyTargets.contains(target))
                 .findFirst();
         return next.map(target -> {
-            List<Ownership> trucks = List.copyOf(requireNonNull(waitingTrucks.remove(target)));
+            List<Ownership> trucks = List.copyOf(requireNonNull(waitingTrucks.remove(target)).trucks());
             int batchSize = Math.min(trucks.size(), maxBatchSize);
             trucks.subList(batchSize, trucks.size()).forEach(truck -> addWaitingTruck(target, truck));
             return new Plan(target, trucks.subList(0, batchSize));
@@ -101,7 +117,7 @@ public final class HandoffPlanner {
     }
 
     private void addWaitingTruck(int target, Ownership truck) {
-        Set<Ownership> trucks = waitingTrucks.computeIfAbsent(target, _ -> new LinkedHashSet<>());
+        Set<Ownership> trucks = waitingTrucks.computeIfAbsent(target, _ -> new WaitingTrucks(new LinkedHashSet<>(), scanNumber)).trucks();
         if (trucks.size() < MAX_WAITING_TRUCK_COUNT) {
             trucks.add(truck);
         }
