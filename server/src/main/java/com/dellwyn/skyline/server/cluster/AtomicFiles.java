@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.cluster;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,6 +20,18 @@ public final class AtomicFiles {
         syncPath(temporaryFile);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         syncPath(file.toAbsolutePath().resolveSibling("."));
+    }
+
+    /** Creates {@code directory} and its missing ancestors so that they survive a power loss, and returns it. */
+    @CanIgnoreReturnValue
+    public static Path createDirectories(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            Path parent =
+                    createDirectories(requireNonNull(directory.toAbsolutePath().getParent()));
+            Files.createDirectories(directory);
+            syncPath(parent);
+        }
+        return directory;
     }
 
     /** Makes the content of a file, or the entries of a directory, survive a power loss. */

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.node;
 
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.control.ControlAgent;
 import com.dellwyn.skyline.server.control.ControlOptions;
@@ -16,7 +17,6 @@ import com.dellwyn.skyline.server.security.TokenTable;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -97,7 +97,7 @@ final class Node implements AutoCloseable {
     }
 
     private void lockDataDirectory() throws IOException {
-        Path directory = Files.createDirectories(config.getDataDirectory());
+        Path directory = AtomicFiles.createDirectories(config.getDataDirectory());
         FileChannel lockFile = resources.addResource(
                 FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
         if (lockFile.tryLock() == null) {

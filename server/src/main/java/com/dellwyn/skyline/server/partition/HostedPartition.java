@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.server.partition;
 
-import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
-import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.handoff.LeaderTasks;
@@ -14,6 +12,8 @@ import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.RowRange;
 import com.dellwyn.skyline.server.partition.state.Snapshots;
 import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.Screening;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.StateMachine;

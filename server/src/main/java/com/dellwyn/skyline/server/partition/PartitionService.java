@@ -1,14 +1,10 @@
 package com.dellwyn.skyline.server.partition;
 
-import java.util.concurrent.Executor;
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
-import com.dellwyn.skyline.server.partition.state.Screenings;
 import com.dellwyn.skyline.server.proto.partition.BatchReplies;
 import com.dellwyn.skyline.server.proto.partition.Capture;
 import com.dellwyn.skyline.server.proto.partition.CaptureRequest;
@@ -29,21 +25,19 @@ import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckRequest;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckResponse;
-import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.StepRequest;
 import com.dellwyn.skyline.server.proto.partition.StepResponse;
-import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -61,8 +55,11 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     private final ExportCaptures exports;
 
     PartitionService(
-            Map<Integer, HostedPartition> partitions, ExportCaptures exports, ScheduledExecutorService executor, Executor groupExecutor) {
- this.groupExecutor = groupExecutor;
+            Map<Integer, HostedPartition> partitions,
+            ExportCaptures exports,
+            ScheduledExecutorService executor,
+            Executor groupExecutor) {
+        this.groupExecutor = groupExecutor;
         this.partitions = partitions;
         this.batcher = new ProposalBatcher(executor);
         this.exports = exports;

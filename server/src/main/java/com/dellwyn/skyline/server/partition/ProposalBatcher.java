@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.partition;
 
-import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
 import com.dellwyn.skyline.server.partition.routing.Pacer;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Command;

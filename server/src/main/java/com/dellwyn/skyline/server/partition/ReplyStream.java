@@ -1,9 +1,5 @@
 package com.dellwyn.skyline.server.partition;
 
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Executor;
-import com.dellwyn.skyline.server.partition.routing.Tasks;
-import com.dellwyn.skyline.server.partition.state.Screenings;
 import com.dellwyn.skyline.server.proto.partition.BatchReplies;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
@@ -12,10 +8,9 @@ import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 
 /**
  * Sends the replies to one gateway. Those that the groups' thread adds before it reaches the queued send share a

@@ -1,8 +1,5 @@
 package com.dellwyn.skyline.server.replication;
 
-import static java.util.Objects.requireNonNull;
-
-import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,16 +34,6 @@ interface Disk {
             }
         }
         return target.array();
-    }
-
-    /** Creates {@code directory} and its missing ancestors so that they survive a power loss. */
-    static void createDirectories(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
-            Path parent = requireNonNull(directory.toAbsolutePath().getParent());
-            createDirectories(parent);
-            Files.createDirectories(directory);
-            AtomicFiles.syncPath(parent);
-        }
     }
 
     static List<Path> listFiles(Path directory, String suffix) throws IOException {

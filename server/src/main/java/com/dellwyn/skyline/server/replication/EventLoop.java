@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.replication;
 
-import java.time.Duration;
 import com.dellwyn.skyline.server.peer.Ticks;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;

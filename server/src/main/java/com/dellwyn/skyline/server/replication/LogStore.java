@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.replication;
 
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.proto.RaftPosition;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,7 +37,7 @@ final class LogStore {
             throws IOException {
         this.options = options;
         this.metrics = metrics;
-        Disk.createDirectories(directory);
+        AtomicFiles.createDirectories(directory);
         LogRecords records = new LogRecords(snapshotPositions);
         NavigableMap<Long, Integer> segmentSizes = SegmentScanner.scanSegments(directory, nodeId, records);
         log = new WriteAheadLog(

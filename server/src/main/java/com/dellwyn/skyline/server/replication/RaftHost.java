@@ -1,6 +1,6 @@
 package com.dellwyn.skyline.server.replication;
 
-import java.util.concurrent.Executor;
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -91,8 +92,8 @@ public final class RaftHost implements ReplicaHost {
 
     @Override
     public Executor getExecutor() {
- return context.loop();
- }
+        return context.loop();
+    }
 
     @Override
     public void deleteReplica(int groupId) {
@@ -146,7 +147,7 @@ public final class RaftHost implements ReplicaHost {
     }
 
     private static FileChannel lockDirectory(Path directory) throws IOException {
-        Disk.createDirectories(directory);
+        AtomicFiles.createDirectories(directory);
         FileChannel file =
                 FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (file.tryLock() == null) {

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.replication;
 
-import java.util.concurrent.Executor;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /** Runs the Raft groups of one node over one log and one stream per peer. */
 public interface ReplicaHost extends AutoCloseable {

@@ -51,6 +51,7 @@ final class ReplicaLink implements Transport {
     private final Map<Integer, Long> lastAppendTimesMs = new HashMap<>();
     /** The followers that have sent no result since they were last sent entries. */
     private final Set<Integer> awaitedNodeIds = new HashSet<>();
+
     private long liveLeaderUntilMs;
 
     /** The request that MicroRaft is handling. */
@@ -153,7 +154,9 @@ final class ReplicaLink implements Transport {
         RaftEnvelope accepted = envelope;
         if (host.getWriteAheadLog().getRefusal() != null) {
             // Without its flow sequence, the result lets the leader back off.
-            accepted = envelope.toBuilder().setAppend(envelope.getAppend().toBuilder().clearEntries().clearFlowSequence()).build();
+            accepted = envelope.toBuilder()
+                    .setAppend(envelope.getAppend().toBuilder().clearEntries().clearFlowSequence())
+                    .build();
         }
         currentAppend = envelope.getAppend();
         group.getNode().handle(MessageCodec.decodeMessage(leaderNodeId, accepted));

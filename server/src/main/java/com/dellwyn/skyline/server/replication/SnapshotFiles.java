@@ -47,7 +47,7 @@ final class SnapshotFiles {
     SnapshotFiles(Path directory, Disk disk) throws IOException {
         this.directory = directory;
         this.disk = disk;
-        Disk.createDirectories(directory);
+        AtomicFiles.createDirectories(directory);
         for (Path file : Disk.listFiles(directory, TEMPORARY_SUFFIX)) {
             Files.delete(file);
         }

@@ -120,7 +120,8 @@ class HandoffTest {
         source.createTruck(ID, -90.98);
         HandoffPlanner planner = new HandoffPlanner(source);
 
-        IntStream.range(0, 30).forEach(_ -> assertThat(planner.planHandoff(VIEW, Set.of())).isEmpty());
+        IntStream.range(0, 30)
+                .forEach(_ -> assertThat(planner.planHandoff(VIEW, Set.of())).isEmpty());
         assertThat(planner.planHandoff(VIEW, Set.of()).orElseThrow().trucks()).hasSize(1);
     }
 

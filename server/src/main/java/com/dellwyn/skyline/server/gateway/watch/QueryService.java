@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import java.time.Duration;
-import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.api.ExplainRequest;
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.SkylineRequest;
@@ -9,10 +7,12 @@ import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.peer.Ticks;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

@@ -55,7 +55,7 @@ public final class ChangeFeed {
     private boolean isClosed;
 
     public ChangeFeed(Path directory, LongSupplier nanoClock) throws IOException {
-        this.directory = Files.createDirectories(directory);
+        this.directory = AtomicFiles.createDirectories(directory);
         this.nanoClock = nanoClock;
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]*" + FeedSegment.SUFFIX)) {
             for (Path file : files) {

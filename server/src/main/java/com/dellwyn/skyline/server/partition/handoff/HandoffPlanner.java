@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.partition.handoff;
 
-import com.dellwyn.skyline.server.partition.state.RowTable;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.engine.geometry.Direction;
@@ -9,6 +8,7 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.state.Directory;
 import com.dellwyn.skyline.server.partition.state.RowRange;
+import com.dellwyn.skyline.server.partition.state.RowTable;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
@@ -79,7 +79,8 @@ public final class HandoffPlanner {
                 .filter(target -> !busyTargets.contains(target))
                 .findFirst();
         return next.map(target -> {
-            List<Ownership> trucks = List.copyOf(requireNonNull(waitingTrucks.remove(target)).trucks());
+            List<Ownership> trucks =
+                    List.copyOf(requireNonNull(waitingTrucks.remove(target)).trucks());
             int batchSize = Math.min(trucks.size(), maxBatchSize);
             trucks.subList(batchSize, trucks.size()).forEach(truck -> addWaitingTruck(target, truck));
             return new Plan(target, trucks.subList(0, batchSize));
@@ -97,7 +98,10 @@ public final class HandoffPlanner {
             RowTable trucks = state.getTrucks();
             int scanCount = Math.max(MIN_SCAN_SLOT_COUNT, trucks.getSlotCount() / MAX_SCANS_PER_CYCLE);
             return new Scan(
-                    trucks.copyRange(firstSlot, scanCount), trucks.getSlotCount(), trucks.getTruckCount(), state.getAgeMs());
+                    trucks.copyRange(firstSlot, scanCount),
+                    trucks.getSlotCount(),
+                    trucks.getTruckCount(),
+                    state.getAgeMs());
         });
         int endSlot = firstSlot + scan.rows().getSlotCount();
         nextSlot = endSlot < scan.slotCount() ? endSlot : 0;
@@ -117,7 +121,9 @@ public final class HandoffPlanner {
     }
 
     private void addWaitingTruck(int target, Ownership truck) {
-        Set<Ownership> trucks = waitingTrucks.computeIfAbsent(target, _ -> new WaitingTrucks(new LinkedHashSet<>(), scanNumber)).trucks();
+        Set<Ownership> trucks = waitingTrucks
+                .computeIfAbsent(target, _ -> new WaitingTrucks(new LinkedHashSet<>(), scanNumber))
+                .trucks();
         if (trucks.size() < MAX_WAITING_TRUCK_COUNT) {
             trucks.add(truck);
         }

@@ -48,7 +48,8 @@ final class BatchStream implements StreamObserver<BatchReplies> {
         this.nodeId = nodeId;
         this.executor = executor;
         this.listener = listener;
-        call = (ClientCallStreamObserver<UpdateBatches>) peers.createUpdateStub(nodeId).applyBatches(this);
+        call = (ClientCallStreamObserver<UpdateBatches>)
+                peers.createUpdateStub(nodeId).applyBatches(this);
     }
 
     boolean isClosed() {

@@ -1,12 +1,12 @@
 package com.dellwyn.skyline.server.partition.routing;
 
-import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.partition.state.UpdateRules;
+import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
@@ -127,7 +127,8 @@ public final class UpdateRouter implements AutoCloseable {
 
     /** The timer runs only while something is pending. */
     private void scheduleTimer() {
-        if (!isTimerScheduled && !(requests.isEmpty() && streams.values().stream().allMatch(BatchStream::isIdle))) {
+        if (!isTimerScheduled
+                && !(requests.isEmpty() && streams.values().stream().allMatch(BatchStream::isIdle))) {
             isTimerScheduled = true;
             Tasks.scheduleTask(executor, Ticks.computeDelayNanos(TIMER_PERIOD), this::onTimer);
         }
@@ -170,13 +171,12 @@ public final class UpdateRouter implements AutoCloseable {
             }
             int nodeId = leaders.getLeader(partition);
             for (PendingBatch batch : outbox.collectDueBatches(nodeId, leaders, view, nowNanos)) {
-                getStream(nodeId)
-                        .addBatch(batch, nowNanos);
+                getStream(nodeId).addBatch(batch, nowNanos);
                 operationCount += batch.message.getOperationsCount();
             }
         }
         streams.values().forEach(BatchStream::sendBatches);
- scheduleTimer();
+        scheduleTimer();
         return operationCount;
     }
 

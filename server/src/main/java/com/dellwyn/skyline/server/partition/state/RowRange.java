@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.server.partition.state;
 
-import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.proto.partition.Ownership;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable copy of consecutive slots of a {@link RowTable}. */

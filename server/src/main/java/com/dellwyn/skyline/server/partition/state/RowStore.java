@@ -129,9 +129,7 @@ final class RowStore {
 
     private int allocateCell(int sizeClass) {
         int index = cellCounts[sizeClass];
-        checkState(index <= INDEX_MASK,
-                "a partition has %s rows of one size, which is the limit",
-                index);
+        checkState(index <= INDEX_MASK, "a partition has %s rows of one size, which is the limit", index);
         int pageIndex = index / PAGE_CELL_COUNT;
         if (pageIndex == pages[sizeClass].length) {
             pages[sizeClass] = Arrays.copyOf(pages[sizeClass], pageIndex + 1);

@@ -142,7 +142,7 @@ public final class RowTable {
         }
         int slot = (int) buckets[vacant] - 1;
         truckCount -= rows.isTruck(slot) ? 1 : 0;
- rows.removeRow(slot);
+        rows.removeRow(slot);
         freeSlots.add(slot);
         // Backward-shift deletion keeps every probe sequence free of empty buckets.
         int mask = buckets.length - 1;

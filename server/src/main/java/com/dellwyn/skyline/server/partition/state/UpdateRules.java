@@ -56,14 +56,16 @@ public final class UpdateRules {
         }
         long criteria = TruckRecord.getCriteria(row);
         int fixCount = fixes ? update.getFixes().size() / Rows.FIX_BYTES : TruckRecord.getFixCount(row);
-        byte[] merged = Rows.allocateRow(id,
+        byte[] merged = Rows.allocateRow(
+                id,
                 equipment ? update.getEquipment().toByteArray() : Rows.getEquipment(row),
                 Criteria.pack(
                         price ? update.getPrice() : Criteria.getPrice(criteria),
                         rating ? update.getRating() : Criteria.getRating(criteria),
                         hours ? update.getHours() : Criteria.getHours(criteria)),
                 fixes ? timeMs : TruckRecord.getFixTimeMs(row),
-                fixCount, Rows.getVersion(row) + 1);
+                fixCount,
+                Rows.getVersion(row) + 1);
         int fixOffset = TruckRecord.getFixOffset(merged, 0);
         if (fixes) {
             update.getFixes().copyTo(merged, fixOffset);
