@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.engine;
 
+import com.dellwyn.skyline.bench.workload.Variant;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.bench.workload.WorkloadKind;
 import com.dellwyn.skyline.engine.zone.Zone;
@@ -7,6 +8,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,7 +19,7 @@ import picocli.CommandLine.ParameterException;
 /** The command line of {@code bench/engine/run}. Each result is one line of JSON. */
 @Command(
         name = "bench/engine/run",
-        description = "Measure the engine on one thread, with a virtual clock and no network.",
+        description = "Measure the engine in one process, with a virtual clock and no network.",
         showDefaultValues = true,
         sortOptions = false)
 public final class EngineBenchmark {
@@ -33,6 +36,12 @@ public final class EngineBenchmark {
 
     @Option(names = "--workload", description = "One of ${COMPLETION-CANDIDATES}.")
     WorkloadKind kind = WorkloadKind.ANTICORRELATED;
+
+    @Option(names = "--variant", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+    Set<Variant> variants = EnumSet.noneOf(Variant.class);
+
+    @Option(names = "--hotspot-size", description = "The trucks at the port, at scale 1.0.")
+    int hotspotSize = Workload.DEFAULT_HOTSPOT_SIZE;
 
     @Option(names = "--scale", description = "1.0 is 2,000,000 trucks, 60,000 updates/s and 30,000 queries.")
     double scale = 0.2;
@@ -101,7 +110,7 @@ public final class EngineBenchmark {
         requireRange("--recompute-ticks", recomputeTickCount, 0, 1_000);
         requireRange("--samples", sampleCount, 1, 200);
         Arrays.stream(intervalSeconds).forEach(seconds -> requireRange("--intervals", seconds, 1, 3_600));
-        Workload workload = new Workload(kind, scale, seed);
+        Workload workload = new Workload(kind, scale, seed, variants, hotspotSize, 0, 1);
         switch (mode) {
             case STEADY -> runSteady(workload);
             case NAIVE -> {

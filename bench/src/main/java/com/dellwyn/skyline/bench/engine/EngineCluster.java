@@ -10,17 +10,19 @@ import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * The engines of all partitions and zones on one thread. A batch or a feedback message arrives at its receiver's next
+ * The engines of all partitions and zones in one process. A batch or a feedback message arrives at its receiver's next
  * tick. The subscription of a stream is the index of its zone.
  */
 final class EngineCluster implements Zone.Upstream {
     private final TileMap zoneMap;
     private final List<CandidateSource<Integer>> sources = new ArrayList<>();
     private final List<Zone> zones = new ArrayList<>();
-    private final List<CandidateBatch> pendingBatches = new ArrayList<>();
-    private final List<Runnable> pendingFeedback = new ArrayList<>();
+    private final List<Queue<CandidateBatch>> pendingBatches = new ArrayList<>();
+    private final List<Queue<Runnable>> pendingFeedback = new ArrayList<>();
     private long sequence;
 
     /** Returns once each zone has published its first cut. */
@@ -28,16 +30,19 @@ final class EngineCluster implements Zone.Upstream {
         zoneMap = new TileMap(fleet.getPositionSample(), zoneCount);
         List<Tile> tiles = zoneMap.getTiles();
         tiles.forEach(tile -> zones.add(new Zone(tile, fleet.getPartitionCount(), reserveDepth, this)));
+        tiles.forEach(_ -> pendingBatches.add(new ConcurrentLinkedQueue<>()));
         for (int partition = 0; partition < fleet.getPartitionCount(); partition++) {
-            CandidateSource<Integer> source =
-                    new CandidateSource<>(sequence, fleet.copyRecords(partition), Map.of(), new BatchSink(partition));
-            sources.add(source);
+            sources.add(
+                    new CandidateSource<>(sequence, fleet.copyRecords(partition), Map.of(), new BatchSink(partition)));
+            pendingFeedback.add(new ConcurrentLinkedQueue<>());
+        }
+        sources.parallelStream().forEach(source -> {
             for (int zone = 0; zone < zoneCount; zone++) {
                 source.subscribe(zone, tiles.get(zone), "");
             }
             source.sealBatches();
-        }
-        tickZones();
+        });
+        tickZones(new CpuTimer());
     }
 
     List<Zone> getZones() {
@@ -59,11 +64,11 @@ final class EngineCluster implements Zone.Upstream {
     }
 
     /** Applies the pending feedback and {@code entries}, one for each partition, and seals the batches. */
-    void tickPartitions(List<PartitionedFleet.Entry> entries) {
-        pendingFeedback.forEach(Runnable::run);
-        pendingFeedback.clear();
+    void tickPartitions(List<PartitionedFleet.Entry> entries, CpuTimer timer) {
         sequence++;
-        for (int partition = 0; partition < sources.size(); partition++) {
+        timer.timeTasks(sources.size(), partition -> {
+            pendingFeedback.get(partition).forEach(Runnable::run);
+            pendingFeedback.get(partition).clear();
             CandidateSource<Integer> source = sources.get(partition);
             PartitionedFleet.Entry entry = entries.get(partition);
             if (!entry.slots().isEmpty()) {
@@ -71,20 +76,21 @@ final class EngineCluster implements Zone.Upstream {
                         sequence, entry.slots().toIntArray(), entry.records().toArray(new byte[0][]), Map.of());
             }
             source.sealBatches();
-        }
+        });
     }
 
     /** Afterwards, the cut of each consistent zone includes every entry so far. */
-    void tickZones() {
-        pendingBatches.forEach(
-                batch -> zones.get((int) batch.stream().subscription()).receiveBatch(batch));
-        pendingBatches.clear();
-        zones.forEach(Zone::advanceCut);
+    void tickZones(CpuTimer timer) {
+        timer.timeTasks(zones.size(), zone -> {
+            pendingBatches.get(zone).forEach(zones.get(zone)::receiveBatch);
+            pendingBatches.get(zone).clear();
+            zones.get(zone).advanceCut();
+        });
     }
 
     @Override
     public void sendFeedback(StreamId stream, byte[] feedback) {
-        pendingFeedback.add(() -> sources.get(stream.partition()).applyFeedback((int) stream.subscription(), feedback));
+        pendingFeedback.get(stream.partition()).add(() -> sources.get(stream.partition()).applyFeedback((int) stream.subscription(), feedback));
     }
 
     @Override
@@ -102,7 +108,7 @@ final class EngineCluster implements Zone.Upstream {
         @Override
         public void onBatch(
                 Integer zone, boolean isSnapshot, long batchSequence, Map<Integer, Long> dependencies, byte[] changes) {
-            pendingBatches.add(new CandidateBatch(
+            pendingBatches.get(zone).add(new CandidateBatch(
                     new StreamId(partition, 1, zone), isSnapshot, batchSequence, dependencies, changes));
         }
 

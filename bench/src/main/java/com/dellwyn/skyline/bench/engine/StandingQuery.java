@@ -14,23 +14,26 @@ import java.util.Map;
 
 /** A query whose changes are encoded as a coordinator does, without details. A sampled query also holds its answer. */
 final class StandingQuery implements AnswerSink {
+    private static final ThreadLocal<PackedChanges> ENCODERS = ThreadLocal.withInitial(PackedChanges::new);
+
     private final EngineCluster cluster;
-    private final PackedChanges encoder;
     private final boolean isSampled;
     private final Map<String, Double> members = new HashMap<>();
     private Subscribe request;
     private Zone zone;
     private Query query;
 
-    /** Opens the query in its zone, which must be consistent. All queries may share {@code encoder}. */
-    StandingQuery(EngineCluster cluster, Subscribe request, PackedChanges encoder, boolean isSampled) {
+    /** Opens the query in its zone, which must be consistent. Several threads may do that at once. */
+    StandingQuery(EngineCluster cluster, Subscribe request, boolean isSampled) {
         this.cluster = cluster;
         this.request = request;
-        this.encoder = encoder;
         this.isSampled = isSampled;
         QueryParameters parameters = SimulatedQuery.toParameters(request);
         zone = cluster.findZone(parameters.pickup());
-        query = zone.openQuery(parameters, this);
+        Zone firstZone = zone;
+        synchronized (firstZone) {
+            query = zone.openQuery(parameters, this);
+        }
     }
 
     /** Returns false, with no change, if the zone of {@code pickup} is not consistent. */
@@ -63,7 +66,7 @@ final class StandingQuery implements AnswerSink {
 
     @Override
     public void onUpsert(byte[] truck, double probability) {
-        encoder.addUpsert(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), probability);
+        ENCODERS.get().addUpsert(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), probability);
         if (isSampled) {
             members.put(TruckRecord.getId(truck), probability);
         }
@@ -71,7 +74,7 @@ final class StandingQuery implements AnswerSink {
 
     @Override
     public void onRemoval(byte[] truck) {
-        encoder.addRemoval(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck));
+        ENCODERS.get().addRemoval(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck));
         if (isSampled) {
             members.remove(TruckRecord.getId(truck));
         }
@@ -79,6 +82,6 @@ final class StandingQuery implements AnswerSink {
 
     @Override
     public void onChangesComplete() {
-        encoder.drain();
+        ENCODERS.get().drain();
     }
 }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Runs the updates, queries and moves of a workload through an {@link EngineCluster}, and verifies sampled answers. */
 final class SteadyRun {
@@ -41,7 +42,7 @@ final class SteadyRun {
     private final PartitionedFleet fleet;
     private final EngineCluster cluster;
     private final QueryGenerator queryGenerator;
-    private final List<StandingQuery> queries = new ArrayList<>();
+    private final List<StandingQuery> queries;
     private final Queue<StandingQuery> sampledQueries = new ArrayDeque<>();
     private final Queue<QueryGenerator.IndexedMove> pendingMoves = new ArrayDeque<>();
     private final CpuTimer partitionTimer = new CpuTimer();
@@ -58,14 +59,12 @@ final class SteadyRun {
         cluster = new EngineCluster(fleet, settings.zoneCount(), settings.reserveDepth());
         holdsMs = new long[settings.zoneCount()];
         queryGenerator = new QueryGenerator(workload);
-        PackedChanges encoder = new PackedChanges();
-        for (Subscribe request : queryGenerator.getQueries()) {
-            boolean isSampled = queries.size() < SAMPLED_QUERY_COUNT;
-            queries.add(new StandingQuery(cluster, request, encoder, isSampled));
-            if (isSampled) {
-                sampledQueries.add(queries.getLast());
-            }
-        }
+        List<Subscribe> requests = queryGenerator.getQueries();
+        queries = IntStream.range(0, requests.size())
+                .parallel()
+                .mapToObj(index -> new StandingQuery(cluster, requests.get(index), index < SAMPLED_QUERY_COUNT))
+                .toList();
+        queries.stream().limit(SAMPLED_QUERY_COUNT).forEach(sampledQueries::add);
     }
 
     void disableEvents() {
@@ -109,10 +108,10 @@ final class SteadyRun {
         do {
             if (++timeMs % settings.partitionTickMs() == 0) {
                 List<PartitionedFleet.Entry> entries = fleet.advanceClock(timeMs);
-                partitionTimer.timeTask(() -> cluster.tickPartitions(entries));
+                cluster.tickPartitions(entries, partitionTimer);
             }
         } while (timeMs % settings.zoneTickMs() != 0);
-        zoneTimer.timeTask(cluster::tickZones);
+        cluster.tickZones(zoneTimer);
         for (; moveCount < workload.getMovesPerSecond() * timeMs / 1e3; moveCount++) {
             pendingMoves.add(queryGenerator.createNextMove());
         }
