@@ -1,6 +1,10 @@
 package jdk.incubator.vector;
 
 public record VectorMask<E>(boolean isSet) {
+    public VectorMask<E> and(VectorMask<E> other) {
+        return new VectorMask<>(isSet & other.isSet);
+    }
+
     public long toLong() {
         return isSet ? 1 : 0;
     }

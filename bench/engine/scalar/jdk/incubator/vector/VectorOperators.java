@@ -9,5 +9,9 @@ public final class VectorOperators {
     public static final Comparison GT = (left, right) -> left > right;
     public static final Comparison LE = (left, right) -> left <= right;
 
+    public record Associative() {}
+
+    public static final Associative MIN = new Associative();
+
     private VectorOperators() {}
 }

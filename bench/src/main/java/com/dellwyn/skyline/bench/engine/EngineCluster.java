@@ -90,7 +90,9 @@ final class EngineCluster implements Zone.Upstream {
 
     @Override
     public void sendFeedback(StreamId stream, byte[] feedback) {
-        pendingFeedback.get(stream.partition()).add(() -> sources.get(stream.partition()).applyFeedback((int) stream.subscription(), feedback));
+        pendingFeedback
+                .get(stream.partition())
+                .add(() -> sources.get(stream.partition()).applyFeedback((int) stream.subscription(), feedback));
     }
 
     @Override
@@ -108,8 +110,10 @@ final class EngineCluster implements Zone.Upstream {
         @Override
         public void onBatch(
                 Integer zone, boolean isSnapshot, long batchSequence, Map<Integer, Long> dependencies, byte[] changes) {
-            pendingBatches.get(zone).add(new CandidateBatch(
-                    new StreamId(partition, 1, zone), isSnapshot, batchSequence, dependencies, changes));
+            pendingBatches
+                    .get(zone)
+                    .add(new CandidateBatch(
+                            new StreamId(partition, 1, zone), isSnapshot, batchSequence, dependencies, changes));
         }
 
         @Override

@@ -1,12 +1,10 @@
 package com.dellwyn.skyline.bench.engine;
 
-import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.bench.workload.QueryGenerator;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;

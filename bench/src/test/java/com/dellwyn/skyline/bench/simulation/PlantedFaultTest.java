@@ -66,9 +66,8 @@ class PlantedFaultTest {
         if (faultyCode.contains("isBelowThreshold")) {
             source = source.substring(0, source.lastIndexOf('}')) + """
                     private boolean isBelowThreshold(int slot, QueryParameters parameters) {
-                        byte[] truck = fleet.getTruck(slot);
-                        return truck != null
-                                && Explanation.compute(fleet, truck, parameters.pickup()).probability() < parameters.threshold();
+                        return trucks.current.contains(slot)
+                                && Explanation.compute(trucks.current, trucks.current.copyTruck(slot), parameters.pickup()).probability() < parameters.threshold();
                     }}
                     """;
         }

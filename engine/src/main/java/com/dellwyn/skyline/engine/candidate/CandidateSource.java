@@ -5,7 +5,8 @@ import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
-import java.util.Arrays;
+import com.dellwyn.skyline.engine.storage.TruckStore;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -40,11 +41,10 @@ public final class CandidateSource<S> {
     private final Map<Integer, Long> allDependencies;
     private Map<Integer, Long> batchDependencies = Map.of();
 
-    /**
-     * The trucks by slot: records until the first subscription, so that a bulk load computes nothing, then candidates.
-     */
-    private byte[] @Nullable [] trucks;
+    /** The trucks by slot until the first subscription, so that a bulk load computes nothing. */
+    private byte[] @Nullable [] pendingRecords;
 
+    private final TruckStore trucks = new TruckStore();
     private boolean holdsCandidates;
     private long sequence;
     private boolean hasUnsealedProgress;
@@ -62,7 +62,7 @@ public final class CandidateSource<S> {
             Parallelism parallelism) {
         this.parallelism = parallelism;
         this.sequence = sequence;
-        this.trucks = records;
+        this.pendingRecords = records;
         this.allDependencies = new HashMap<>(dependencies);
         this.sink = sink;
     }
@@ -86,12 +86,11 @@ public final class CandidateSource<S> {
         for (int index = 0; index < slots.length; index++) {
             int slot = slots[index];
             byte[] record = records[index];
-            if (slot >= trucks.length) {
-                trucks = Arrays.copyOf(trucks, slot + slot / 4 + 16);
-            }
-            trucks[slot] = record != null && holdsCandidates ? Candidate.fromRecord(record) : record;
-            for (LocalPruner pruner : pruners.values()) {
-                pruner.putTruck(slot, trucks[slot]);
+            if (holdsCandidates) {
+                putCandidate(slot, record);
+            } else {
+                pendingRecords = ObjectArrays.grow(pendingRecords, slot + 1);
+                pendingRecords[slot] = record;
             }
         }
         sequence = newSequence;
@@ -102,15 +101,15 @@ public final class CandidateSource<S> {
     public void subscribe(S name, Tile tile, String equipment) {
         if (!holdsCandidates) {
             holdsCandidates = true;
-            Arrays.setAll(trucks, slot -> {
-                byte[] record = trucks[slot];
-                return record == null ? null : Candidate.fromRecord(record);
-            });
+            for (int slot = 0; slot < pendingRecords.length; slot++) {
+                putCandidate(slot, pendingRecords[slot]);
+            }
+            pendingRecords = new byte[0][];
         }
         LocalPruner pruner = pruners.computeIfAbsent(
                 new LocalPruner.Key(equipment, tile.face() == ANTIPODAL_FACE),
                 key -> new LocalPruner(key, trucks, parallelism));
-        CandidateStream stream = new CandidateStream(new Area(tile), counters);
+        CandidateStream stream = new CandidateStream(new Area(tile), trucks, counters);
         pruner.recertify();
         pruner.addStream(stream);
         subscriptions.put(name, new Subscription(pruner, stream));
@@ -130,7 +129,8 @@ public final class CandidateSource<S> {
         Subscription subscription = subscriptions.get(name);
         if (subscription != null) {
             subscription.pruner().recertify();
-            subscription.stream().applyFeedback(feedback, subscription.pruner().fleet);
+            subscription.stream()
+                    .applyFeedback(feedback, subscription.pruner().fleet.getTrucks());
             hasUnsealedProgress |= !subscription.stream().changes.isEmpty();
         }
     }
@@ -153,5 +153,14 @@ public final class CandidateSource<S> {
         sink.onSealed();
         batchDependencies = Map.of();
         hasUnsealedProgress = false;
+        trucks.compactIfSparse();
+    }
+
+    private void putCandidate(int slot, byte @Nullable [] record) {
+        byte[] truck = record == null ? null : Candidate.fromRecord(record);
+        trucks.put(slot, truck);
+        for (LocalPruner pruner : pruners.values()) {
+            pruner.putTruck(slot, truck);
+        }
     }
 }

@@ -1,12 +1,13 @@
 package com.dellwyn.skyline.engine.candidate;
 
-import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.geometry.Area;
+import com.dellwyn.skyline.engine.index.TruckTable;
+import com.dellwyn.skyline.engine.storage.TruckStore;
 import com.dellwyn.skyline.engine.stream.Filter;
+import com.dellwyn.skyline.engine.stream.FilterStore;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one zone holds of one partition. Each truck that reaches the zone is either shipped or hidden by the filter of
@@ -17,13 +18,17 @@ final class CandidateStream {
     final SlotChanges changes = new SlotChanges();
     private final ShippingCounters counters;
     private final BitSet reaching = new BitSet();
-    private final Int2ObjectOpenHashMap<Filter> filters = new Int2ObjectOpenHashMap<>();
+    private final TruckStore trucks;
+    private final BitSet isHidden = new BitSet();
+    private final Int2IntOpenHashMap filterIndices = new Int2IntOpenHashMap();
+    private final FilterStore filters = new FilterStore();
     private boolean isSnapshotPending = true;
 
     /** Whether a truck was ever shipped from beyond its reach, because its certificate does not cover its antipode. */
     boolean hasAntipodalTrucks;
 
-    CandidateStream(Area area, ShippingCounters counters) {
+    CandidateStream(Area area, TruckStore trucks, ShippingCounters counters) {
+        this.trucks = trucks;
         this.area = area;
         this.counters = counters;
     }
@@ -35,37 +40,39 @@ final class CandidateStream {
         return wasPending;
     }
 
-    /** Brings {@code slot} up to date. {@code truck} is null if it is absent or does not reach the zone. */
-    void updateSlot(int slot, byte @Nullable [] truck, boolean isTruckChanged) {
-        boolean wasReaching = reaching.get(slot);
-        if (truck == null) {
-            if (wasReaching) {
-                reaching.clear(slot);
-                filters.remove(slot);
-                changes.addEmpty(slot);
-                countShipped();
-            }
-        } else if (!wasReaching) {
+    /** Records that {@code slot} is empty, or that its truck does not reach the zone. */
+    void dropSlot(int slot) {
+        if (reaching.get(slot)) {
+            reaching.clear(slot);
+            removeFilter(slot);
+            changes.addEmpty(slot);
+            countShipped();
+        }
+    }
+
+    /** Brings up to date a truck of {@code table} that reaches the zone. */
+    void updateSlot(int slot, TruckTable table, boolean isTruckChanged) {
+        if (!reaching.get(slot)) {
             reaching.set(slot);
-            shipCandidate(slot, truck);
+            shipCandidate(slot);
         } else if (isTruckChanged) {
-            Filter filter = filters.get(slot);
-            if (filter != null && filter.hides(area, truck)) {
+            if (isHidden.get(slot) && hides(filters.getFilter(filterIndices.get(slot)), slot, table)) {
                 counters.filteredCount++;
             } else {
-                shipCandidate(slot, truck);
+                shipCandidate(slot);
             }
         }
     }
 
-    /** Applies encoded feedback. {@code fleet} must be between batches. */
-    void applyFeedback(byte[] feedback, CertifiedFleet fleet) {
+    /** Applies encoded feedback. The stream must be up to date with {@code table}. */
+    void applyFeedback(byte[] feedback, TruckTable table) {
         SlotChanges.decode(feedback, new SlotChanges.Visitor() {
             @Override
             public void onFilter(int slot, Filter filter) {
-                byte[] truck = fleet.getTruck(slot);
-                if (truck != null && reaching.get(slot) && filter.hides(area, truck)) {
-                    filters.put(slot, filter);
+                if (reaching.get(slot) && hides(filter, slot, table)) {
+                    removeFilter(slot);
+                    isHidden.set(slot);
+                    filterIndices.put(slot, filters.addFilter(filter));
                     changes.addFilter(slot, filter);
                     countShipped();
                 }
@@ -73,9 +80,8 @@ final class CandidateStream {
 
             @Override
             public void onEmpty(int slot) {
-                byte[] truck = fleet.getTruck(slot);
-                if (truck != null && filters.containsKey(slot)) {
-                    shipCandidate(slot, truck);
+                if (isHidden.get(slot)) {
+                    shipCandidate(slot);
                 }
             }
 
@@ -86,10 +92,21 @@ final class CandidateStream {
         });
     }
 
-    private void shipCandidate(int slot, byte[] truck) {
-        filters.remove(slot);
-        changes.addCandidate(slot, truck);
+    private boolean hides(Filter filter, int slot, TruckTable table) {
+        return filter.hides(area, table.getCriteria(slot), table.getBall(slot));
+    }
+
+    private void shipCandidate(int slot) {
+        removeFilter(slot);
+        changes.addCandidate(slot, trucks.copyTruck(slot));
         countShipped();
+    }
+
+    private void removeFilter(int slot) {
+        if (isHidden.get(slot)) {
+            isHidden.clear(slot);
+            filters.removeFilter(filterIndices.remove(slot));
+        }
     }
 
     private void countShipped() {

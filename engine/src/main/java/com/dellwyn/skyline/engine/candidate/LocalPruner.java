@@ -6,10 +6,13 @@ import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.Scope;
 import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.storage.TruckStore;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,24 +32,30 @@ final class LocalPruner implements CertifiedFleet.Listener {
     final CertifiedFleet fleet;
     final List<CandidateStream> streams = new ArrayList<>();
     private final Key key;
+    private final TruckTable table;
+    private final BitSet isChanged = new BitSet();
     private final BitSet reachesSeveralZones = new BitSet();
     private int sweepSlot;
     private double sweepCredit;
 
-    LocalPruner(Key key, byte[] @Nullable [] trucks, Parallelism parallelism) {
+    LocalPruner(Key key, TruckStore trucks, Parallelism parallelism) {
         this.key = key;
         fleet = new CertifiedFleet(new Scope.Everywhere(key.includesAntipode()), parallelism);
-        for (int slot = 0; slot < trucks.length; slot++) {
-            putTruck(slot, trucks[slot]);
+        table = fleet.getTrucks();
+        byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
+        for (int slot = 0; slot < trucks.getSlotLimit(); slot++) {
+            putTruck(slot, trucks.contains(slot) ? trucks.readTruck(slot, buffer) : null);
         }
         sweepCredit = 0;
-        recertify();
+        fleet.recertify(Collections.nCopies(CertifiedFleet.MAX_WORKER_COUNT, NONE), false);
+        isChanged.clear();
     }
 
     void putTruck(int slot, byte @Nullable [] truck) {
-        boolean wasPresent = fleet.getTruck(slot) != null;
+        boolean wasPresent = table.contains(slot);
         if (truck != null && (key.equipment().isEmpty() || key.equipment().equals(TruckRecord.getEquipment(truck)))) {
             fleet.put(slot, truck);
+            isChanged.set(slot);
             sweepCredit += wasPresent ? SWEEP_PER_CHANGE : SWEEP_PER_INSERTION;
         } else if (wasPresent) {
             fleet.put(slot, null);
@@ -56,9 +65,9 @@ final class LocalPruner implements CertifiedFleet.Listener {
     /** Brings the streams up to date with the trucks. */
     void recertify() {
         fleet.recertify(List.of(this), false);
-        fleet.endBatch();
-        for (sweepCredit = Math.min(sweepCredit, fleet.getSlotLimit()); sweepCredit >= 1; sweepCredit--) {
-            sweepSlot = (sweepSlot + 1) % fleet.getSlotLimit();
+        isChanged.clear();
+        for (sweepCredit = Math.min(sweepCredit, table.getSlotLimit()); sweepCredit >= 1; sweepCredit--) {
+            sweepSlot = (sweepSlot + 1) % table.getSlotLimit();
             if (reachesSeveralZones.get(sweepSlot)) {
                 fleet.tightenCertificate(sweepSlot, this);
             }
@@ -69,42 +78,41 @@ final class LocalPruner implements CertifiedFleet.Listener {
     void addStream(CandidateStream stream) {
         streams.add(stream);
         Certificate certificate = new Certificate();
-        for (int slot = 0; slot < fleet.getSlotLimit(); slot++) {
-            byte[] truck = fleet.getTruck(slot);
-            if (truck != null) {
-                fleet.loadCertificate(slot, certificate);
-                if (mayReach(certificate, Candidate.getBall(truck), stream)) {
-                    stream.updateSlot(slot, truck, true);
-                }
+        for (int slot = table.findNextSlot(0); slot >= 0; slot = table.findNextSlot(slot + 1)) {
+            fleet.getCertificates().load(slot, certificate);
+            if (certificate.getReach() >= 1) {
+                reachesSeveralZones.set(slot);
+            }
+            if (mayReach(certificate, table.getBall(slot), stream)) {
+                stream.updateSlot(slot, table, true);
             }
         }
     }
 
     @Override
     public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
-        byte[] truck = fleet.getTruck(slot);
-        if (truck == null || after == null) {
-            streams.forEach(stream -> stream.updateSlot(slot, null, true));
+        if (after == null) {
+            streams.forEach(stream -> stream.dropSlot(slot));
             reachesSeveralZones.clear(slot);
             return;
         }
-        Ball ball = Candidate.getBall(truck);
-        boolean isTruckChanged = truck != fleet.getPreviousTruck(slot);
+        Ball ball = table.getBall(slot);
         int zoneCount = 0;
         for (CandidateStream stream : streams) {
-            boolean reaches = mayReach(after, ball, stream);
-            // The cheap test spares most trucks a cache miss per stream.
-            if (reaches || (before != null && (before.mayLieWithinReach(stream.area) || stream.hasAntipodalTrucks))) {
-                stream.updateSlot(slot, reaches ? truck : null, isTruckChanged);
+            if (mayReach(after, ball, stream)) {
+                stream.updateSlot(slot, table, isChanged.get(slot));
+                zoneCount++;
+            } else if (before != null && (before.mayLieWithinReach(stream.area) || stream.hasAntipodalTrucks)) {
+                // The cheap test spares most trucks a cache miss per stream.
+                stream.dropSlot(slot);
             }
-            zoneCount += reaches ? 1 : 0;
         }
         reachesSeveralZones.set(slot, zoneCount > 1 || after.getReach() >= 1);
     }
 
     @Override
-    public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events, boolean isRebuilt) {
-        if (isRebuilt && !(before.isClosed() && after.isClosed())) {
+    public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events) {
+        if (events.isRebuilt() && !(before.isClosed() && after.isClosed())) {
             onReplaced(slot, before, after);
         }
     }

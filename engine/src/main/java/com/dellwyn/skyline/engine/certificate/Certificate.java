@@ -4,16 +4,19 @@ import static com.dellwyn.skyline.engine.certificate.Sectors.FLOATS;
 
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Box;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.geometry.Plane;
 import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.storage.BlockStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reusable view of the certificate of one truck, which is stored as one float array.
+ * A reusable copy of the certificate of one truck, which is one block of floats.
  *
  * <p>A certificate lists rivals, each with its {@link Curve}, and has a bound for each of the {@link Sectors}. Its
  * invariant, for every pickup of interest: beyond the bound of its sector, a listed rival is a witness; within the
@@ -21,53 +24,40 @@ import org.jspecify.annotations.Nullable;
  * is <em>open</em> if it has pickups of interest within its bound, and <em>guarded</em> if it has some beyond.
  */
 public final class Certificate {
-    /** Stands for no certificate. It has an element so that prefetching needs no test. */
-    static final float[] ABSENT = {0};
-
     private static final int CENTRE = 0;
     private static final int RADIUS = 3;
     private static final int RIVAL_COUNT = 4;
     private static final int HEADER_SIZE = 5;
 
     /** After the header come the columns a, b, margin and slot, and then this trailer. */
-    private static final int OPEN_SECTORS = Sectors.COUNT;
+    private static final int OPEN_SECTORS = Sectors.BOUNDS_SIZE;
 
-    private static final int GUARDED_SECTORS = Sectors.COUNT + 1;
-    private static final int INITIAL_RIVAL_COUNT = Sectors.COUNT + 2;
-    private static final int REACH = Sectors.COUNT + 3;
-    private static final int INFLUENCE = Sectors.COUNT + 4;
-    private static final int COSTS = Sectors.COUNT + 5;
-    private static final int TRAILER_SIZE = COSTS + Criteria.COUNT;
+    private static final int GUARDED_SECTORS = Sectors.BOUNDS_SIZE + 1;
+    private static final int INITIAL_RIVAL_COUNT = Sectors.BOUNDS_SIZE + 2;
+    private static final int REACH = Sectors.BOUNDS_SIZE + 3;
+    private static final int INFLUENCE = Sectors.BOUNDS_SIZE + 4;
+    private static final int COSTS = Sectors.BOUNDS_SIZE + 8;
+    static final int TRAILER_SIZE = COSTS + Criteria.COUNT;
     private static final int COLUMN_COUNT = 4;
+    private static final int CAPACITY_STEP = BlockStore.UNIT / COLUMN_COUNT;
 
     final Frame frame = new Frame();
-    private final TileBlock tiles = new TileBlock();
-    private final float[] exits = new float[Sectors.COUNT];
-    private final float[] negatedEntries = new float[Sectors.COUNT];
+    private final float[] exits = new float[Sectors.BOUNDS_SIZE];
+    private final float[] negatedEntries = new float[Sectors.BOUNDS_SIZE];
     private float[] data = new float[HEADER_SIZE + TRAILER_SIZE];
     private int capacity;
     private int trailer = HEADER_SIZE;
     private int rivalCount;
 
-    void load(float[] newData) {
-        data = newData;
-        readHeader(data.length);
+    void load(float[] source, int offset, int size) {
+        resize(size);
+        System.arraycopy(source, offset, data, 0, size);
+        rivalCount = (int) source[offset + RIVAL_COUNT];
+        frame.centreOn(source[offset + CENTRE], source[offset + CENTRE + 1], source[offset + CENTRE + 2]);
     }
 
-    /** Copies {@code source} into this view's own array. A view is used either with this method or with load. */
-    void loadCopy(float[] source) {
-        if (data.length < source.length) {
-            data = new float[2 * source.length];
-        }
-        System.arraycopy(source, 0, data, 0, source.length);
-        readHeader(source.length);
-    }
-
-    private void readHeader(int size) {
-        capacity = (size - HEADER_SIZE - TRAILER_SIZE) / COLUMN_COUNT;
-        trailer = size - TRAILER_SIZE;
-        rivalCount = (int) data[RIVAL_COUNT];
-        frame.centreOn(data[CENTRE], data[CENTRE + 1], data[CENTRE + 2]);
+    public int getRivalCount() {
+        return rivalCount;
     }
 
     /** Returns the chord from the truck's centre beyond which the truck is pruned. */
@@ -96,110 +86,98 @@ public final class Certificate {
         if (!mayLieWithinReach(area)) {
             return false;
         }
-        System.arraycopy(data, trailer, exits, 0, Sectors.COUNT);
+        System.arraycopy(data, trailer, exits, 0, Sectors.BOUNDS_SIZE);
         Arrays.fill(negatedEntries, -Float.MAX_VALUE);
         frame.clipTo(area, exits, negatedEntries);
         return Sectors.matchNegativeSum(exits, negatedEntries) != 0;
     }
 
-    /**
-     * Classifies the truck for the pickup at the unit vector (x, y, z). Unless the truck is pruned, adds to a non-null
-     * {@code undecidedSlots} the rivals that may dominate a fix.
-     */
-    public Verdict classify(double x, double y, double z, @Nullable IntArrayList undecidedSlots) {
-        float dx = (float) (x - frame.centreX);
-        float dy = (float) (y - frame.centreY);
-        float dz = (float) (z - frame.centreZ);
+    /** Unless the truck is pruned for {@code pickup}, adds to {@code undecidedSlots} the rivals that may dominate a fix. */
+    public Verdict classify(Direction pickup, IntArrayList undecidedSlots) {
+        return classify(data, 0, getSize(), pickup, undecidedSlots);
+    }
+
+    /** The same for the certificate of {@code size} floats at {@code offset}. */
+    static Verdict classify(
+            float[] data, int offset, int size, Direction pickup, @Nullable IntArrayList undecidedSlots) {
+        Frame frame = new Frame();
+        frame.centreOn(data[offset + CENTRE], data[offset + CENTRE + 1], data[offset + CENTRE + 2]);
+        float dx = (float) (pickup.x() - frame.centreX);
+        float dy = (float) (pickup.y() - frame.centreY);
+        float dz = (float) (pickup.z() - frame.centreZ);
         float pickupX = frame.firstX * dx + frame.firstY * dy + frame.firstZ * dz;
         float pickupY = frame.firstY * dx + frame.secondY * dy + frame.secondZ * dz;
         float pickupZ = 1 - (dx * dx + dy * dy + dz * dz) / 2;
         // The constant keeps an overlapping rival undecided at the truck's very centre.
         float sine = (float) Math.sqrt(pickupX * pickupX + pickupY * pickupY) + 1e-12f;
+        int capacity = (size - HEADER_SIZE - TRAILER_SIZE) / COLUMN_COUNT;
         long anyUndecided = 0;
-        for (int first = 0; first < rivalCount; first += FLOATS.length()) {
-            FloatVector side = FloatVector.fromArray(FLOATS, data, HEADER_SIZE + first)
+        int first = offset + HEADER_SIZE;
+        for (int count = (int) data[offset + RIVAL_COUNT]; count > 0; count -= FLOATS.length()) {
+            FloatVector side = FloatVector.fromArray(FLOATS, data, first)
                     .mul(pickupX)
-                    .add(FloatVector.fromArray(FLOATS, data, HEADER_SIZE + capacity + first)
-                            .mul(pickupY))
+                    .add(FloatVector.fromArray(FLOATS, data, first + capacity).mul(pickupY))
                     .sub(pickupZ);
-            FloatVector tolerance = FloatVector.fromArray(FLOATS, data, HEADER_SIZE + 2 * capacity + first)
-                    .mul(sine);
-            if ((side.compare(VectorOperators.GT, tolerance).toLong() & maskListed(first)) != 0) {
+            FloatVector tolerance =
+                    FloatVector.fromArray(FLOATS, data, first + 2 * capacity).mul(sine);
+            if ((side.compare(VectorOperators.GT, tolerance).toLong() & maskLanes(count)) != 0) {
                 return Verdict.PRUNED;
             }
-            long undecided = side.compare(VectorOperators.GE, tolerance.neg()).toLong() & maskListed(first);
+            long undecided = side.compare(VectorOperators.GE, tolerance.neg()).toLong() & maskLanes(count);
             anyUndecided |= undecided;
             for (; undecidedSlots != null && undecided != 0; undecided &= undecided - 1) {
-                undecidedSlots.add(
-                        (int) data[HEADER_SIZE + 3 * capacity + first + Long.numberOfTrailingZeros(undecided)]);
+                undecidedSlots.add((int) data[first + 3 * capacity + Long.numberOfTrailingZeros(undecided)]);
             }
+            first += FLOATS.length();
         }
         return anyUndecided != 0 ? Verdict.UNDECIDED : Verdict.CERTAIN;
     }
 
-    /** Loads a {@link TileBlock} for the next three methods, and returns its tiles that may be within the reach. */
-    public int projectTiles(float[] blocks, int offset) {
+    /** Loads {@code tiles} from a block of {@code blocks}, and returns those that may be within the reach. */
+    public int projectTiles(TileBlock tiles, float[] blocks, int offset) {
         return tiles.project(frame, getReach(), blocks, offset);
     }
 
-    /** Returns the tiles in which {@code events} of this truck may change its probability. */
-    public int matchAffectedTiles(Events events) {
-        return events.matchAffected(tiles);
-    }
-
-    /** Returns the tiles for which {@code events} of this truck may change its verdict. */
-    public int matchReclassifiedTiles(Events events) {
-        return events.matchReclassified(tiles);
-    }
-
-    /** Returns the tiles where the truck is pruned, and shifted by the block's width those where it is certain. */
-    public int classifyTiles(int neededTiles) {
-        int witnessed = 0;
-        int harmless = -1;
-        for (int offset = HEADER_SIZE; offset < HEADER_SIZE + rivalCount && (neededTiles & ~witnessed) != 0; offset++) {
-            int decided = tiles.decideCurve(data[offset], data[offset + capacity], data[offset + 2 * capacity]);
-            witnessed |= decided;
-            harmless &= decided;
+    /** Returns the verdicts for the projected {@code tiles}, of which those of {@code neededLanes} are valid. */
+    public int classifyTiles(TileBlock tiles, int neededLanes) {
+        int verdicts = TileBlock.ALL_CERTAIN;
+        for (int index = 0; index < rivalCount && (neededLanes & ~verdicts) != 0; index++) {
+            verdicts = TileBlock.combineVerdicts(verdicts, decideRival(index, tiles));
         }
-        return (witnessed & TileBlock.ALL) | (harmless & ~TileBlock.ALL);
+        return verdicts;
     }
 
-    /** Reads one of the needed tiles from the result of {@link #classifyTiles}. */
-    public static Verdict getVerdict(int verdicts, int lane) {
-        if ((verdicts & 1 << lane) != 0) {
-            return Verdict.PRUNED;
-        }
-        return (verdicts & 1 << (TileBlock.WIDTH + lane)) != 0 ? Verdict.CERTAIN : Verdict.UNDECIDED;
+    int decideRival(int index, TileBlock tiles) {
+        int offset = HEADER_SIZE + index;
+        return tiles.decideCurve(data[offset], data[offset + capacity], data[offset + 2 * capacity]);
     }
 
-    private long maskListed(int first) {
-        return (1L << Math.min(rivalCount - first, FLOATS.length())) - 1;
+    private static long maskLanes(int count) {
+        return (1L << Math.min(count, FLOATS.length())) - 1;
     }
 
-    /** Starts an empty certificate, in {@code reusable} if its size suits {@code expectedRivalCount}. */
-    void reset(float[] reusable, long criteria, Ball ball, float margin, int expectedRivalCount) {
-        int size = computeSize(expectedRivalCount);
-        float[] newData = reusable.length >= size && reusable.length <= size + size / 2
-                ? reusable
-                : new float[size + 2 * COLUMN_COUNT];
-        newData[CENTRE] = ball.x();
-        newData[CENTRE + 1] = ball.y();
-        newData[CENTRE + 2] = ball.z();
-        newData[RADIUS] = ball.radius() + margin;
-        newData[RIVAL_COUNT] = 0;
-        load(newData);
+    /** Starts an empty certificate. */
+    void reset(long criteria, Ball ball, float margin, int expectedRivalCount) {
+        resize(computeSize(expectedRivalCount + 1));
+        data[CENTRE] = ball.x();
+        data[CENTRE + 1] = ball.y();
+        data[CENTRE + 2] = ball.z();
+        data[RADIUS] = ball.radius() + margin;
+        data[RIVAL_COUNT] = 0;
+        rivalCount = 0;
+        frame.centreOn(ball.x(), ball.y(), ball.z());
         data[trailer + INITIAL_RIVAL_COUNT] = (float) expectedRivalCount;
         for (int index = 0; index < Criteria.COUNT; index++) {
             data[trailer + COSTS + index] = (float) Criteria.getCost(criteria, index);
         }
     }
 
-    void setBounds(float[] bounds, int openSectors, int guardedSectors, float reach, float influence) {
-        System.arraycopy(bounds, 0, data, trailer, Sectors.COUNT);
+    void setBounds(float[] bounds, int openSectors, int guardedSectors, float reach, Box influence) {
+        System.arraycopy(bounds, 0, data, trailer, Sectors.BOUNDS_SIZE);
         data[trailer + OPEN_SECTORS] = (float) openSectors;
         data[trailer + GUARDED_SECTORS] = (float) guardedSectors;
         data[trailer + REACH] = reach;
-        data[trailer + INFLUENCE] = influence;
+        setInfluence(influence);
     }
 
     long getCriteria() {
@@ -207,14 +185,28 @@ public final class Certificate {
                 (int) data[trailer + COSTS], (int) data[trailer + COSTS + 1], (int) data[trailer + COSTS + 2]);
     }
 
-    /** Returns the backing array, which {@link #addRival} may replace. */
+    /** Returns the backing array, which the next change may replace. */
     float[] getData() {
         return data;
     }
 
-    /** Returns the chord from the truck's centre within which every listed or listable rival has a point. */
-    float getInfluence() {
-        return data[trailer + INFLUENCE];
+    int getSize() {
+        return trailer + TRAILER_SIZE;
+    }
+
+    /** Returns a box, in the plane of the index, that meets the cloud of every listed or listable rival. */
+    Box getInfluence() {
+        int box = trailer + INFLUENCE;
+        return new Box(data[box], data[box + 1], data[box + 2], data[box + 3]);
+    }
+
+    boolean hasSameInfluence(Certificate other) {
+        int box = trailer + INFLUENCE;
+        int otherBox = other.trailer + INFLUENCE;
+        return data[box] == other.data[otherBox]
+                && data[box + 1] == other.data[otherBox + 1]
+                && data[box + 2] == other.data[otherBox + 2]
+                && data[box + 3] == other.data[otherBox + 3];
     }
 
     void fitCurve(Curve curve, Ball rival) {
@@ -228,7 +220,7 @@ public final class Certificate {
 
     /** Returns the guarded sectors for which the rival of {@code curve} is a witness beyond the bound. */
     int matchGuarded(Curve curve) {
-        return Sectors.matchEverywhere(curve.a, curve.b, -curve.margin, data, trailer) & getGuardedSectors();
+        return Sectors.matchEverywhere(curve.a, curve.b, curve.margin, data, trailer) & getGuardedSectors();
     }
 
     /** Returns whether listed rivals guard all of {@code sectors}. */
@@ -236,7 +228,7 @@ public final class Certificate {
         int unguarded = sectors;
         for (int offset = HEADER_SIZE; offset < HEADER_SIZE + rivalCount && unguarded != 0; offset++) {
             unguarded &= ~Sectors.matchEverywhere(
-                    data[offset], data[offset + capacity], -data[offset + 2 * capacity], data, trailer);
+                    data[offset], data[offset + capacity], data[offset + 2 * capacity], data, trailer);
         }
         return unguarded == 0;
     }
@@ -251,10 +243,8 @@ public final class Certificate {
         return rivalCount > 1.5f * data[trailer + INITIAL_RIVAL_COUNT] + 4;
     }
 
-    void forEachRival(IntConsumer slots) {
-        for (int index = 0; index < rivalCount; index++) {
-            slots.accept((int) data[HEADER_SIZE + 3 * capacity + index]);
-        }
+    int getRivalSlot(int index) {
+        return (int) data[HEADER_SIZE + 3 * capacity + index];
     }
 
     /** Returns the index of {@code slot} in the list, or -1. */
@@ -263,7 +253,7 @@ public final class Certificate {
             long mask = FloatVector.fromArray(FLOATS, data, HEADER_SIZE + 3 * capacity + first)
                             .eq((float) slot)
                             .toLong()
-                    & maskListed(first);
+                    & maskLanes(rivalCount - first);
             if (mask != 0) {
                 return first + Long.numberOfTrailingZeros(mask);
             }
@@ -271,7 +261,7 @@ public final class Certificate {
         return -1;
     }
 
-    void addRival(int slot, float a, float b, float margin, float chord) {
+    void addRival(int slot, float a, float b, float margin, Plane plane, Ball rival) {
         if (rivalCount == capacity) {
             growCapacity();
         }
@@ -281,7 +271,12 @@ public final class Certificate {
         data[offset + 2 * capacity] = margin;
         data[offset + 3 * capacity] = (float) slot;
         data[RIVAL_COUNT] = (float) ++rivalCount;
-        data[trailer + INFLUENCE] = Math.max(getInfluence(), chord + Ball.MARGIN);
+        float u = plane.projectOnU(rival.x(), rival.y(), rival.z());
+        float v = plane.projectOnV(rival.x(), rival.y(), rival.z());
+        int box = trailer + INFLUENCE;
+        if (u < data[box] || u > data[box + 1] || v < data[box + 2] || v > data[box + 3]) {
+            setInfluence(getInfluence().unite(new Box(u, u, v, v)));
+        }
     }
 
     /** Removes the rival at {@code index} of the list, and leaves its coefficients in {@code removed}. */
@@ -296,14 +291,29 @@ public final class Certificate {
     }
 
     private void growCapacity() {
-        int newCapacity = capacity + capacity / 4 + 2;
-        float[] grown = Arrays.copyOf(data, computeSize(newCapacity));
-        for (int column = 1; column < COLUMN_COUNT; column++) {
+        int oldCapacity = capacity;
+        int oldTrailer = trailer;
+        resize(computeSize(capacity + capacity / 8 + 1));
+        System.arraycopy(data, oldTrailer, data, trailer, TRAILER_SIZE);
+        for (int column = COLUMN_COUNT - 1; column > 0; column--) {
             System.arraycopy(
-                    data, HEADER_SIZE + column * capacity, grown, HEADER_SIZE + column * newCapacity, capacity);
+                    data, HEADER_SIZE + column * oldCapacity, data, HEADER_SIZE + column * capacity, oldCapacity);
         }
-        System.arraycopy(data, trailer, grown, grown.length - TRAILER_SIZE, TRAILER_SIZE);
-        load(grown);
+    }
+
+    private void resize(int size) {
+        if (data.length < size) {
+            data = Arrays.copyOf(data, 2 * size);
+        }
+        capacity = (size - HEADER_SIZE - TRAILER_SIZE) / COLUMN_COUNT;
+        trailer = size - TRAILER_SIZE;
+    }
+
+    private void setInfluence(Box box) {
+        data[trailer + INFLUENCE] = box.minU();
+        data[trailer + INFLUENCE + 1] = box.maxU();
+        data[trailer + INFLUENCE + 2] = box.minV();
+        data[trailer + INFLUENCE + 3] = box.maxV();
     }
 
     private int getOpenSectors() {
@@ -314,7 +324,7 @@ public final class Certificate {
         return (int) data[trailer + GUARDED_SECTORS];
     }
 
-    private static int computeSize(int capacity) {
-        return HEADER_SIZE + COLUMN_COUNT * capacity + TRAILER_SIZE;
+    private static int computeSize(int minCapacity) {
+        return HEADER_SIZE + COLUMN_COUNT * Math.ceilDiv(minCapacity, CAPACITY_STEP) * CAPACITY_STEP + TRAILER_SIZE;
     }
 }

@@ -3,10 +3,10 @@ package com.dellwyn.skyline.engine.certificate;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.geometry.Plane;
 import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
-import com.dellwyn.skyline.engine.model.Candidate;
-import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.index.TruckTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * outside.
  */
 final class CertificateBuilder implements TruckIndex.Visitor {
-    /** A chord beyond the whole sphere. */
-    private static final float UNBOUNDED = 4;
-
     /** In a partition, a smaller reach would ship to the same zones and expire more often. */
     private static final float MIN_PARTITION_REACH = (float) (3_000 * Direction.METRE);
 
@@ -30,11 +27,15 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     /** Keeps a witness strictly beyond its own bound also where it is at the antipode, and so has no direction. */
     private static final float MARGIN_SLACK_SHARE = 0.001f;
 
-    private static final float MIN_SEARCH_RADIUS = (float) (300 * Direction.METRE);
-    private static final float SEARCH_RADIUS_FACTOR = 1.25f;
-    private static final float RADIUS_GROWTH = 3;
+    private static final float FIRST_RING_FACTOR = 1.15f;
+    private static final float RING_GROWTH = 3;
 
-    /** With fewer dominators found than this, the radius grows twice as fast. */
+    /** A first ring with this many times the expected trucks is replaced by a smaller one before any is read. */
+    private static final int MAX_FIRST_RING_EXCESS = 3;
+
+    private static final int MIN_EXPECTED_COUNT = 32;
+
+    /** With fewer dominators found than this, the ring grows twice as fast. */
     private static final int FEW_DOMINATORS = 4;
 
     /**
@@ -44,20 +45,23 @@ final class CertificateBuilder implements TruckIndex.Visitor {
 
     private static final float REUSED_REACH_GROWTH = 1.5f;
     private static final float MAX_REUSED_REACH = (float) (300_000 * Direction.METRE);
-    private static final int RIVAL_SIZE = 5;
+    private static final int RIVAL_SIZE = 4;
 
     private final Scope scope;
+    private final TruckIndex index;
+    private final TruckTable trucks;
+    private final SearchRings rings = new SearchRings();
     private final Frontier frontier = new Frontier();
     private final Frame frame = new Frame();
     private final IntArrayList previousSlots = new IntArrayList();
     private final Curve curve = new Curve();
-    private final float[] bounds = new float[Sectors.COUNT];
-    private final float[] negatedEntries = new float[Sectors.COUNT];
+    private final float[] bounds = new float[Sectors.BOUNDS_SIZE];
+    private final float[] negatedEntries = new float[Sectors.BOUNDS_SIZE];
 
     /** By guarded sector, the offset of its witness in {@code rivals}. */
     private final int[] witnesses = new int[Sectors.COUNT];
 
-    /** The a, b, margin, chord and slot of each rival found. The chord is negated to mark a rival that is kept. */
+    /** The a, b, margin and slot of each rival found. The slot is negated to mark a rival that is kept. */
     private float[] rivals = new float[64 * RIVAL_SIZE];
 
     private int rivalsSize;
@@ -66,128 +70,133 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     private float ownRadius;
     private int openSectors;
     private int guardedSectors;
-    private float reach;
-    private boolean isReachOutdated;
 
-    /** Among recent builds, as the first search radius of a new truck. */
-    private float typicalInfluence;
+    /** Among recent builds, as the first ring of a new truck. */
+    private float typicalExtent;
 
-    CertificateBuilder(Scope scope) {
+    CertificateBuilder(Scope scope, TruckIndex index) {
         this.scope = scope;
+        this.index = index;
+        trucks = index.getTrucks();
     }
 
     /**
-     * Loads a new certificate into {@code result}, in the array {@code reusable} if its size suits. {@code previous}
-     * suggests the first search radius and, with {@code mayKeepWitnesses}, a partition's witnesses.
+     * Loads a new certificate into {@code result}. {@code previous} suggests the first ring and, with
+     * {@code mayKeepWitnesses}, a partition's witnesses.
      */
-    void build(
-            TruckIndex index,
-            int slot,
-            byte[] truck,
-            @Nullable Certificate previous,
-            boolean mayKeepWitnesses,
-            float[] reusable,
-            Certificate result) {
-        float expectedRadius = SEARCH_RADIUS_FACTOR
-                * (previous != null && previous.getInfluence() > 0 ? previous.getInfluence() : typicalInfluence / 2);
-        Ball ball = Candidate.getBall(truck);
+    void build(int slot, @Nullable Certificate previous, boolean mayKeepWitnesses, Certificate result) {
+        Ball ball = trucks.getBall(slot);
+        long criteria = trucks.getCriteria(slot);
         float margin = scope.getMargin(ball);
+        boolean listsRivals = scope instanceof Scope.Inside;
         ownSlot = slot;
         ownRadius = ball.radius() + margin;
         frame.centreOn(ball.x(), ball.y(), ball.z());
         resetSectors();
-        long criteria = TruckRecord.getCriteria(truck);
-        float searchedRadius = -1;
-        float radius = Math.max(expectedRadius, MIN_SEARCH_RADIUS);
-        if (scope instanceof Scope.Inside(Area area)) {
-            // Nearly all trucks of a zone's fleet that can matter to a distant truck lie toward the zone.
-            radius = Math.max(
-                    radius,
-                    3 * (float) (area.getCentre().computeChord(ball.x(), ball.y(), ball.z()) - area.getRadius()));
+        if (listsRivals || !mayKeepWitnesses || previous == null || !reuseWitnesses(criteria, previous)) {
+            searchRivals(criteria, previous);
         }
-        visitedCount = 0;
-        boolean isGoodEnough = mayKeepWitnesses
-                && previous != null
-                && scope instanceof Scope.Everywhere
-                && reuseWitnesses(index, criteria, previous);
-        while (!isGoodEnough && searchedRadius < computeNeededRadius()) {
-            radius = Math.min(radius, computeNeededRadius());
-            index.searchDominators(frontier, criteria, ball.withRadius(radius), searchedRadius, this);
-            searchedRadius = radius;
-            radius *= visitedCount < FEW_DOMINATORS ? RADIUS_GROWTH * RADIUS_GROWTH : RADIUS_GROWTH;
-            if (scope instanceof Scope.Everywhere
-                    && visitedCount > ENOUGH_DOMINATORS
-                    && searchedRadius > 4 * MIN_PARTITION_REACH) {
-                break;
-            }
-        }
-        computeNeededRadius();
-        result.reset(reusable, criteria, ball, margin, markKeptRivals());
+        float reach = computeReach();
+        result.reset(criteria, ball, margin, markKeptRivals());
         for (int closed = guardedSectors & ~openSectors; closed != 0; closed &= closed - 1) {
             int sector = Integer.numberOfTrailingZeros(closed);
             bounds[sector] = -negatedEntries[sector];
+            bounds[Sectors.COUNT + sector] = -negatedEntries[Sectors.COUNT + sector];
         }
-        boolean listsRivals = scope instanceof Scope.Inside;
+        Plane plane = index.getPlane();
         result.setBounds(
                 bounds,
                 openSectors,
                 guardedSectors,
                 listsRivals ? reach : Math.max(reach, MIN_PARTITION_REACH),
-                listsRivals ? Math.max(0, computeNeededRadius()) : 0);
+                listsRivals && openSectors != 0 ? rings.getNeededBox() : plane.enclose(ball));
         for (int offset = 0; offset < rivalsSize; offset += RIVAL_SIZE) {
             if (isKept(offset)) {
-
+                int rivalSlot = (int) -rivals[offset + 3];
                 result.addRival(
-                        (int) rivals[offset + 4],
+                        rivalSlot,
                         rivals[offset],
                         rivals[offset + 1],
                         rivals[offset + 2],
-                        -rivals[offset + 3]);
+                        plane,
+                        trucks.getBall(rivalSlot));
             }
         }
-        typicalInfluence = Math.min(result.getInfluence(), 2 * typicalInfluence + Ball.MARGIN);
     }
 
     @Override
-    public boolean visitDominator(int slot, long criteria, float x, float y, float z, float radius) {
+    public boolean visitDominator(int slot) {
         visitedCount++;
-        addDominator(slot, x, y, z, radius);
+        if (slot != ownSlot) {
+            addDominator(slot, trucks.getBall(slot));
+        }
         return openSectors != 0;
     }
 
+    /** Unless the truck is closed, leaves the needed box of {@code rings} up to date. */
+    private void searchRivals(long criteria, @Nullable Certificate previous) {
+        float zoneChord = scope instanceof Scope.Inside(Area area)
+                ? (float)
+                        (area.getCentre().computeChord(frame.centreX, frame.centreY, frame.centreZ) - area.getRadius())
+                : 0;
+        // Nearly all trucks of a zone's fleet that can matter to a distant truck lie toward the zone.
+        rings.reset(index.getPlane(), frame, Math.max(typicalExtent, 3 * zoneChord));
+        if (previous != null && !previous.isClosed()) {
+            rings.limitTo(previous.getInfluence(), FIRST_RING_FACTOR);
+        }
+        int expectedCount = MIN_EXPECTED_COUNT + (previous != null ? 2 * previous.getRivalCount() : 0);
+        visitedCount = 0;
+        for (boolean isFirst = true; openSectors != 0; isFirst = false) {
+            rings.updateNeeded(bounds, openSectors, ownRadius);
+            if (rings.isComplete() || isGoodEnough()) {
+                break;
+            }
+            int count = index.searchDominators(frontier, criteria, rings.selectRing(), !isFirst);
+            if (isFirst && count > MAX_FIRST_RING_EXCESS * expectedCount && zoneChord <= 0) {
+                rings.shrinkRing((float) Math.sqrt((double) expectedCount / count));
+                index.searchDominators(frontier, criteria, rings.selectRing(), false);
+            }
+            index.visitDominators(frontier, criteria, this);
+            rings.growRing(visitedCount < FEW_DOMINATORS ? RING_GROWTH * RING_GROWTH : RING_GROWTH);
+        }
+        typicalExtent = Math.min(rings.getSearchedExtent(), 1.5f * Math.max(0, typicalExtent) + Ball.MARGIN);
+    }
+
+    private boolean isGoodEnough() {
+        return scope instanceof Scope.Everywhere
+                && visitedCount > ENOUGH_DOMINATORS
+                && rings.getSearchedExtent() > 4 * MIN_PARTITION_REACH;
+    }
+
     /** A partition needs only some witnesses. Returns whether the previous ones still bound the reach about as well. */
-    private boolean reuseWitnesses(TruckIndex index, long criteria, Certificate previous) {
+    private boolean reuseWitnesses(long criteria, Certificate previous) {
         previousSlots.clear();
-        previous.forEachRival(previousSlots::add);
+        for (int listIndex = 0; listIndex < previous.getRivalCount(); listIndex++) {
+            previousSlots.add(previous.getRivalSlot(listIndex));
+        }
         index.visitDominatorsAmong(frontier, previousSlots, criteria, this);
-        computeNeededRadius();
-        if (reach <= Math.min(MAX_REUSED_REACH, REUSED_REACH_GROWTH * previous.getReach())) {
+        if (computeReach() <= Math.min(MAX_REUSED_REACH, REUSED_REACH_GROWTH * previous.getReach())) {
             return true;
         }
         resetSectors();
         return false;
     }
 
-    private void addDominator(int slot, float x, float y, float z, float radius) {
-        if (slot == ownSlot) {
-            return;
-        }
-        curve.fit(frame, x, y, z, radius + ownRadius);
-        if ((Sectors.matchSomewhere(curve.a, curve.b, curve.margin, bounds, 0) & openSectors) == 0) {
-            return;
-        }
+    private void addDominator(int slot, Ball ball) {
+        curve.fit(frame, ball.x(), ball.y(), ball.z(), ball.radius() + ownRadius);
         float slack = Math.min(SLACK_SHARE, MAX_SLACK / curve.chord)
                         * (float) Math.sqrt(curve.a * curve.a + curve.b * curve.b)
                 + MARGIN_SLACK_SHARE * curve.margin;
-        int raised = Sectors.raiseBounds(curve.a, curve.b, -curve.margin - slack, bounds) & openSectors;
+        // Floors only rise, so a rival below them stays below whichever lines end up as the bounds.
+        int matches = Sectors.raiseBounds(curve.a, curve.b, curve.margin + slack, curve.margin, bounds);
+        int raised = matches & openSectors;
         if (raised != 0) {
             for (int sectors = raised; sectors != 0; sectors &= sectors - 1) {
                 witnesses[Integer.numberOfTrailingZeros(sectors)] = rivalsSize;
             }
             guardedSectors |= raised;
-            openSectors = Sectors.matchNegativeSum(bounds, negatedEntries);
-            isReachOutdated = true;
-        } else if (scope instanceof Scope.Everywhere) {
+            openSectors &= Sectors.matchNegativeSum(bounds, negatedEntries);
+        } else if (scope instanceof Scope.Everywhere || (matches >>> Sectors.COUNT & openSectors) == 0) {
             return;
         }
         if (rivalsSize == rivals.length) {
@@ -196,7 +205,6 @@ final class CertificateBuilder implements TruckIndex.Visitor {
         rivals[rivalsSize++] = curve.a;
         rivals[rivalsSize++] = curve.b;
         rivals[rivalsSize++] = curve.margin;
-        rivals[rivalsSize++] = curve.chord;
         rivals[rivalsSize++] = (float) slot;
     }
 
@@ -212,21 +220,15 @@ final class CertificateBuilder implements TruckIndex.Visitor {
         openSectors = Sectors.matchNegativeSum(bounds, negatedEntries);
         guardedSectors = 0;
         rivalsSize = 0;
-        isReachOutdated = true;
     }
 
-    /** A rival for a pickup within the reach is at most twice the reach from the truck. */
-    private float computeNeededRadius() {
-        if (isReachOutdated) {
-            isReachOutdated = false;
-            float nearness = Float.MAX_VALUE;
-            for (int sectors = openSectors; sectors != 0; sectors &= sectors - 1) {
-                nearness = Math.min(nearness, bounds[Integer.numberOfTrailingZeros(sectors)]);
-            }
-            // A chord is shorter than the tangent of its angle.
-            reach = nearness > 1 / UNBOUNDED ? 1 / nearness + Ball.MARGIN : UNBOUNDED;
+    private float computeReach() {
+        float nearness = Float.MAX_VALUE;
+        for (int sectors = openSectors; sectors != 0; sectors &= sectors - 1) {
+            float floor = Sectors.getFloor(bounds, Integer.numberOfTrailingZeros(sectors));
+            nearness = floor < nearness ? floor : nearness;
         }
-        return openSectors == 0 ? -1 : Math.min(UNBOUNDED, 2 * reach + ownRadius);
+        return Sectors.convertToChord(nearness);
     }
 
     private int markKeptRivals() {

@@ -1,8 +1,13 @@
 package com.dellwyn.skyline.engine.certificate;
 
+import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Plane;
 import com.dellwyn.skyline.engine.index.TruckIndex;
+import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,156 +16,114 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Trucks by slot, each with a {@link Certificate} that is kept valid as trucks change. Partitions and zones both use
- * it.
+ * The criteria and balls of trucks by slot, each with a {@link Certificate} that is kept valid as trucks change.
+ * Partitions and zones both use it.
  *
- * <p>A batch is any number of {@link #put} calls, {@link #recertify} and {@link #endBatch}. A changed truck fires an
- * event at each certificate that lists it or must now list it. Most events only replace one curve; a certificate is
- * built again only if its own truck changed or a sector lost its witness. A closed truck need not be listed, since its
- * witnesses are, so it looks for the certificates that must list it only when it opens.
+ * <p>A batch is any number of {@link #put} calls and then {@link #recertify}. A changed truck fires an event at each
+ * certificate that lists it or must now list it. Most events only replace one curve; a certificate is built again only if
+ * its own truck changed or a sector lost its witness. A closed truck need not be listed, since its witnesses are, so it
+ * looks for the certificates that must list it only when it opens.
  */
 public final class CertifiedFleet {
-    /** Certificates hold slots as floats. */
-    private static final int MAX_SLOT_COUNT = 1 << 24;
+    /** The number of listeners that lets a large batch use as many threads as are useful. */
+    public static final int MAX_WORKER_COUNT = 8;
 
-    private static final int PREFETCH_COUNT = 32;
-    private static final int FLOATS_PER_CACHE_LINE = 16;
+    /** Each worker takes at least this many trucks, so a zone that keeps up uses one thread and its cache. */
+    private static final int MIN_CHANGES_PER_WORKER = 6 * Prefetcher.GROUP_SIZE;
+
+    private static final int MIN_AFFECTED_PER_WORKER = 64 * Prefetcher.GROUP_SIZE;
+
+    /** Bounds what workers hold back until they are flushed. */
+    private static final int MAX_WAVE_SIZE = 512 * Prefetcher.GROUP_SIZE;
 
     /** Observes a batch. The certificates are valid only during the call, and null where the truck is absent. */
     public interface Listener {
+        Listener NONE = new Listener() {
+            @Override
+            public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {}
+
+            @Override
+            public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events) {}
+        };
+
         /** The truck in {@code slot} changed, or its certificate was built again for a reason that is not recorded. */
         void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after);
 
-        /** Only rivals of the truck in {@code slot} changed. Its bounds are the same unless {@code isRebuilt}. */
-        void onRivalsChanged(int slot, Certificate before, Certificate after, Events events, boolean isRebuilt);
+        /** Only rivals of the truck in {@code slot} changed. */
+        void onRivalsChanged(int slot, Certificate before, Certificate after, Events events);
     }
 
-    /** Each worker takes at least this many trucks, so a zone that keeps up uses one thread and its cache. */
-    private static final int MIN_CHANGES_PER_WORKER = 8 * PREFETCH_COUNT;
-
-    private static final int MIN_AFFECTED_PER_WORKER = 48 * PREFETCH_COUNT;
+    /** What a changed truck was before the batch. */
+    record Previous(long criteria, Ball ball) {}
 
     final BitSet isChanged = new BitSet();
+
+    /** By slot, whether some certificate may list the truck, and whether its own is closed. Workers write these. */
+    boolean[] isListed = {};
+
+    boolean[] isClosed = {};
+
     private final Scope scope;
     private final Parallelism parallelism;
+    private final TruckIndex index = new TruckIndex();
+    private final CertificateStore certificates = new CertificateStore();
     private final List<Recertifier> workers = new ArrayList<>();
-    private final EventQueue queue = new EventQueue();
+
+    /** The events for closed certificates, and those for the others. */
+    private final EventQueue closedQueue = new EventQueue();
+
+    private final EventQueue openQueue = new EventQueue();
+
     private final IntArrayList changedSlots = new IntArrayList();
-    private final IntArrayList unindexedSlots = new IntArrayList();
-    private final BitSet isUnindexed = new BitSet();
 
-    private byte[] @Nullable [] trucks = new byte[0][];
-    private byte[] @Nullable [] previousTrucks = new byte[0][];
-    float[][] certificates = new float[0][];
+    /** Of the changed trucks, those that some certificate may list. */
+    private Int2ObjectOpenHashMap<Previous> listedTrucks = new Int2ObjectOpenHashMap<>();
 
-    /** By slot, whether some certificate may list the truck. */
-    private boolean[] isListed = {};
-
-    private TruckIndex index = new TruckIndex(trucks, 0, null);
-    private int truckCount;
-
-    /** Keeps the compiler from removing the prefetching reads. */
-    int prefetchedSum;
+    private Plane certifiedPlane = index.getPlane();
 
     public CertifiedFleet(Scope scope, Parallelism parallelism) {
         this.scope = scope;
         this.parallelism = parallelism;
-        workers.add(new Recertifier(this, scope));
+        workers.add(new Recertifier(this, scope, index, certificates));
     }
 
-    public int getTruckCount() {
-        return truckCount;
+    public TruckTable getTrucks() {
+        return index.getTrucks();
     }
 
-    /** Returns a number above every slot in use. */
-    public int getSlotLimit() {
-        return trucks.length;
-    }
-
-    public byte @Nullable [] getTruck(int slot) {
-        return slot < trucks.length ? trucks[slot] : null;
-    }
-
-    /** Returns the truck as it was before the current batch. */
-    public byte @Nullable [] getPreviousTruck(int slot) {
-        return isChanged.get(slot) ? previousTrucks[slot] : trucks[slot];
-    }
-
-    /** Loads the certificate of a present truck. Valid between batches. */
-    public void loadCertificate(int slot, Certificate result) {
-        result.load(certificates[slot]);
-    }
-
-    /**
-     * Call this for each position of a loop over {@code slots}. Every so often it reads the next certificates in a
-     * tight loop, so that their cache misses overlap: on a large heap, one miss costs as much as 20 overlapping ones.
-     */
-    public void prefetchCertificates(IntArrayList slots, int position) {
-        prefetchCertificateEnds(slots, position, 6);
-    }
-
-    void prefetchCertificateEnds(IntArrayList slots, int position, int lineCount) {
-        if (position % PREFETCH_COUNT == 0) {
-            int[] elements = slots.elements();
-            int end = Math.min(slots.size(), position + PREFETCH_COUNT);
-            int sum = 0;
-            for (int next = position; next < end; next++) {
-                sum += certificates[elements[next]].length;
-            }
-            for (int next = position; next < end; next++) {
-                float[] data = certificates[elements[next]];
-                for (int line = 0; line < lineCount; line++) {
-                    sum += Float.floatToRawIntBits(data[Math.max(0, data.length - 1 - line * FLOATS_PER_CACHE_LINE)]);
-                }
-            }
-            prefetchedSum = sum;
-        }
-    }
-
-    /** Like {@link #prefetchCertificates}, for the trucks. */
-    public void prefetchTrucks(IntArrayList slots, int position) {
-        if (position % PREFETCH_COUNT == 0) {
-            int[] elements = slots.elements();
-            int sum = 0;
-            for (int next = position; next < Math.min(slots.size(), position + PREFETCH_COUNT); next++) {
-                byte[] truck = trucks[elements[next]];
-                sum += truck == null
-                        ? 0
-                        : truck[TruckRecord.ID_OFFSET + 8] + truck[truck.length / 2] + truck[truck.length - 1];
-            }
-            prefetchedSum = sum;
-        }
-    }
-
-    /** Sets the {@link Candidate} in {@code slot}, or removes it if {@code truck} is null. */
-    public void put(int slot, byte @Nullable [] truck) {
-        if (slot >= trucks.length) {
-            growColumns(slot);
-        }
-        markChanged(slot);
-        truckCount += (truck != null ? 1 : 0) - (trucks[slot] != null ? 1 : 0);
-        trucks[slot] = truck;
-        if (!isUnindexed.get(slot)) {
-            isUnindexed.set(slot);
-            unindexedSlots.add(slot);
-        }
+    /** Returns the certificates, which are valid between batches. */
+    public CertificateStore getCertificates() {
+        return certificates;
     }
 
     /** Returns the index of the current trucks. Its influences are valid between batches. */
     public TruckIndex getIndex() {
-        if (!unindexedSlots.isEmpty()) {
-            if (index.isDegradedBy(unindexedSlots.size(), truckCount)) {
-                index = new TruckIndex(trucks, truckCount, index);
-            } else {
-                for (int position = 0; position < unindexedSlots.size(); position++) {
-                    int slot = unindexedSlots.getInt(position);
-                    index.put(slot, trucks[slot]);
-                }
-            }
-            unindexedSlots.clear();
-            isUnindexed.clear();
-        }
+        index.refresh();
         return index;
+    }
+
+    /** Sets the {@link Candidate} in {@code slot}, or removes it if {@code truck} is null. */
+    public void put(int slot, byte @Nullable [] truck) {
+        if (slot < isListed.length && isListed[slot]) {
+            isListed[slot] = false;
+            listedTrucks.put(
+                    slot,
+                    new Previous(getTrucks().getCriteria(slot), getTrucks().getBall(slot)));
+        }
+        if (truck == null) {
+            index.remove(slot);
+        } else {
+            index.put(slot, TruckRecord.getCriteria(truck), Candidate.getBall(truck));
+        }
+        if (slot >= isListed.length) {
+            certificates.blocks.reserveSlots(slot + 1);
+            isListed = Arrays.copyOf(isListed, certificates.blocks.getSlotLimit());
+            isClosed = Arrays.copyOf(isClosed, isListed.length);
+        }
+        if (!isChanged.get(slot)) {
+            isChanged.set(slot);
+            changedSlots.add(slot);
+        }
     }
 
     /**
@@ -168,112 +131,119 @@ public final class CertifiedFleet {
      * batch is shared among the {@code listeners}, which may be called concurrently, each by one thread at a time.
      */
     public void recertify(List<? extends Listener> listeners, boolean rebuildsAll) {
-        TruckIndex current = getIndex();
-        Recertifier worker = workers.getFirst();
-        Listener listener = listeners.getFirst();
+        index.refresh();
         // Events cost several times a build each, so a large batch is cheaper from scratch.
-        if (rebuildsAll || 3 * changedSlots.size() > truckCount + 64) {
-            changedSlots
-                    .intStream()
-                    .filter(slot -> trucks[slot] == null)
-                    .forEach(slot -> worker.replaceCertificate(slot, listener));
-            BulkBuilder.buildAll(
-                    scope,
-                    current,
-                    trucks,
-                    parallelism,
-                    (data, slot) -> worker.installCertificate(slot, data, listener));
-            worker.flush(current, queue);
-            return;
-        }
-        applyChanges(listeners);
-        // Closed trucks go first: one that opens must reach the others before they are evaluated.
-        for (int position = 0; position < queue.closedSlots.size(); position++) {
-            int slot = queue.closedSlots.getInt(position);
-            if (worker.applyEvents(slot, queue, listener)) {
-                markChanged(slot);
-                worker.fireEvents(slot, null, trucks[slot]);
-            }
-            worker.flush(current, queue);
-        }
-        shareWork(queue.openSlots.size(), MIN_AFFECTED_PER_WORKER, listeners, (sharer, share, position) -> {
-            prefetchCertificates(queue.openSlots, position);
-            sharer.applyEvents(queue.openSlots.getInt(position), queue, share);
-        });
-        queue.clear();
-    }
-
-    /** Forgets the previous trucks, after {@link #recertify}. */
-    public void endBatch() {
-        for (int position = 0; position < changedSlots.size(); position++) {
-            previousTrucks[changedSlots.getInt(position)] = null;
+        if (rebuildsAll
+                || !index.getPlane().equals(certifiedPlane)
+                || 4 * listedTrucks.size() > getTrucks().getTruckCount() + 64
+                || 2 * changedSlots.size() > getTrucks().getTruckCount() + 64) {
+            replaceAll(listeners);
+        } else {
+            applyChanges(listeners);
+            applyEvents(listeners);
         }
         isChanged.clear();
         changedSlots.clear();
+        changedSlots.trim(MAX_WAVE_SIZE);
+        listedTrucks = new Int2ObjectOpenHashMap<>(Math.min(listedTrucks.size(), MAX_WAVE_SIZE));
+        certificates.blocks.compactIfSparse();
     }
 
     /** Between batches, builds the certificate of {@code slot} again, which tightens its bounds. */
     public void tightenCertificate(int slot, Listener listener) {
         workers.getFirst().replaceCertificate(slot, listener);
-        workers.getFirst().flush(index, queue);
+        flushWorkers();
     }
 
-    /** Workers may call this concurrently. */
-    void markListed(int slot) {
-        isListed[slot] = true;
-    }
-
-    private void markChanged(int slot) {
-        if (!isChanged.get(slot)) {
-            isChanged.set(slot);
-            changedSlots.add(slot);
-            previousTrucks[slot] = trucks[slot];
+    private void replaceAll(List<? extends Listener> listeners) {
+        certifiedPlane = index.getPlane();
+        Arrays.fill(isListed, false);
+        for (int slot = getTrucks().findNextSlot(0);
+                slot >= 0;
+                slot = getTrucks().findNextSlot(slot + 1)) {
+            if (!isChanged.get(slot)) {
+                changedSlots.add(slot);
+            }
         }
+        index.sortByLocality(changedSlots);
+        shareWork(
+                changedSlots,
+                MIN_CHANGES_PER_WORKER,
+                listeners,
+                (worker, listener, position) -> worker.replaceCertificate(changedSlots.getInt(position), listener));
     }
 
+    /** Two passes, so that each finds its table of the index in the cache. */
     private void applyChanges(List<? extends Listener> listeners) {
         index.sortByLocality(changedSlots);
-        boolean[] wasListed = new boolean[changedSlots.size()];
-        for (int position = 0; position < wasListed.length; position++) {
-            wasListed[position] = isListed[changedSlots.getInt(position)];
-            isListed[changedSlots.getInt(position)] = false;
-        }
-        shareWork(wasListed.length, MIN_CHANGES_PER_WORKER, listeners, (worker, listener, position) -> {
-            prefetchCertificates(changedSlots, position);
-            prefetchTrucks(changedSlots, position);
-            worker.applyChange(changedSlots.getInt(position), wasListed[position], listener);
+        shareWork(
+                changedSlots,
+                MIN_CHANGES_PER_WORKER,
+                listeners,
+                (worker, listener, position) -> worker.replaceCertificate(changedSlots.getInt(position), listener));
+        shareWork(changedSlots, 4 * MIN_CHANGES_PER_WORKER, listeners, (worker, _, position) -> {
+            int slot = changedSlots.getInt(position);
+            worker.fireEvents(slot, listedTrucks.get(slot));
         });
+    }
+
+    private void applyEvents(List<? extends Listener> listeners) {
+        // Closed trucks go first: one that opens must reach the others before they are evaluated.
+        closedQueue.groupBySlot();
+        shareWork(closedQueue.slots, MIN_CHANGES_PER_WORKER, listeners, (worker, listener, position) -> {
+            if (worker.applyEvents(closedQueue, position, listener)) {
+                worker.openedSlots.add(closedQueue.slots.getInt(position));
+            }
+        });
+        closedQueue.clear();
+        changedSlots.clear();
+        for (Recertifier worker : workers) {
+            changedSlots.addAll(worker.openedSlots);
+            worker.openedSlots.clear();
+        }
+        changedSlots.forEach(isChanged::set);
+        shareWork(
+                changedSlots,
+                4 * MIN_CHANGES_PER_WORKER,
+                listeners,
+                (worker, _, position) -> worker.fireEvents(changedSlots.getInt(position), null));
+        openQueue.groupBySlot();
+        shareWork(
+                openQueue.slots,
+                MIN_AFFECTED_PER_WORKER,
+                listeners,
+                (worker, listener, position) -> worker.applyEvents(openQueue, position, listener));
+        openQueue.clear();
     }
 
     private interface Step {
         void run(Recertifier worker, Listener listener, int position);
     }
 
-    /** Runs {@code step} for each position below {@code size}, in one contiguous range per worker. */
-    private void shareWork(int size, int minShare, List<? extends Listener> listeners, Step step) {
-        int workerCount = Math.clamp(size / minShare, 1, listeners.size());
-        int share = Math.ceilDiv(size, workerCount * PREFETCH_COUNT) * PREFETCH_COUNT;
-        while (workers.size() < workerCount) {
-            workers.add(new Recertifier(this, scope));
-        }
-        parallelism.runAll(workerCount, task -> {
-            for (int position = task * share; position < Math.min(size, (task + 1) * share); position++) {
-                step.run(workers.get(task), listeners.get(task), position);
+    /** Runs {@code step} for each position of {@code slots}, in waves of one contiguous range per worker. */
+    private void shareWork(IntArrayList slots, int minShare, List<? extends Listener> listeners, Step step) {
+        for (int waveStart = 0; waveStart < slots.size(); waveStart += MAX_WAVE_SIZE) {
+            int first = waveStart;
+            int end = Math.min(slots.size(), first + MAX_WAVE_SIZE);
+            int workerCount = Math.clamp((end - first) / minShare, 1, listeners.size());
+            int share = Math.ceilDiv(end - first, workerCount * Prefetcher.GROUP_SIZE) * Prefetcher.GROUP_SIZE;
+            while (workers.size() < workerCount) {
+                workers.add(new Recertifier(this, scope, index, certificates));
             }
-        });
-        workers.forEach(worker -> worker.flush(index, queue));
+            parallelism.runAll(workerCount, task -> {
+                Recertifier worker = workers.get(task);
+                Listener listener = listeners.get(task);
+                int shareEnd = Math.min(end, first + (task + 1) * share);
+                for (int position = first + task * share; position < shareEnd; position++) {
+                    certificates.prefetch(worker.prefetcher, slots, position);
+                    step.run(worker, listener, position);
+                }
+            });
+            flushWorkers();
+        }
     }
 
-    private void growColumns(int slot) {
-        if (slot >= MAX_SLOT_COUNT) {
-            throw new IllegalArgumentException("slot is " + slot + ", but must be below " + MAX_SLOT_COUNT);
-        }
-        int oldLength = trucks.length;
-        int length = slot + slot / 4 + 16;
-        trucks = Arrays.copyOf(trucks, length);
-        previousTrucks = Arrays.copyOf(previousTrucks, length);
-        isListed = Arrays.copyOf(isListed, length);
-        certificates = Arrays.copyOf(certificates, length);
-        Arrays.fill(certificates, oldLength, length, Certificate.ABSENT);
+    private void flushWorkers() {
+        workers.forEach(worker -> worker.flush(closedQueue, openQueue));
     }
 }

@@ -1,44 +1,55 @@
 package com.dellwyn.skyline.engine.certificate;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The curves, before and after one batch, of the rivals of one truck that changed in it. Mutable and reused. */
 public final class Events {
     private static final int CURVE_SIZE = 3;
 
+    /** The number of unchanged rivals, which begin the list after the batch, or -1 if that list was built again. */
+    int commonRivalCount;
+
     private float[] curves = new float[8 * CURVE_SIZE];
     private int size;
+    private int verdictsBefore;
+    private int verdictsAfter;
 
-    void clear() {
-        size = 0;
+    /** Returns whether the certificate was built again. Otherwise its bounds are the same. */
+    public boolean isRebuilt() {
+        return commonRivalCount < 0;
     }
 
-    /**
-     * Adds one side of an event: first the side before, then the side after. {@code listed} is null if the certificate
-     * does not list the rival on that side. Verdicts follow from the list, so such a rival counts as harmless
-     * everywhere.
-     */
-    void addSide(@Nullable Curve listed) {
-        if (listed == null) {
-            addCoefficients(0, 0, Float.NEGATIVE_INFINITY);
-        } else {
-            addCoefficients(listed.a, listed.b, listed.margin);
-        }
+    /** Returns how many rivals are the same before and after. They begin the list after, unless that was rebuilt. */
+    public int getCommonRivalCount() {
+        return commonRivalCount;
+    }
+
+    /** Returns the verdicts that these rivals alone gave before the batch, for the last {@link #matchAffected}. */
+    public int getVerdictsBefore() {
+        return verdictsBefore;
+    }
+
+    public int getVerdictsAfter() {
+        return verdictsAfter;
     }
 
     /** Returns the tiles of {@code block} but those in which each rival stays a witness or stays harmless. */
-    int matchAffected(TileBlock block) {
+    public int matchAffected(TileBlock block) {
         int unaffected = TileBlock.ALL;
+        verdictsBefore = TileBlock.ALL_CERTAIN;
+        verdictsAfter = TileBlock.ALL_CERTAIN;
         for (int offset = 0; offset < size; offset += 2 * CURVE_SIZE) {
-            int alike = decideSide(block, offset) & decideSide(block, offset + CURVE_SIZE);
-            unaffected &= alike | alike >>> TileBlock.WIDTH;
+            int before = decideSide(block, offset);
+            int after = decideSide(block, offset + CURVE_SIZE);
+            verdictsBefore = TileBlock.combineVerdicts(verdictsBefore, before);
+            verdictsAfter = TileBlock.combineVerdicts(verdictsAfter, after);
+            unaffected &= (before & after) | (before & after) >>> TileBlock.WIDTH;
         }
         return ~unaffected;
     }
 
     /** Returns the tiles of {@code block} for which a rival changed among witness, harmless and undecided. */
-    int matchReclassified(TileBlock block) {
+    public int matchReclassified(TileBlock block) {
         int changed = 0;
         for (int offset = 0; offset < size; offset += 2 * CURVE_SIZE) {
             changed |= decideSide(block, offset) ^ decideSide(block, offset + CURVE_SIZE);
@@ -46,18 +57,31 @@ public final class Events {
         return changed | changed >>> TileBlock.WIDTH;
     }
 
-    private int decideSide(TileBlock block, int offset) {
-        return curves[offset + 2] < 0
-                ? TileBlock.ALL << TileBlock.WIDTH
-                : block.decideCurve(curves[offset], curves[offset + 1], curves[offset + 2]);
+    void reset(int eventCount) {
+        size = 2 * CURVE_SIZE * eventCount;
+        if (curves.length < size) {
+            curves = new float[2 * size];
+        }
     }
 
-    private void addCoefficients(float a, float b, float margin) {
-        if (size == curves.length) {
-            curves = Arrays.copyOf(curves, 2 * size);
+    /**
+     * Sets one side of an event. {@code listed} is null if the certificate does not list the rival on that side.
+     * Verdicts follow from the list, so such a rival counts as harmless everywhere.
+     */
+    void setSide(int event, boolean isAfter, @Nullable Curve listed) {
+        int offset = (2 * event + (isAfter ? 1 : 0)) * CURVE_SIZE;
+        if (listed == null) {
+            curves[offset + 2] = -1;
+        } else {
+            curves[offset] = listed.a;
+            curves[offset + 1] = listed.b;
+            curves[offset + 2] = listed.margin;
         }
-        curves[size++] = a;
-        curves[size++] = b;
-        curves[size++] = margin;
+    }
+
+    private int decideSide(TileBlock block, int offset) {
+        return curves[offset + 2] < 0
+                ? TileBlock.ALL_CERTAIN
+                : block.decideCurve(curves[offset], curves[offset + 1], curves[offset + 2]);
     }
 }

@@ -1,14 +1,15 @@
 package com.dellwyn.skyline.engine.certificate;
 
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet.Listener;
-import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Box;
 import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
-import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Criteria;
-import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Objects;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +18,17 @@ import org.jspecify.annotations.Nullable;
  * {@link #flush}.
  */
 final class Recertifier {
-    /** The test for an event needs only the header, and the slots and bounds at the end of a certificate. */
-    private static final int TESTED_LINE_COUNT = 3;
+    private static final int RETAINED_FLOAT_COUNT = 1 << 15;
+
+    /** For the fleet: the closed trucks that this worker's events opened. */
+    final IntArrayList openedSlots = new IntArrayList();
+
+    final Prefetcher prefetcher = new Prefetcher();
 
     private final CertifiedFleet fleet;
+    private final TruckIndex index;
+    private final TruckTable trucks;
+    private final CertificateStore certificates;
     private final boolean listsAllRivals;
     private final CertificateBuilder builder;
     private final Certificate before = new Certificate();
@@ -29,177 +37,190 @@ final class Recertifier {
     private final Events events = new Events();
     private final Frontier frontier = new Frontier();
     private final IntArrayList hits = new IntArrayList();
+    private final IntArrayList rivalSlots = new IntArrayList();
 
-    /** Pairs of the affected slot, complemented if its certificate is closed, and the rival's slot. */
-    private final IntArrayList firedEvents = new IntArrayList();
+    // The writes that are held back.
+    private final EventQueue closedEvents = new EventQueue();
+    private final EventQueue openEvents = new EventQueue();
 
-    /** Pairs of a slot and the bits of its new influence. */
-    private final IntArrayList influences = new IntArrayList();
+    /** Pairs of a slot and its encoded influence. */
+    private final LongArrayList influences = new LongArrayList();
 
-    Recertifier(CertifiedFleet fleet, Scope scope) {
+    /** Pairs of a slot and the size of its certificate, whose block must be allocated, and the contents. */
+    private final IntArrayList resizedSlots = new IntArrayList();
+
+    private final FloatArrayList resizedData = new FloatArrayList();
+
+    Recertifier(CertifiedFleet fleet, Scope scope, TruckIndex index, CertificateStore certificates) {
         this.fleet = fleet;
+        this.index = index;
+        this.certificates = certificates;
+        trucks = index.getTrucks();
         listsAllRivals = scope instanceof Scope.Inside;
-        builder = new CertificateBuilder(scope);
+        builder = new CertificateBuilder(scope, index);
     }
 
-    void flush(TruckIndex index, EventQueue queue) {
+    void flush(EventQueue closedQueue, EventQueue openQueue) {
         for (int position = 0; position < influences.size(); position += 2) {
-            index.setInfluence(influences.getInt(position), Float.intBitsToFloat(influences.getInt(position + 1)));
+            index.setInfluence((int) influences.getLong(position), influences.getLong(position + 1));
         }
-        for (int position = 0; position < firedEvents.size(); position += 2) {
-            int slot = firedEvents.getInt(position);
-            queue.addEvent(slot < 0 ? ~slot : slot, slot < 0, firedEvents.getInt(position + 1));
+        for (int position = 0, offset = 0; position < resizedSlots.size(); position += 2) {
+            int size = resizedSlots.getInt(position + 1);
+            certificates.blocks.put(resizedSlots.getInt(position), resizedData.elements(), offset, size);
+            offset += size;
         }
+        closedEvents.moveTo(closedQueue);
+        openEvents.moveTo(openQueue);
         influences.clear();
-        firedEvents.clear();
+        resizedSlots.clear();
+        resizedData.clear();
+        resizedData.trim(RETAINED_FLOAT_COUNT);
     }
 
     /** Builds the certificate of a truck, or drops that of an absent one. */
     void replaceCertificate(int slot, Listener listener) {
-        Certificate previous = copyCertificate(slot);
-        byte[] truck = fleet.getTruck(slot);
-        if (truck == null) {
-            fleet.certificates[slot] = Certificate.ABSENT;
+        Certificate previous = certificates.contains(slot) ? before : null;
+        if (previous != null) {
+            certificates.load(slot, previous);
+        }
+        if (trucks.contains(slot)) {
+            builder.build(slot, previous, fleet.isChanged.get(slot), after);
+            storeNewCertificate(slot);
         } else {
-            builder.build(
-                    fleet.getIndex(),
-                    slot,
-                    truck,
-                    previous,
-                    fleet.isChanged.get(slot),
-                    fleet.certificates[slot],
-                    after);
-            storeNewCertificate(slot);
+            resizedSlots.add(slot);
+            resizedSlots.add(0);
         }
-        listener.onReplaced(slot, previous, truck == null ? null : after);
-    }
-
-    /** Stores a certificate that was built elsewhere. */
-    void installCertificate(int slot, float[] data, Listener listener) {
-        Certificate previous = copyCertificate(slot);
-        after.load(data);
-        storeNewCertificate(slot);
-        listener.onReplaced(slot, previous, after);
-    }
-
-    /** Replaces the certificate of a changed truck, and fires its events. */
-    void applyChange(int slot, boolean wasListed, Listener listener) {
-        replaceCertificate(slot, listener);
-        byte[] truck = fleet.getTruck(slot);
-        boolean mayEnter = listsAllRivals && truck != null && !after.isClosed();
-        fireEvents(slot, wasListed ? fleet.getPreviousTruck(slot) : null, mayEnter ? truck : null);
+        listener.onReplaced(slot, previous, trucks.contains(slot) ? after : null);
     }
 
     /**
-     * Applies the queued events of an unchanged truck. Returns whether it opened, so that others may need to list it.
+     * Fires at the unchanged trucks that may list {@code previous}, and at those that may need the truck that is now in
+     * {@code rivalSlot}.
      */
-    boolean applyEvents(int slot, EventQueue queue, Listener listener) {
-        before.loadCopy(fleet.certificates[slot]);
-        after.load(fleet.certificates[slot]);
-        events.clear();
-        int lostSectors = 0;
-        for (int link = queue.takeFirstLink(slot); link != 0; link = queue.getNextLink(link)) {
-            lostSectors |= removeRival(queue.getRivalSlot(link));
-            lostSectors &= ~addRival(queue.getRivalSlot(link));
-        }
-        boolean isRebuilt = !after.isGuarded(lostSectors) || after.isOvergrown();
-        if (isRebuilt) {
-            byte[] truck = Objects.requireNonNull(fleet.getTruck(slot));
-            builder.build(fleet.getIndex(), slot, truck, before, false, fleet.certificates[slot], after);
-            storeNewCertificate(slot);
-        } else if (after.getData() != fleet.certificates[slot] || after.getInfluence() > before.getInfluence()) {
-            storeCertificate(slot);
-        }
-        assert after.hasAllWitnesses() : "an event left a sector of slot " + slot + " unguarded";
-        listener.onRivalsChanged(slot, before, after, events, isRebuilt);
-        return listsAllRivals && before.isClosed() && !after.isClosed();
-    }
-
-    /**
-     * Fires at the unchanged trucks that list {@code previous}, and those that need {@code rival}. Null skips either.
-     */
-    void fireEvents(int rivalSlot, byte @Nullable [] previous, byte @Nullable [] rival) {
-        byte[] first = previous != null ? previous : rival;
-        if (first == null) {
+    void fireEvents(int rivalSlot, CertifiedFleet.@Nullable Previous previous) {
+        boolean mayLeave = previous != null;
+        boolean mayEnter = listsAllRivals && trucks.contains(rivalSlot) && !fleet.isClosed[rivalSlot];
+        if (!mayLeave && !mayEnter) {
             return;
         }
-        byte[] last = rival != null ? rival : first;
-        Ball firstBall = Candidate.getBall(first);
-        Ball lastBall = Candidate.getBall(last);
-        float radius = Math.max(lastBall.radius(), firstBall.radius() + lastBall.computeChord(firstBall));
-        long criteria = Criteria.selectBest(TruckRecord.getCriteria(first), TruckRecord.getCriteria(last));
+        long criteria = previous != null ? previous.criteria() : trucks.getCriteria(rivalSlot);
+        Box box = index.getPlane().enclose(previous != null ? previous.ball() : trucks.getBall(rivalSlot));
+        if (mayEnter) {
+            criteria = Criteria.selectBest(criteria, trucks.getCriteria(rivalSlot));
+            box = box.unite(index.getPlane().enclose(trucks.getBall(rivalSlot)));
+        }
         hits.clear();
-        fleet.getIndex().collectInfluenced(frontier, criteria, lastBall.withRadius(radius + Ball.MARGIN), hits);
+        index.collectInfluenced(frontier, criteria, box, hits);
         for (int position = 0; position < hits.size(); position++) {
-            fleet.prefetchCertificateEnds(hits, position, TESTED_LINE_COUNT);
             int slot = hits.getInt(position);
-            if (!fleet.isChanged.get(slot) && isAffected(slot, rivalSlot, previous != null, rival != null, lastBall)) {
-                firedEvents.add(after.isClosed() ? ~slot : slot);
-                firedEvents.add(rivalSlot);
+            if (fleet.isChanged.get(slot)) {
+                continue;
+            }
+            if (!fleet.isClosed[slot]) {
+                openEvents.addEvent(slot, rivalSlot, mayLeave, mayEnter);
+            } else if (mayLeave) {
+                closedEvents.addEvent(slot, rivalSlot, true, false);
             }
         }
     }
 
-    private boolean isAffected(int slot, int rivalSlot, boolean mayLeave, boolean mayEnter, Ball rivalBall) {
-        after.load(fleet.certificates[slot]);
-        if (after.findRival(rivalSlot) >= 0) {
-            return mayLeave;
+    /**
+     * Applies the events of the unchanged truck at {@code position} of {@code queue}. Returns whether it opened, so that
+     * others may need to list it.
+     */
+    boolean applyEvents(EventQueue queue, int position, Listener listener) {
+        int slot = queue.slots.getInt(position);
+        certificates.load(slot, after);
+        rivalSlots.clear();
+        for (int event = queue.getFirstIndex(position); event < queue.getFirstIndex(position + 1); event++) {
+            if (isAffectedBy(queue.getEvent(event))) {
+                rivalSlots.add(EventQueue.getRivalSlot(queue.getEvent(event)));
+            }
         }
-        if (!mayEnter || after.isClosed()) {
+        if (rivalSlots.isEmpty()) {
             return false;
         }
-        after.fitCurve(curve, rivalBall);
+        certificates.load(slot, before);
+        events.reset(rivalSlots.size());
+        int lostSectors = 0;
+        for (int event = 0; event < rivalSlots.size(); event++) {
+            lostSectors |= removeRival(event);
+        }
+        events.commonRivalCount = after.getRivalCount();
+        for (int event = 0; event < rivalSlots.size(); event++) {
+            lostSectors &= ~addRival(event);
+        }
+        if (!after.isGuarded(lostSectors) || after.isOvergrown()) {
+            events.commonRivalCount = -1;
+            builder.build(slot, before, false, after);
+            storeNewCertificate(slot);
+        } else {
+            storeCertificate(slot, !after.hasSameInfluence(before));
+        }
+        assert after.hasAllWitnesses() : "an event left a sector of slot " + slot + " unguarded";
+        listener.onRivalsChanged(slot, before, after, events);
+        return listsAllRivals && before.isClosed() && !after.isClosed();
+    }
+
+    private boolean isAffectedBy(long event) {
+        int rivalSlot = EventQueue.getRivalSlot(event);
+        if (after.findRival(rivalSlot) >= 0) {
+            return EventQueue.mayLeave(event);
+        }
+        if (!EventQueue.mayEnter(event) || !Criteria.isNoWorse(trucks.getCriteria(rivalSlot), after.getCriteria())) {
+            return false;
+        }
+        after.fitCurve(curve, trucks.getBall(rivalSlot));
         return after.needsRival(curve);
     }
 
     /** Records the first side of an event, and returns the sectors that the rival guarded. */
-    private int removeRival(int rivalSlot) {
-        int listIndex = after.findRival(rivalSlot);
+    private int removeRival(int event) {
+        int listIndex = after.findRival(rivalSlots.getInt(event));
         if (listIndex < 0) {
-            events.addSide(null);
+            events.setSide(event, false, null);
             return 0;
         }
         after.removeRival(listIndex, curve);
-        events.addSide(curve);
+        events.setSide(event, false, curve);
         return after.matchGuarded(curve);
     }
 
     /** Records the second side of an event, and returns the sectors that the rival guards now. */
-    private int addRival(int rivalSlot) {
-        byte[] rival = fleet.getTruck(rivalSlot);
-        if (rival != null && Criteria.isNoWorse(TruckRecord.getCriteria(rival), after.getCriteria())) {
-            after.fitCurve(curve, Candidate.getBall(rival));
+    private int addRival(int event) {
+        int rivalSlot = rivalSlots.getInt(event);
+        if (trucks.contains(rivalSlot) && Criteria.isNoWorse(trucks.getCriteria(rivalSlot), after.getCriteria())) {
+            after.fitCurve(curve, trucks.getBall(rivalSlot));
             int guarded = after.matchGuarded(curve);
             if (guarded != 0 || (listsAllRivals && after.needsRival(curve))) {
-                fleet.markListed(rivalSlot);
-                after.addRival(rivalSlot, curve.a, curve.b, curve.margin, curve.chord);
-                events.addSide(curve);
+                fleet.isListed[rivalSlot] = true;
+                after.addRival(rivalSlot, curve.a, curve.b, curve.margin, index.getPlane(), trucks.getBall(rivalSlot));
+                events.setSide(event, true, curve);
                 return guarded;
             }
         }
-        events.addSide(null);
+        events.setSide(event, true, null);
         return 0;
-    }
-
-    private @Nullable Certificate copyCertificate(int slot) {
-        if (fleet.certificates[slot] == Certificate.ABSENT) {
-            return null;
-        }
-        before.loadCopy(fleet.certificates[slot]);
-        return before;
     }
 
     private void storeNewCertificate(int slot) {
         assert after.hasAllWitnesses() : "a new certificate of slot " + slot + " has an unguarded sector";
-        after.forEachRival(fleet::markListed);
-        storeCertificate(slot);
+        for (int listIndex = 0; listIndex < after.getRivalCount(); listIndex++) {
+            fleet.isListed[after.getRivalSlot(listIndex)] = true;
+        }
+        fleet.isClosed[slot] = after.isClosed();
+        storeCertificate(slot, true);
     }
 
-    private void storeCertificate(int slot) {
-        if (fleet.certificates[slot] != after.getData()) {
-            fleet.certificates[slot] = after.getData();
+    private void storeCertificate(int slot, boolean hasNewInfluence) {
+        if (!certificates.blocks.tryOverwrite(slot, after.getData(), 0, after.getSize())) {
+            resizedSlots.add(slot);
+            resizedSlots.add(after.getSize());
+            resizedData.addElements(resizedData.size(), after.getData(), 0, after.getSize());
         }
-        influences.add(slot);
-        influences.add(Float.floatToRawIntBits(after.getInfluence()));
+        if (hasNewInfluence) {
+            influences.add(slot);
+            influences.add(index.encodeInfluence(slot, after.getInfluence()));
+        }
     }
 }

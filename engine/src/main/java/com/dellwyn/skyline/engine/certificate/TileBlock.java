@@ -9,12 +9,16 @@ import jdk.incubator.vector.VectorOperators;
 /**
  * A block of 16 round tiles in the frame of one truck, which tests one {@link Curve} against all of them at once. In
  * the source array, a block is 16 values each of the centres' x, y and z and of the radii, which are chords. Sets of
- * tiles are bit masks. Mutable and reused.
+ * tiles are bit masks. The <em>verdicts</em> of a block are the tiles in which the truck is pruned, and shifted by WIDTH
+ * those in which it is otherwise certain. Mutable and reused.
  */
 public final class TileBlock {
     public static final int WIDTH = Sectors.COUNT;
     public static final int FLOAT_COUNT = 4 * WIDTH;
     static final int ALL = (1 << WIDTH) - 1;
+
+    /** The verdicts of a truck without rivals. */
+    static final int ALL_CERTAIN = ALL << WIDTH;
 
     private static final int X = 0;
     private static final int Y = WIDTH;
@@ -23,6 +27,18 @@ public final class TileBlock {
     private static final int SINE = 4 * WIDTH;
 
     private final float[] local = new float[5 * WIDTH];
+
+    /** Returns the verdicts of two sets of rivals together. */
+    public static int combineVerdicts(int first, int second) {
+        return (first & second) | ((first | second) & ALL);
+    }
+
+    public static Verdict getVerdict(int verdicts, int lane) {
+        if ((verdicts & 1 << lane) != 0) {
+            return Verdict.PRUNED;
+        }
+        return (verdicts & 1 << (WIDTH + lane)) != 0 ? Verdict.CERTAIN : Verdict.UNDECIDED;
+    }
 
     /** Writes tile {@code block * WIDTH + lane} of {@code blocks}, enlarged to cover the rounding to floats. */
     public static void writeTile(float[] blocks, int tile, Direction centre, double radius) {
@@ -60,7 +76,7 @@ public final class TileBlock {
         return (int) mask;
     }
 
-    /** Returns the tiles in which the rival is a witness, and shifted by WIDTH those in which it is harmless. */
+    /** Returns the verdicts that one rival gives. */
     int decideCurve(float a, float b, float margin) {
         float slope = (float) Math.sqrt(a * a + b * b + 1);
         long mask = 0;

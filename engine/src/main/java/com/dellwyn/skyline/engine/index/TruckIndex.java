@@ -1,119 +1,79 @@
 package com.dellwyn.skyline.engine.index;
 
-import static com.dellwyn.skyline.engine.index.Level.CLOUD;
-import static com.dellwyn.skyline.engine.index.Level.INFLUENCE;
-import static com.dellwyn.skyline.engine.index.Level.WIDTH;
-import static com.dellwyn.skyline.engine.index.Level.X;
-import static com.dellwyn.skyline.engine.index.Level.Y;
-import static com.dellwyn.skyline.engine.index.Level.Z;
-
 import com.dellwyn.skyline.engine.geometry.Ball;
-import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.geometry.Box;
+import com.dellwyn.skyline.engine.geometry.Plane;
 import com.dellwyn.skyline.engine.model.Criteria;
-import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 
 /**
- * A 32-ary tree over the static criteria and the position of trucks, which are named by slot. It has a fixed capacity,
- * and its owner replaces it when it is degraded. Each truck has two radii: that of its cloud, and its influence, within
- * which other trucks can matter to it. Searches with different frontiers may run concurrently while nothing changes.
+ * Finds trucks, which are named by slot, by their static criteria and by either of two boxes: that of the cloud, and the
+ * influence, within which other trucks can matter to it. A search may also return trucks just outside its box. Searches
+ * with different frontiers may run concurrently while nothing changes.
  */
 public final class TruckIndex {
-    private static final int TRUCKS_PER_LEAF = 24;
-    private static final float ROUNDING_FACTOR = 1.00001f;
+    /** Slots are stored as floats, and beside one byte in an int. */
+    public static final int MAX_SLOT_COUNT = 1 << 24;
+
+    /** Rows are read in groups of this size, so that their cache misses overlap. */
+    private static final int VISIT_GROUP_SIZE = 48;
 
     /** Receives the trucks that a search finds. */
     public interface Visitor {
         /** Returns whether the search should go on. */
-        boolean visitDominator(int slot, long criteria, float x, float y, float z, float radius);
+        boolean visitDominator(int slot);
     }
 
-    private final Level[] levels;
-    private final Level leaves;
-    private final Router router;
-    private final int capacity;
+    private final TruckTable trucks = new TruckTable();
+    private final IntArrayList unindexedSlots = new IntArrayList();
+    private final BitSet isUnindexed = new BitSet();
+    private Layout layout = new Layout(trucks, null);
 
-    /** By slot, one more than its item in the leaves, or 0. */
-    private int[] items;
-
-    private int truckCount;
-    private int misplacedCount;
-    private int changeCountSinceRefit;
-
-    /** Indexes the non-null {@code trucks}, with the influence that they have in {@code predecessor}. */
-    public TruckIndex(byte[] @Nullable [] trucks, int truckCount, @Nullable TruckIndex predecessor) {
-        int leafCount = truckCount / TRUCKS_PER_LEAF + 1;
-        List<Level> newLevels = new ArrayList<>(List.of(new Level(leafCount, true)));
-        for (int blockCount = leafCount; blockCount > 1; ) {
-            blockCount = Math.ceilDiv(blockCount, WIDTH);
-            newLevels.add(new Level(blockCount, false));
-        }
-        levels = newLevels.toArray(Level[]::new);
-        leaves = levels[0];
-        capacity = leafCount * WIDTH;
-        items = new int[trucks.length];
-        router = new Router(leafCount);
-        router.build(trucks, truckCount, (slot, leaf) -> items[slot] = occupyItem(slot, leaf) + 1);
-        for (int slot = 0; slot < trucks.length; slot++) {
-            byte[] truck = trucks[slot];
-            if (truck != null) {
-                int item = items[slot] - 1;
-                writeTruck(item, TruckRecord.getCriteria(truck), Candidate.getBall(truck));
-                if (predecessor != null && predecessor.containsSlot(slot)) {
-                    int previousItem = predecessor.items[slot] - 1;
-                    leaves.set(item, INFLUENCE, predecessor.leaves.get(previousItem, INFLUENCE));
-                }
-            }
-        }
-        refitSummaries();
+    public TruckTable getTrucks() {
+        return trucks;
     }
 
-    /** Returns whether {@code changeCount} calls of {@link #put} would leave this index too full or too loose. */
-    public boolean isDegradedBy(int changeCount, int newTruckCount) {
-        return 4 * changeCount > truckCount + 2 * WIDTH
-                || Math.max(truckCount, newTruckCount) + changeCount / 2 > capacity * 15L / 16
-                || truckCount + changeCount > capacity
-                || 16 * misplacedCount > truckCount + WIDTH
-                || 4 * newTruckCount + WIDTH < capacity;
+    /** Returns the plane of all boxes. When {@link #refresh} changes it, every influence must be set again. */
+    public Plane getPlane() {
+        return layout.encoder.plane;
     }
 
-    /** Inserts, replaces or, if {@code truck} is null, removes a truck. Its influence restarts at 0. */
-    public void put(int slot, byte @Nullable [] truck) {
-        int previousLeaf = -1;
-        if (containsSlot(slot)) {
-            int item = items[slot] - 1;
-            previousLeaf = item / WIDTH;
-            leaves.occupied[previousLeaf] &= ~(1 << item);
-            items[slot] = 0;
-            truckCount--;
+    /** Inserts or replaces a truck. Its influence is undefined until it is set. */
+    public void put(int slot, long criteria, Ball ball) {
+        if (slot >= MAX_SLOT_COUNT) {
+            throw new IllegalArgumentException("slot is " + slot + ", but must be below " + MAX_SLOT_COUNT);
         }
-        if (truck != null) {
-            long criteria = TruckRecord.getCriteria(truck);
-            Ball ball = Candidate.getBall(truck);
-            int idealLeaf = router.findLeaf(slot, criteria, ball);
-            int leaf = findFreeLeaf(idealLeaf);
-            misplacedCount += (leaf ^ idealLeaf) > 1 && leaf != previousLeaf ? 1 : 0;
-            int item = occupyItem(slot, leaf);
-            items = slot < items.length ? items : Arrays.copyOf(items, slot + slot / 2 + 1);
-            items[slot] = item + 1;
-            writeTruck(item, criteria, ball);
-            widenAncestors(item);
+        trucks.put(slot, criteria, ball);
+        markUnindexed(slot);
+    }
+
+    public void remove(int slot) {
+        trucks.remove(slot);
+        markUnindexed(slot);
+    }
+
+    /** Must follow changes of trucks before any of the methods below. */
+    public void refresh() {
+        if (unindexedSlots.isEmpty()) {
+            return;
         }
-        if (++changeCountSinceRefit > truckCount / 16 + WIDTH) {
-            refitSummaries();
+        if (layout.isDegradedBy(unindexedSlots.size())) {
+            layout = new Layout(trucks, layout);
+        } else {
+            sortByLocality(unindexedSlots);
+            unindexedSlots.forEach(layout::updateSlot);
         }
+        unindexedSlots.clear();
+        isUnindexed.clear();
     }
 
     /** Sorts {@code slots} so that neighbours have similar searches, which then find their blocks in the cache. */
     public void sortByLocality(IntArrayList slots) {
         long[] keys = new long[slots.size()];
         for (int position = 0; position < keys.length; position++) {
-            int slot = slots.getInt(position);
-            keys[position] = (long) (slot < items.length ? items[slot] : 0) << 32 | slot;
+            keys[position] = (long) layout.getItem(slots.getInt(position)) << 32 | slots.getInt(position);
         }
         Arrays.sort(keys);
         for (int position = 0; position < keys.length; position++) {
@@ -121,192 +81,91 @@ public final class TruckIndex {
         }
     }
 
-    /** Adds all slots, in an order in which neighbours have similar searches. */
-    public void collectAll(IntArrayList result) {
-        for (int item = 0; item < capacity; item++) {
-            if ((leaves.occupied[item / WIDTH] & 1 << item) != 0) {
-                result.add(getSlot(item));
-            }
-        }
+    /** Returns the form of a present truck's influence that {@link #setInfluence} takes. Calls may be concurrent. */
+    public long encodeInfluence(int slot, Box influence) {
+        return KeyEncoder.reverseCosts(layout.encoder.encodeKey(trucks.getCriteria(slot), influence));
     }
 
-    public void setInfluence(int slot, float influence) {
-        int item = items[slot] - 1;
-        boolean grows = influence > leaves.get(item, INFLUENCE);
-        leaves.set(item, INFLUENCE, influence);
-        if (grows) {
-            widenAncestors(item);
-        }
+    public void setInfluence(int slot, long encodedInfluence) {
+        layout.influences.setKey(layout.getItem(slot), encodedInfluence);
     }
 
     /**
-     * Visits the trucks no worse than {@code criteria} whose clouds meet {@code ball}, but not those that a search with
-     * the smaller {@code skippedRadius} visits. A negative {@code skippedRadius} skips none.
+     * Finds the trucks no worse than {@code criteria} whose clouds meet {@code box}, and returns an estimate of their
+     * number. With {@code skipsVisited}, omits those of the last visited search, which must have had the same criteria
+     * and a box inside this one.
      */
-    public void searchDominators(Frontier frontier, long criteria, Ball ball, float skippedRadius, Visitor visitor) {
-        descend(frontier, criteria, true, CLOUD, ball);
-        if (skippedRadius >= 0) {
-            frontier.keepOverlappingTrucks(leaves, CLOUD, ball.withRadius(skippedRadius), true);
+    public int searchDominators(Frontier frontier, long criteria, Box box, boolean skipsVisited) {
+        frontier.bound = KeyEncoder.convertToBound(layout.encoder.encodeKey(criteria, box));
+        if (skipsVisited && frontier.bound == frontier.visitedBound) {
+            frontier.size = 0;
+        } else {
+            layout.clouds.search(frontier, frontier.bound, skipsVisited ? frontier.visitedBound : -1);
         }
-        visitFrontier(frontier, visitor);
+        return frontier.size;
     }
 
-    /** Visits those of {@code slots} that hold a truck no worse than {@code criteria}. */
-    public void visitDominatorsAmong(Frontier frontier, IntArrayList slots, long criteria, Visitor visitor) {
-        frontier.size = 0;
-        for (int position = 0; position < Math.min(slots.size(), WIDTH); position++) {
-            int item = items[slots.getInt(position)] - 1;
-            if (item >= 0 && Criteria.isNoWorse(leaves.best[item], criteria)) {
-                frontier.blocks[frontier.size++] = item;
+    /** Visits, once, the result of {@link #searchDominators} for {@code criteria}. */
+    public void visitDominators(Frontier frontier, long criteria, Visitor visitor) {
+        frontier.visitedBound = frontier.bound;
+        int[] items = frontier.items;
+        for (int first = 0; first < frontier.size; first += VISIT_GROUP_SIZE) {
+            int end = Math.min(frontier.size, first + VISIT_GROUP_SIZE);
+            for (int position = first; position < end; position++) {
+                items[position] = layout.slotsByItem[items[position]];
             }
-        }
-        visitFrontier(frontier, visitor);
-    }
-
-    private void visitFrontier(Frontier frontier, Visitor visitor) {
-        for (int position = 0; position < frontier.size; position++) {
-            int item = frontier.blocks[position];
-            if (!visitor.visitDominator(
-                    getSlot(item),
-                    leaves.best[item],
-                    leaves.get(item, X),
-                    leaves.get(item, Y),
-                    leaves.get(item, Z),
-                    leaves.get(item, CLOUD))) {
+            if (!visitSlots(frontier, first, end, criteria, visitor)) {
                 return;
             }
         }
     }
 
-    /** Adds the slots of the trucks no better than {@code criteria} whose influence meets {@code ball}. */
-    public void collectInfluenced(Frontier frontier, long criteria, Ball ball, IntArrayList result) {
-        descend(frontier, criteria, false, INFLUENCE, ball);
+    /** Visits those of {@code slots} that hold a truck no worse than {@code criteria}. */
+    public void visitDominatorsAmong(Frontier frontier, IntArrayList slots, long criteria, Visitor visitor) {
+        frontier.reserve(slots.size() + 1);
+        int presentCount = 0;
+        for (int position = 0; position < slots.size(); position++) {
+            frontier.items[presentCount] = slots.getInt(position);
+            presentCount += trucks.contains(slots.getInt(position)) ? 1 : 0;
+        }
+        visitSlots(frontier, 0, presentCount, criteria, visitor);
+    }
+
+    /** Adds the slots of the trucks no better than {@code criteria} whose influence meets {@code box}, and a few more. */
+    public void collectInfluenced(Frontier frontier, long criteria, Box box, IntArrayList result) {
+        long key = KeyEncoder.reverseCosts(layout.encoder.encodeKey(criteria, box));
+        layout.influences.search(frontier, KeyEncoder.convertToBound(key), -1);
         for (int position = 0; position < frontier.size; position++) {
-            result.add(getSlot(frontier.blocks[position]));
+            frontier.items[position] = layout.slotsByItem[frontier.items[position]];
         }
+        result.addElements(result.size(), frontier.items, 0, frontier.size);
     }
 
-    /** Leaves in the frontier the trucks on one side of {@code criteria} whose ball in the field meets {@code ball}. */
-    private void descend(Frontier frontier, long criteria, boolean findsDominators, int radiusField, Ball ball) {
-        frontier.reset();
-        for (int depth = levels.length - 1; depth >= 0; depth--) {
-            if (findsDominators) {
-                frontier.keepNoWorse(levels[depth], criteria);
-            } else {
-                frontier.keepNoBetter(levels[depth], criteria);
-            }
-            if (depth > 0) {
-                frontier.keepOverlappingSummaries(levels[depth], radiusField, ball);
-            }
-            frontier.descend();
+    private boolean visitSlots(Frontier frontier, int first, int end, long criteria, Visitor visitor) {
+        int[] slots = frontier.items;
+        int keptEnd = first;
+        long sum = 0;
+        for (int position = first; position < end; position++) {
+            sum += trucks.getCriteria(slots[position]) + trucks.getRowEnd(slots[position]);
         }
-        frontier.keepOverlappingTrucks(leaves, radiusField, ball, false);
-    }
-
-    private int getSlot(int item) {
-        return (int) leaves.get(item, Level.SLOT);
-    }
-
-    private boolean containsSlot(int slot) {
-        return slot < items.length && items[slot] != 0;
-    }
-
-    /** Returns the leaf with a free lane that shares the smallest subtree with {@code idealLeaf}. */
-    private int findFreeLeaf(int idealLeaf) {
-        for (int distance = 0; ; distance++) {
-            int leaf = idealLeaf ^ distance;
-            if (leaf < leaves.occupied.length && leaves.occupied[leaf] != -1) {
-                return leaf;
+        frontier.prefetchedSum = sum;
+        for (int position = first; position < end; position++) {
+            int slot = slots[position];
+            slots[keptEnd] = slot;
+            keptEnd += Criteria.isNoWorse(trucks.getCriteria(slot), criteria) ? 1 : 0;
+        }
+        for (int position = first; position < keptEnd; position++) {
+            if (!visitor.visitDominator(slots[position])) {
+                return false;
             }
         }
+        return true;
     }
 
-    private int occupyItem(int slot, int leaf) {
-        int item = leaf * WIDTH + Integer.numberOfTrailingZeros(~leaves.occupied[leaf]);
-        leaves.occupied[leaf] |= 1 << item;
-        leaves.set(item, Level.SLOT, (float) slot);
-        truckCount++;
-        return item;
-    }
-
-    private void writeTruck(int item, long criteria, Ball ball) {
-        resetItem(leaves, item, criteria, ball.x(), ball.y(), ball.z());
-        leaves.set(item, CLOUD, ball.radius());
-    }
-
-    private static void resetItem(Level level, int item, long criteria, float x, float y, float z) {
-        level.best[item] = criteria;
-        level.worst[item] = criteria;
-        level.set(item, X, x);
-        level.set(item, Y, y);
-        level.set(item, Z, z);
-        level.set(item, CLOUD, 0);
-        level.set(item, INFLUENCE, 0);
-    }
-
-    private void widenAncestors(int leafItem) {
-        for (int depth = 1, child = leafItem; depth < levels.length; depth++, child /= WIDTH) {
-            widenParent(levels[depth - 1], child, levels[depth]);
+    private void markUnindexed(int slot) {
+        if (!isUnindexed.get(slot)) {
+            isUnindexed.set(slot);
+            unindexedSlots.add(slot);
         }
-    }
-
-    private static void widenParent(Level children, int child, Level parents) {
-        int parent = child / WIDTH;
-        float x = children.get(child, X);
-        float y = children.get(child, Y);
-        float z = children.get(child, Z);
-        if ((parents.occupied[parent / WIDTH] & 1 << parent) == 0) {
-            parents.occupied[parent / WIDTH] |= 1 << parent;
-            resetItem(parents, parent, children.best[child], x, y, z);
-        }
-        parents.best[parent] = Criteria.selectBest(parents.best[parent], children.best[child]);
-        parents.worst[parent] = Criteria.selectWorst(parents.worst[parent], children.worst[child]);
-        float chord = parents.computeChord(parent, x, y, z);
-        for (int field = CLOUD; field <= INFLUENCE; field++) {
-            float radius = (chord + children.get(child, field)) * ROUNDING_FACTOR;
-            if (radius > parents.get(parent, field)) {
-                parents.set(parent, field, radius);
-            }
-        }
-    }
-
-    /** Shrinks the summaries, which changes only widen. */
-    private void refitSummaries() {
-        changeCountSinceRefit = 0;
-        for (int depth = 1; depth < levels.length; depth++) {
-            Level children = levels[depth - 1];
-            Arrays.fill(levels[depth].occupied, 0);
-            for (int block = 0; block < children.occupied.length; block++) {
-                if (children.occupied[block] != 0) {
-                    refitSummary(children, block, levels[depth]);
-                }
-            }
-        }
-    }
-
-    private static void refitSummary(Level children, int block, Level parents) {
-        int mask = children.occupied[block];
-        parents.occupied[block / WIDTH] |= 1 << block;
-        resetItem(
-                parents,
-                block,
-                children.best[block * WIDTH + Integer.numberOfTrailingZeros(mask)],
-                findMidrange(children, block, X),
-                findMidrange(children, block, Y),
-                findMidrange(children, block, Z));
-        for (; mask != 0; mask &= mask - 1) {
-            widenParent(children, block * WIDTH + Integer.numberOfTrailingZeros(mask), parents);
-        }
-    }
-
-    private static float findMidrange(Level level, int block, int field) {
-        float minimum = 1;
-        float maximum = -1;
-        for (int mask = level.occupied[block]; mask != 0; mask &= mask - 1) {
-            float value = level.get(block * WIDTH + Integer.numberOfTrailingZeros(mask), field);
-            minimum = Math.min(minimum, value);
-            maximum = Math.max(maximum, value);
-        }
-        return (minimum + maximum) / 2;
     }
 }

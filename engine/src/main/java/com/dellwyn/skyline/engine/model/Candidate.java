@@ -6,11 +6,15 @@ import java.util.Arrays;
 
 /**
  * A truck as the engine holds and ships it: its {@link TruckRecord}, then the {@link Point} of each fix, then a
- * {@link Ball} around them, in one immutable byte array. The partition pays for the trigonometry once.
+ * {@link Ball} around them, in one byte array. The partition pays for the trigonometry once. The accessors ignore bytes
+ * after the ball.
  */
 public final class Candidate {
     private static final int POINT_BYTES = 3 * Integer.BYTES;
     private static final int BALL_BYTES = 4 * Float.BYTES;
+
+    public static final int MAX_BYTE_COUNT =
+            TruckRecord.MAX_BYTE_COUNT + TruckRecord.MAX_FIX_COUNT * POINT_BYTES + BALL_BYTES;
 
     private Candidate() {}
 
@@ -33,7 +37,7 @@ public final class Candidate {
     }
 
     public static Ball getBall(byte[] truck) {
-        int offset = truck.length - BALL_BYTES;
+        int offset = TruckRecord.getByteCount(truck) + TruckRecord.getFixCount(truck) * POINT_BYTES;
         return new Ball(
                 (float) Bytes.FLOAT.get(truck, offset),
                 (float) Bytes.FLOAT.get(truck, offset + 4),

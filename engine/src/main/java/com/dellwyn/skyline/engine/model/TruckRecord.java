@@ -20,6 +20,8 @@ public final class TruckRecord {
     private static final int EQUIPMENT_LENGTH_OFFSET = 17;
     private static final int FIX_BYTES = 16;
 
+    static final int MAX_BYTE_COUNT = ID_OFFSET + 2 * Byte.MAX_VALUE + MAX_FIX_COUNT * FIX_BYTES;
+
     private TruckRecord() {}
 
     /** Allocates a record. The caller must then call {@link #setFix} for each of the {@code fixCount} fixes. */
@@ -67,6 +69,11 @@ public final class TruckRecord {
 
     public static int getIdLength(byte[] record) {
         return record[ID_LENGTH_OFFSET];
+    }
+
+    /** Returns the number of bytes up to the end of the id, in the record at {@code offset}. */
+    public static int getIdEnd(byte[] bytes, int offset) {
+        return ID_OFFSET + bytes[offset + ID_LENGTH_OFFSET];
     }
 
     public static String getId(byte[] record) {

@@ -2,9 +2,7 @@ package com.dellwyn.skyline.engine.stream;
 
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
-import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
-import com.dellwyn.skyline.engine.model.TruckRecord;
 
 /**
  * A strong point that a coordinator feeds back: static criteria, and a chord from each corner of the zone. It hides a
@@ -13,10 +11,9 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
  * a margin form a convex area on the sphere.
  */
 public record Filter(long criteria, float chord0, float chord1, float chord2, float chord3) {
-    /** Returns the weakest filter that hides {@code truck}. */
-    public static Filter createWeakest(Area area, byte[] truck) {
-        Ball ball = Candidate.getBall(truck);
-        return measureCorners(area, TruckRecord.getCriteria(truck), ball, -ball.radius() - Ball.MARGIN);
+    /** Returns the weakest filter that hides a truck with {@code criteria} and the cloud {@code ball}. */
+    public static Filter createWeakest(Area area, long criteria, Ball ball) {
+        return measureCorners(area, criteria, ball, -ball.radius() - Ball.MARGIN);
     }
 
     /** Returns the strongest filter that a truck with {@code criteria} and the cloud {@code ball} supports. */
@@ -24,24 +21,12 @@ public record Filter(long criteria, float chord0, float chord1, float chord2, fl
         return measureCorners(area, criteria, ball, ball.radius());
     }
 
-    public boolean hides(Area area, byte[] truck) {
-        return isNoWeakerThan(createWeakest(area, truck));
+    public boolean hides(Area area, long truckCriteria, Ball ball) {
+        return isNoWeakerThan(createWeakest(area, truckCriteria, ball));
     }
 
-    public boolean isSupportedBy(Area area, byte[] truck) {
-        Ball ball = Candidate.getBall(truck);
-        return Criteria.isNoWorse(TruckRecord.getCriteria(truck), criteria)
-                && isWithinChords(area, ball.x(), ball.y(), ball.z(), ball.radius());
-    }
-
-    /** Returns whether a cloud is near enough to every corner to support this filter. */
-    public boolean isWithinChords(Area area, float x, float y, float z, float radius) {
-        for (int corner = 0; corner < Area.CORNER_COUNT; corner++) {
-            if ((float) area.getCorner(corner).computeChord(x, y, z) + radius > getChord(corner)) {
-                return false;
-            }
-        }
-        return true;
+    public boolean isSupportedBy(Area area, long truckCriteria, Ball ball) {
+        return createStrongest(area, truckCriteria, ball).isNoWeakerThan(this);
     }
 
     private boolean isNoWeakerThan(Filter other) {

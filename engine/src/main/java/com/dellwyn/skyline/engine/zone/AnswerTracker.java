@@ -4,10 +4,10 @@ import static com.dellwyn.skyline.engine.certificate.TileBlock.FLOAT_COUNT;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.WIDTH;
 
 import com.dellwyn.skyline.engine.certificate.Certificate;
-import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Events;
+import com.dellwyn.skyline.engine.certificate.TileBlock;
+import com.dellwyn.skyline.engine.certificate.TileDescent;
 import com.dellwyn.skyline.engine.certificate.Verdict;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,78 +15,107 @@ import org.jspecify.annotations.Nullable;
  * where the two certificates of a truck may disagree, which is along the curves that moved.
  */
 final class AnswerTracker {
-    /** The result of {@link Certificate#classifyTiles} for a truck that is absent. */
-    private static final int ALL_PRUNED = (1 << WIDTH) - 1;
-
-    private final CertifiedFleet fleet;
+    private final ZoneTrucks trucks;
     private final Evaluator evaluator;
     private final QuerySet queries;
     private final ChangeLog changes;
+    private final TileDescent descentBefore = new TileDescent();
+    private final TileDescent descentAfter = new TileDescent();
 
     // The comparison in progress.
     private int slot;
     private @Nullable Certificate before;
     private @Nullable Certificate after;
-    private @Nullable Events events;
     private boolean isTruckChanged;
 
-    AnswerTracker(CertifiedFleet fleet, QuerySet queries, ChangeLog changes) {
-        this.fleet = fleet;
+    AnswerTracker(ZoneTrucks trucks, QuerySet queries, ChangeLog changes) {
+        this.trucks = trucks;
         this.queries = queries;
         this.changes = changes;
-        evaluator = new Evaluator(fleet);
+        evaluator = new Evaluator(trucks);
     }
 
-    /** Records how the answers differ between two certificates of a truck. With {@code newEvents} it is unchanged. */
+    /** Records how the answers differ between two certificates of a truck. With {@code events} it is unchanged. */
     void compareCertificates(
-            int newSlot, @Nullable Certificate newBefore, @Nullable Certificate newAfter, @Nullable Events newEvents) {
+            int newSlot, @Nullable Certificate newBefore, @Nullable Certificate newAfter, @Nullable Events events) {
         before = newBefore == null || newBefore.isClosed() ? null : newBefore;
         after = newAfter == null || newAfter.isClosed() ? null : newAfter;
         if (queries.getQueryCount() == 0 || (before == null && after == null)) {
             return;
         }
         slot = newSlot;
-        events = newEvents;
-        isTruckChanged = events == null && fleet.getTruck(slot) != fleet.getPreviousTruck(slot);
-        compareBlock(queries.getTree(), 0);
+        isTruckChanged = events == null && trucks.isChanged(slot);
+        if (events != null && !events.isRebuilt()) {
+            descentAfter.reset(after, events.getCommonRivalCount());
+            compareChangedRivals(queries.getTree(), 0, events);
+        } else {
+            descentBefore.reset(before, before == null ? 0 : before.getRivalCount());
+            descentAfter.reset(after, after == null ? 0 : after.getRivalCount());
+            compareAllRivals(queries.getTree(), 0, events);
+        }
     }
 
-    private void compareBlock(TileTree tree, int block) {
-        int reachedBefore = before == null ? 0 : before.projectTiles(tree.balls, block * FLOAT_COUNT);
-        int lanes = tree.usedLanes[block];
-        if (events != null && before != null) {
-            lanes &= before.matchAffectedTiles(events);
-            if (after == null || after.getReach() <= before.getReach()) {
-                lanes &= reachedBefore;
-            }
-            if (lanes == 0) {
-                return;
-            }
+    /** The two certificates differ only by {@code events}, so one descent over their common rivals serves both. */
+    private void compareChangedRivals(TileTree tree, int block, Events events) {
+        int lanes = tree.usedLanes[block] & descentAfter.projectTiles(tree.balls, block * FLOAT_COUNT);
+        if (lanes != 0) {
+            lanes &= events.matchAffected(descentAfter.tiles);
         }
-        int reachedAfter = after == null ? 0 : after.projectTiles(tree.balls, block * FLOAT_COUNT);
-        lanes &= reachedBefore | reachedAfter;
         if (lanes == 0) {
             return;
         }
-        int verdictsBefore = before == null ? ALL_PRUNED : before.classifyTiles(lanes);
-        int verdictsAfter = after == null ? ALL_PRUNED : after.classifyTiles(lanes);
-        int alike = verdictsBefore & verdictsAfter;
-        // A member that stays certain is still sent to the queries that depend on its record.
-        int settled = alike | (alike >>> WIDTH & (isTruckChanged ? ~tree.specialLanes[block] : -1));
-        for (lanes &= ~settled; lanes != 0; lanes &= lanes - 1) {
+        int common = descentAfter.classifyTiles(lanes);
+        int verdictsBefore = TileBlock.combineVerdicts(common, events.getVerdictsBefore());
+        int verdictsAfter = TileBlock.combineVerdicts(common, events.getVerdictsAfter());
+        for (lanes = compareTiles(tree, block, lanes, verdictsBefore, verdictsAfter); lanes != 0; lanes &= lanes - 1) {
             int lane = Integer.numberOfTrailingZeros(lanes);
-            int tile = block * WIDTH + lane;
-            Verdict verdictBefore = Certificate.getVerdict(verdictsBefore, lane);
-            Verdict verdictAfter = Certificate.getVerdict(verdictsAfter, lane);
-            boolean isDecided = verdictBefore != Verdict.UNDECIDED && verdictAfter != Verdict.UNDECIDED;
-            if (!isDecided && tree.childBlocks[tile] != 0) {
-                compareBlock(tree, tree.childBlocks[tile]);
-            } else if (isDecided) {
-                compareDecided(tree, tile, verdictBefore, verdictAfter);
+            long parent = descentAfter.enterTile(common, lane);
+            compareChangedRivals(tree, tree.childBlocks[block * WIDTH + lane], events);
+            descentAfter.leaveTile(parent);
+        }
+    }
+
+    private void compareAllRivals(TileTree tree, int block, @Nullable Events events) {
+        int reachedBefore = descentBefore.projectTiles(tree.balls, block * FLOAT_COUNT);
+        int reachedAfter = descentAfter.projectTiles(tree.balls, block * FLOAT_COUNT);
+        int lanes = tree.usedLanes[block] & (reachedBefore | reachedAfter);
+        if (lanes != 0 && events != null) {
+            lanes &= events.matchAffected(reachedBefore != 0 ? descentBefore.tiles : descentAfter.tiles);
+        }
+        if (lanes == 0) {
+            return;
+        }
+        int verdictsBefore = descentBefore.classifyTiles(lanes);
+        int verdictsAfter = descentAfter.classifyTiles(lanes);
+        for (lanes = compareTiles(tree, block, lanes, verdictsBefore, verdictsAfter); lanes != 0; lanes &= lanes - 1) {
+            int lane = Integer.numberOfTrailingZeros(lanes);
+            long parentBefore = descentBefore.enterTile(verdictsBefore, lane);
+            long parentAfter = descentAfter.enterTile(verdictsAfter, lane);
+            compareAllRivals(tree, tree.childBlocks[block * WIDTH + lane], events);
+            descentBefore.leaveTile(parentBefore);
+            descentAfter.leaveTile(parentAfter);
+        }
+    }
+
+    /** Records the changes in the decided tiles and single pickups of {@code lanes}, and returns the other lanes. */
+    private int compareTiles(TileTree tree, int block, int lanes, int verdictsBefore, int verdictsAfter) {
+        int bothPruned = verdictsBefore & verdictsAfter;
+        int bothCertain = bothPruned >>> WIDTH & ~(verdictsBefore | verdictsAfter);
+        // A member that stays certain is still sent to the queries that depend on its record.
+        int unsettled = lanes & ~(bothPruned | (bothCertain & (isTruckChanged ? ~tree.specialLanes[block] : -1)));
+        int decided = (verdictsBefore | verdictsBefore >>> WIDTH) & (verdictsAfter | verdictsAfter >>> WIDTH);
+        int deferred = unsettled & ~decided & tree.innerLanes[block];
+        for (int rest = unsettled & ~deferred; rest != 0; rest &= rest - 1) {
+            int lane = Integer.numberOfTrailingZeros(rest);
+            Verdict verdictBefore = TileBlock.getVerdict(verdictsBefore, lane);
+            Verdict verdictAfter = TileBlock.getVerdict(verdictsAfter, lane);
+            if ((decided & 1 << lane) != 0) {
+                compareDecided(tree, block * WIDTH + lane, verdictBefore, verdictAfter);
             } else {
-                compareAtPickup(tree, tile, verdictBefore, verdictAfter);
+                compareAtPickup(tree, block * WIDTH + lane, verdictBefore, verdictAfter);
             }
         }
+        return deferred;
     }
 
     private void compareDecided(TileTree tree, int tile, Verdict verdictBefore, Verdict verdictAfter) {
@@ -127,9 +156,7 @@ final class AnswerTracker {
         QueryParameters parameters = tree.queries[index].parameters;
         double valueBefore = evaluator.evaluate(slot, true, before, verdictBefore, parameters);
         double valueAfter = evaluator.evaluate(slot, false, after, verdictAfter, parameters);
-        boolean resends = isTruckChanged
-                && parameters.includesDetails()
-                && !Arrays.equals(fleet.getTruck(slot), fleet.getPreviousTruck(slot));
+        boolean resends = isTruckChanged && parameters.includesDetails();
         if (Evaluator.isChange(valueBefore, valueAfter, resends)) {
             changes.addChange(index, slot, valueAfter);
         }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Events;
+import com.dellwyn.skyline.engine.certificate.TileBlock;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.IntConsumer;
@@ -13,29 +14,30 @@ final class BatchObserver implements CertifiedFleet.Listener {
     private final VerdictMap verdictMap;
     private final ChangeLog changes = new ChangeLog();
     private final AnswerTracker tracker;
+    private final TileBlock scratch = new TileBlock();
     private final LongArrayList verdictRecords = new LongArrayList();
     private final IntArrayList prunedSlots = new IntArrayList();
 
     /** The tree of {@code queries} must be built before each batch. */
-    BatchObserver(CertifiedFleet fleet, QuerySet queries, VerdictMap verdictMap) {
+    BatchObserver(ZoneTrucks trucks, QuerySet queries, VerdictMap verdictMap) {
         this.verdictMap = verdictMap;
-        tracker = new AnswerTracker(fleet, queries, changes);
+        tracker = new AnswerTracker(trucks, queries, changes);
     }
 
     @Override
     public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
         tracker.compareCertificates(slot, before, after, null);
-        verdictMap.classifyTruck(slot, after, verdictRecords);
+        verdictMap.classifyTruck(slot, after, scratch, verdictRecords);
         if (after != null && after.isClosed()) {
             prunedSlots.add(slot);
         }
     }
 
     @Override
-    public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events, boolean isRebuilt) {
+    public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events) {
         tracker.compareCertificates(slot, before, after, events);
-        if (isRebuilt || verdictMap.isOutdated(slot, after, events)) {
-            verdictMap.classifyTruck(slot, after, verdictRecords);
+        if (events.isRebuilt() || verdictMap.isOutdated(slot, after, events, scratch)) {
+            verdictMap.classifyTruck(slot, after, scratch, verdictRecords);
         }
     }
 

@@ -10,7 +10,6 @@ import it.unimi.dsi.fastutil.ints.IntHash;
 import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,7 @@ final class CandidateStore {
     private static final int PROBE_KEY = -1;
 
     private final CertifiedFleet fleet;
+    private final ZoneTrucks trucks;
     private final IntConsumer onTruckChanged;
     private final Int2IntOpenCustomHashMap slotsById = new Int2IntOpenCustomHashMap(new IdStrategy());
     private final Int2ObjectOpenHashMap<Long2ObjectMap<byte[]>> extraCopies = new Int2ObjectOpenHashMap<>();
@@ -34,12 +34,13 @@ final class CandidateStore {
     private final IntArrayList vacatedSlots = new IntArrayList();
     private final IntArrayList idHashes = new IntArrayList();
 
-    private final Int2ObjectOpenHashMap<byte[]> removedTrucks = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<byte[]> removedIds = new Int2ObjectOpenHashMap<>();
     private long[] origins = {};
     private byte[] probe = {};
     private int probeHash;
 
-    CandidateStore(CertifiedFleet fleet, IntConsumer onTruckChanged) {
+    CandidateStore(CertifiedFleet fleet, ZoneTrucks trucks, IntConsumer onTruckChanged) {
+        this.trucks = trucks;
         this.fleet = fleet;
         this.onTruckChanged = onTruckChanged;
         slotsById.defaultReturnValue(-1);
@@ -82,7 +83,7 @@ final class CandidateStore {
     }
 
     boolean holdsId(int slot, byte[] truck) {
-        return TruckRecord.hasSameId(getLastTruck(slot), truck);
+        return TruckRecord.hasSameId(getLastId(slot), truck);
     }
 
     void replaceCopy(int slot, long origin, byte[] truck) {
@@ -120,9 +121,8 @@ final class CandidateStore {
     void removeVacatedTrucks() {
         for (int position = 0; position < vacatedSlots.size(); position++) {
             int slot = vacatedSlots.getInt(position);
-            byte[] truck = fleet.getTruck(slot);
-            if (origins[slot] == NO_ORIGIN && truck != null) {
-                removedTrucks.put(slot, truck);
+            if (origins[slot] == NO_ORIGIN && trucks.current.contains(slot)) {
+                removedIds.put(slot, trucks.current.copyId(slot));
                 setTruck(slot, null);
             }
         }
@@ -133,18 +133,19 @@ final class CandidateStore {
      * Frees the slots of removed trucks. Until the fleet's batch has ended, a truck that returns must get its old slot.
      */
     void freeRemovedSlots() {
-        for (int slot : removedTrucks.keySet().toIntArray()) {
+        for (int slot : removedIds.keySet().toIntArray()) {
             if (origins[slot] == NO_ORIGIN) {
                 slotsById.remove(slot + 1);
                 freeSlots.add(slot);
             }
         }
-        removedTrucks.clear();
-        removedTrucks.trim(256);
+        removedIds.clear();
+        removedIds.trim(256);
     }
 
     private void setTruck(int slot, byte @Nullable [] truck) {
-        if (!Arrays.equals(fleet.getTruck(slot), truck)) {
+        if (!trucks.current.holdsEqual(slot, truck)) {
+            trucks.put(slot, truck);
             fleet.put(slot, truck);
             onTruckChanged.accept(slot);
         }
@@ -164,9 +165,10 @@ final class CandidateStore {
         return slot;
     }
 
-    private byte[] getLastTruck(int slot) {
-        byte[] truck = fleet.getTruck(slot);
-        return truck != null ? truck : Objects.requireNonNull(removedTrucks.get(slot));
+    private byte[] getLastId(int slot) {
+        return trucks.current.contains(slot)
+                ? trucks.current.copyId(slot)
+                : Objects.requireNonNull(removedIds.get(slot));
     }
 
     static int hashId(byte[] truck) {

@@ -1,6 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
-import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -10,7 +10,10 @@ final class ChangeLog {
     private static final int RETAINED_CAPACITY = 1 << 15;
 
     private int[] queryIndices = new int[INITIAL_CAPACITY];
-    private int[] slots = new int[INITIAL_CAPACITY];
+
+    /** Positions in distinctSlots. */
+    private int[] positions = new int[INITIAL_CAPACITY];
+
     private double[] values = new double[INITIAL_CAPACITY];
     private int[] order = new int[INITIAL_CAPACITY];
     private int size;
@@ -19,28 +22,30 @@ final class ChangeLog {
     private final IntArrayList distinctSlots = new IntArrayList();
 
     void addChange(int queryIndex, int slot, double value) {
-        if (size == slots.length) {
+        if (size == positions.length) {
             resize(2 * size);
         }
-        if (size == 0 || slots[size - 1] != slot) {
+        if (size == 0 || distinctSlots.topInt() != slot) {
             distinctSlots.add(slot);
         }
         queryIndices[size] = queryIndex;
-        slots[size] = slot;
+        positions[size] = distinctSlots.size() - 1;
         values[size++] = value;
     }
 
     void moveTo(ChangeLog target) {
         for (int change = 0; change < size; change++) {
-            target.addChange(queryIndices[change], slots[change], values[change]);
+            target.addChange(queryIndices[change], distinctSlots.getInt(positions[change]), values[change]);
         }
         clear();
     }
 
-    /** The fleet must still know its previous trucks. */
-    void sendChanges(CertifiedFleet fleet, Query[] queries, Evaluator evaluator) {
-        for (int position = 0; position < distinctSlots.size(); position++) {
-            fleet.prefetchTrucks(distinctSlots, position);
+    /** Must precede {@link ZoneTrucks#publishTrucks}. */
+    void sendChanges(ZoneTrucks trucks, Prefetcher prefetcher, Query[] queries, Evaluator evaluator) {
+        byte[][] ids = new byte[distinctSlots.size()][];
+        for (int position = 0; position < ids.length; position++) {
+            trucks.current.prefetch(prefetcher, distinctSlots, position, ZoneTrucks.ID_PREFETCH_BYTES);
+            ids[position] = trucks.copyId(distinctSlots.getInt(position));
         }
         int[] ends = new int[queries.length + 1];
         for (int change = 0; change < size; change++) {
@@ -55,8 +60,11 @@ final class ChangeLog {
         for (int index = 0, position = 0; index < queries.length; index++) {
             if (position < ends[index]) {
                 AnswerSink sink = queries[index].sink;
+                boolean includesDetails = queries[index].parameters.includesDetails();
                 for (; position < ends[index]; position++) {
-                    evaluator.sendChange(sink, slots[order[position]], values[order[position]]);
+                    int truck = positions[order[position]];
+                    evaluator.sendChange(
+                            sink, includesDetails, distinctSlots.getInt(truck), ids[truck], values[order[position]]);
                 }
                 sink.onChangesComplete();
             }
@@ -67,14 +75,14 @@ final class ChangeLog {
     private void clear() {
         size = 0;
         distinctSlots.clear();
-        if (slots.length > RETAINED_CAPACITY) {
+        if (positions.length > RETAINED_CAPACITY) {
             resize(RETAINED_CAPACITY);
         }
     }
 
     private void resize(int capacity) {
         queryIndices = Arrays.copyOf(queryIndices, capacity);
-        slots = Arrays.copyOf(slots, capacity);
+        positions = Arrays.copyOf(positions, capacity);
         values = Arrays.copyOf(values, capacity);
         order = new int[capacity];
     }

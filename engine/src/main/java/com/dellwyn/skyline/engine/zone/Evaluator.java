@@ -1,14 +1,13 @@
 package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.certificate.Certificate;
-import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Verdict;
 import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +15,13 @@ import org.jspecify.annotations.Nullable;
  * bit, so evaluating the earlier state gives exactly the value that was last sent, and no answer needs to be stored.
  */
 final class Evaluator {
-    private final CertifiedFleet fleet;
+    private final ZoneTrucks trucks;
+    private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private final Probability probability = new Probability();
     private final IntArrayList rivalSlots = new IntArrayList();
 
-    Evaluator(CertifiedFleet fleet) {
-        this.fleet = fleet;
+    Evaluator(ZoneTrucks trucks) {
+        this.trucks = trucks;
     }
 
     /** Returns the probability of a member, or 0 for any other truck, before or after the current batch. */
@@ -41,7 +41,7 @@ final class Evaluator {
         rivalSlots.clear();
         if (verdict == Verdict.UNDECIDED) {
             Direction pickup = parameters.pickup().toDirection();
-            if (rivals.classify(pickup.x(), pickup.y(), pickup.z(), rivalSlots) == Verdict.PRUNED) {
+            if (rivals.classify(pickup, rivalSlots) == Verdict.PRUNED) {
                 return 0;
             }
             // A fixed order of the factors makes the rounding independent of the certificate's history.
@@ -61,16 +61,17 @@ final class Evaluator {
         return valueAfter != valueBefore || (resends && valueAfter > 0);
     }
 
-    /** Sends a truck's new entry, for which {@link #isChange} holds. */
-    void sendChange(AnswerSink sink, int slot, double value) {
+    /** Sends a truck's new entry, for which {@link #isChange} holds. {@code id} is from {@link ZoneTrucks#copyId}. */
+    void sendChange(AnswerSink sink, boolean includesDetails, int slot, byte[] id, double value) {
         if (value > 0) {
-            sink.onUpsert(getTruck(slot, false), value);
+            sink.onUpsert(includesDetails ? getTruck(slot, false) : id, value);
         } else {
-            sink.onRemoval(getTruck(slot, true));
+            sink.onRemoval(id);
         }
     }
 
+    /** The result is valid until the next call. */
     private byte[] getTruck(int slot, boolean isPrevious) {
-        return Objects.requireNonNull(isPrevious ? fleet.getPreviousTruck(slot) : fleet.getTruck(slot));
+        return trucks.readTruck(slot, isPrevious, buffer);
     }
 }

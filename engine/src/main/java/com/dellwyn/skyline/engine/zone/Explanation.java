@@ -1,9 +1,10 @@
 package com.dellwyn.skyline.engine.zone;
 
-import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.geometry.Point;
+import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.storage.TruckStore;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,13 +17,14 @@ public record Explanation(double probability, List<Rival> rivals) {
     @SuppressWarnings("ArrayRecordComponent") // Rivals are never compared or modified.
     public record Rival(byte[] truck, double dominanceProbability) {}
 
-    static Explanation compute(CertifiedFleet fleet, byte[] truck, Point pickup) {
+    static Explanation compute(TruckStore trucks, byte[] truck, Point pickup) {
         Probability overall = new Probability();
         Probability pairwise = new Probability();
         overall.reset(truck, pickup, Long.MAX_VALUE);
         List<Rival> rivals = new ArrayList<>();
-        for (int slot = 0; slot < fleet.getSlotLimit(); slot++) {
-            byte[] rival = fleet.getTruck(slot);
+        byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
+        for (int slot = 0; slot < trucks.getSlotLimit(); slot++) {
+            byte[] rival = trucks.contains(slot) ? trucks.readTruck(slot, buffer) : null;
             if (rival != null
                     && Criteria.isNoWorse(TruckRecord.getCriteria(rival), TruckRecord.getCriteria(truck))
                     && !TruckRecord.hasSameId(rival, truck)) {
@@ -30,7 +32,7 @@ public record Explanation(double probability, List<Rival> rivals) {
                 pairwise.addRival(rival);
                 if (pairwise.getValue() < 1) {
                     overall.addRival(rival);
-                    rivals.add(new Rival(rival, 1 - pairwise.getValue()));
+                    rivals.add(new Rival(trucks.copyTruck(slot), 1 - pairwise.getValue()));
                 }
             }
         }

@@ -1,19 +1,17 @@
 package com.dellwyn.skyline.engine.zone;
 
-import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.geometry.Area;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.stream.Filter;
+import com.dellwyn.skyline.engine.stream.FilterStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Objects;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The filters that partitions use for one zone, each linked to {@code reserveDepth} different supporters. A filter that
@@ -25,15 +23,16 @@ final class FilterTable {
     private static final int NONE = -1;
 
     private final Area area;
-    private final CertifiedFleet fleet;
     private final SupportFinder finder;
     private final int reserveDepth;
     private final LongConsumer onRetraction;
-    private final List<@Nullable Filter> filters = new ArrayList<>();
+    private final FilterStore filters = new FilterStore();
     private final LongArrayList origins = new LongArrayList();
     private final IntArrayList hiddenIdHashes = new IntArrayList();
-    private final IntArrayList freeIndices = new IntArrayList();
-    private final BitSet isRetracted = new BitSet();
+
+    /** Whether a filter is in use and not retracted. */
+    private final BitSet isActive = new BitSet();
+
     private final IntLinkedOpenHashSet uncheckedIndices = new IntLinkedOpenHashSet();
     private final BitSet blockingPartitions = new BitSet();
     private final IntArrayList supporterSlots = new IntArrayList();
@@ -44,23 +43,21 @@ final class FilterTable {
     private boolean hasNewlyUnsupported;
 
     /** {@code onRetraction} receives the origin of each filter that its partition must stop using. */
-    FilterTable(Area area, CertifiedFleet fleet, SupportFinder finder, int reserveDepth, LongConsumer onRetraction) {
+    FilterTable(Area area, SupportFinder finder, int reserveDepth, LongConsumer onRetraction) {
         this.area = area;
-        this.fleet = fleet;
         this.finder = finder;
         this.reserveDepth = reserveDepth;
         this.onRetraction = onRetraction;
     }
 
     int getFilterCount() {
-        return filters.size() - freeIndices.size();
+        return filters.getFilterCount();
     }
 
     /** Records that {@code origin} uses {@code filter}, and returns the filter's index. */
     int addFilter(long origin, Filter filter, int hiddenIdHash) {
-        if (freeIndices.isEmpty()) {
-            freeIndices.add(filters.size());
-            filters.add(null);
+        int index = filters.addFilter(filter);
+        if (index == origins.size()) {
             origins.add(0);
             hiddenIdHashes.add(0);
             for (int count = 0; count < reserveDepth; count++) {
@@ -69,11 +66,9 @@ final class FilterTable {
                 previousLinks.add(NONE);
             }
         }
-        int index = freeIndices.popInt();
-        filters.set(index, filter);
         origins.set(index, origin);
         hiddenIdHashes.set(index, hiddenIdHash);
-        isRetracted.clear(index);
+        isActive.set(index);
         uncheckedIndices.add(index);
         return index;
     }
@@ -84,12 +79,13 @@ final class FilterTable {
     }
 
     boolean isRetracted(int index) {
-        return isRetracted.get(index);
+        return !isActive.get(index);
     }
 
     /** Gives the filter to {@code origin} and returns true, if it is not retracted and hides {@code truck}. */
     boolean tryMoveFilter(int index, long origin, byte[] truck) {
-        boolean isUsable = !isRetracted(index) && getFilter(index).hides(area, truck);
+        boolean isUsable = !isRetracted(index)
+                && getFilter(index).hides(area, TruckRecord.getCriteria(truck), Candidate.getBall(truck));
         if (isUsable) {
             origins.set(index, origin);
         }
@@ -98,18 +94,17 @@ final class FilterTable {
 
     void removeFilter(int index) {
         unlinkSupporters(index);
-        filters.set(index, null);
+        isActive.clear(index);
         uncheckedIndices.remove(index);
-        freeIndices.add(index);
+        filters.removeFilter(index);
     }
 
     /** Unlinks the truck in {@code slot}, which changed, from the filters that it no longer supports. */
     void onTruckChanged(int slot) {
-        byte[] truck = fleet.getTruck(slot);
         int link = slot < firstLinksBySlot.size() ? firstLinksBySlot.getInt(slot) : NONE;
         while (link != NONE) {
             int nextLink = nextLinks.getInt(link);
-            if (truck == null || !getFilter(link / reserveDepth).isSupportedBy(area, truck)) {
+            if (!finder.isSupporter(slot, filters.getFilter(link / reserveDepth))) {
                 unlinkSupporter(link);
                 uncheckedIndices.add(link / reserveDepth);
             }
@@ -125,7 +120,7 @@ final class FilterTable {
         hasNewlyUnsupported = false;
         while (!uncheckedIndices.isEmpty()) {
             int index = uncheckedIndices.removeFirstInt();
-            int[] supporters = finder.selectSupporters(origins.getLong(index), getFilter(index), reserveDepth);
+            int[] supporters = finder.selectSupporters(origins.getLong(index), filters.getFilter(index), reserveDepth);
             unlinkSupporters(index);
             for (int rank = 0; rank < supporters.length; rank++) {
                 linkSupporter(index * reserveDepth + rank, supporters[rank]);
@@ -145,10 +140,8 @@ final class FilterTable {
 
     /** Retracts the filters of every partition. */
     void retractAll() {
-        for (int index = 0; index < filters.size(); index++) {
-            if (filters.get(index) != null) {
-                retractFilter(index);
-            }
+        for (int index = 0; index < origins.size(); index++) {
+            retractFilter(index);
         }
     }
 
@@ -163,14 +156,14 @@ final class FilterTable {
     }
 
     private void retractFilter(int index) {
-        if (!isRetracted.get(index)) {
-            isRetracted.set(index);
+        if (isActive.get(index)) {
+            isActive.clear(index);
             onRetraction.accept(origins.getLong(index));
         }
     }
 
     Filter getFilter(int index) {
-        return Objects.requireNonNull(filters.get(index));
+        return filters.getFilter(index);
     }
 
     private void linkSupporter(int link, int slot) {

@@ -1,29 +1,32 @@
 package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.certificate.Certificate;
-import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.certificate.CertificateStore;
 import com.dellwyn.skyline.engine.certificate.Verdict;
 import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a first answer, or the difference after a move, from the verdicts of the tiles that hold the pickups. */
 final class PickupScanner {
+    private static final Verdict[] VERDICTS = Verdict.values();
 
-    private final CertifiedFleet fleet;
+    private final CertificateStore certificates;
+    private final ZoneTrucks trucks;
     private final VerdictMap verdictMap;
     private final Evaluator evaluator;
+    private final Prefetcher prefetcher = new Prefetcher();
     private final Certificate certificate = new Certificate();
     private final IntArrayList slots = new IntArrayList();
 
-    /** By position in slots, the verdict before and then the verdict after. */
-    private final List<Verdict> verdicts = new ArrayList<>();
+    /** By position in slots, the ordinals of the verdict before and of the verdict after. */
+    private final IntArrayList verdicts = new IntArrayList();
 
-    PickupScanner(CertifiedFleet fleet, VerdictMap verdictMap, Evaluator evaluator) {
+    PickupScanner(CertificateStore certificates, ZoneTrucks trucks, VerdictMap verdictMap, Evaluator evaluator) {
         this.verdictMap = verdictMap;
-        this.fleet = fleet;
+        this.certificates = certificates;
+        this.trucks = trucks;
         this.evaluator = evaluator;
     }
 
@@ -32,21 +35,27 @@ final class PickupScanner {
         selectChangingSlots(previous, parameters);
         QueryParameters origin = previous != null ? previous : parameters;
         boolean resends = parameters.includesDetails() && !parameters.pickup().equals(origin.pickup());
+        int prefetchedBytes = parameters.isPlain() ? ZoneTrucks.ID_PREFETCH_BYTES : ZoneTrucks.TRUCK_PREFETCH_BYTES;
         for (int position = 0; position < slots.size(); position++) {
-            fleet.prefetchTrucks(slots, position);
+            trucks.current.prefetch(prefetcher, slots, position, prefetchedBytes);
             int slot = slots.getInt(position);
-            Verdict verdictBefore = verdicts.get(2 * position);
-            Verdict verdictAfter = verdicts.get(2 * position + 1);
+            Verdict verdictBefore = VERDICTS[verdicts.getInt(2 * position)];
+            Verdict verdictAfter = VERDICTS[verdicts.getInt(2 * position + 1)];
             if (verdictBefore == Verdict.UNDECIDED || verdictAfter == Verdict.UNDECIDED) {
-                fleet.loadCertificate(slot, certificate);
+                certificates.load(slot, certificate);
             }
             double valueBefore = evaluator.evaluate(slot, false, certificate, verdictBefore, origin);
             double valueAfter = evaluator.evaluate(slot, false, certificate, verdictAfter, parameters);
             if (Evaluator.isChange(valueBefore, valueAfter, resends)) {
-                evaluator.sendChange(sink, slot, valueAfter);
+                evaluator.sendChange(sink, parameters.includesDetails(), slot, trucks.copyId(slot), valueAfter);
             }
         }
         sink.onChangesComplete();
+    }
+
+    @SuppressWarnings("EnumOrdinal") // A list of references would cost a write barrier per truck.
+    private void addVerdict(Verdict verdict) {
+        verdicts.add(verdict.ordinal());
     }
 
     private void selectChangingSlots(@Nullable QueryParameters previous, QueryParameters parameters) {
@@ -60,23 +69,21 @@ final class PickupScanner {
         verdictMap.collectUndecided(fromTile, from, toTile, to, slots);
         int keptCount = 0;
         for (int position = 0; position < slots.size(); position++) {
-            fleet.prefetchCertificates(slots, position);
+            certificates.prefetchCurves(prefetcher, slots, position);
             int slot = slots.getInt(position);
-            fleet.loadCertificate(slot, certificate);
-            Verdict before =
-                    previous == null ? Verdict.PRUNED : certificate.classify(from.x(), from.y(), from.z(), null);
-            Verdict after = certificate.classify(to.x(), to.y(), to.z(), null);
+            Verdict before = previous == null ? Verdict.PRUNED : certificates.classify(slot, from);
+            Verdict after = certificates.classify(slot, to);
             if (before != after || after == Verdict.UNDECIDED || (!isPlain && after == Verdict.CERTAIN)) {
                 slots.set(keptCount++, slot);
-                verdicts.add(before);
-                verdicts.add(after);
+                addVerdict(before);
+                addVerdict(after);
             }
         }
         slots.size(keptCount);
         verdictMap.collectCertain(fromTile, toTile, !isPlain, slots);
         for (int position = keptCount; position < slots.size(); position++) {
-            verdicts.add(previous == null ? Verdict.PRUNED : verdictMap.getVerdict(slots.getInt(position), fromTile));
-            verdicts.add(verdictMap.getVerdict(slots.getInt(position), toTile));
+            addVerdict(previous == null ? Verdict.PRUNED : verdictMap.getVerdict(slots.getInt(position), fromTile));
+            addVerdict(verdictMap.getVerdict(slots.getInt(position), toTile));
         }
     }
 }

@@ -3,9 +3,12 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Box;
 import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.geometry.Plane;
 import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
+import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.stream.Filter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -32,6 +35,7 @@ final class SupportFinder implements TruckIndex.Visitor {
     private final Frontier frontier = new Frontier();
     private final Area area;
     private final CertifiedFleet fleet;
+    private final TruckTable trucks;
     private final List<Supporter> supporters = new ArrayList<>();
     private final Long2ObjectLinkedOpenHashMap<int[]> recentDesigns = new Long2ObjectLinkedOpenHashMap<>();
     private Filter filter = new Filter(0, 0, 0, 0, 0);
@@ -39,18 +43,20 @@ final class SupportFinder implements TruckIndex.Visitor {
     SupportFinder(Area area, CertifiedFleet fleet) {
         this.area = area;
         this.fleet = fleet;
+        trucks = fleet.getTrucks();
     }
 
     /** Returns a few supporters, the cheapest first, or all if there are fewer. The list is reused. */
     private List<Supporter> findSupporters(Filter newFilter) {
         filter = newFilter;
-        int nearest = 0;
+        TruckIndex index = fleet.getIndex();
+        Box box = encloseCorner(index.getPlane(), 0);
         for (int corner = 1; corner < Area.CORNER_COUNT; corner++) {
-            nearest = filter.getChord(corner) < filter.getChord(nearest) ? corner : nearest;
+            box = box.intersect(encloseCorner(index.getPlane(), corner));
         }
-        Ball ball = Ball.encloseDirection(area.getCorner(nearest)).withRadius(filter.getChord(nearest) + Ball.MARGIN);
         supporters.clear();
-        fleet.getIndex().searchDominators(frontier, filter.criteria(), ball, -1, this);
+        index.searchDominators(frontier, filter.criteria(), box, false);
+        index.visitDominators(frontier, filter.criteria(), this);
         supporters.sort(BY_PRICE);
         return supporters;
     }
@@ -67,9 +73,13 @@ final class SupportFinder implements TruckIndex.Visitor {
         return copySlots(findSupporters(newFilter), supporterCount);
     }
 
-    private boolean isSupporter(int slot, Filter newFilter) {
-        byte[] truck = fleet.getTruck(slot);
-        return truck != null && newFilter.isSupportedBy(area, truck);
+    boolean isSupporter(int slot, Filter newFilter) {
+        return trucks.contains(slot) && newFilter.isSupportedBy(area, trucks.getCriteria(slot), trucks.getBall(slot));
+    }
+
+    private Box encloseCorner(Plane plane, int corner) {
+        return plane.enclose(
+                Ball.encloseDirection(area.getCorner(corner)).withRadius(filter.getChord(corner) + Ball.MARGIN));
     }
 
     private static int[] copySlots(List<Supporter> found, int maxCount) {
@@ -78,10 +88,10 @@ final class SupportFinder implements TruckIndex.Visitor {
         return slots;
     }
 
-    /** Returns a filter between {@code truck} and {@code supporterCount} witnesses against it, if it has that many. */
+    /** Returns a filter between a present truck and {@code supporterCount} witnesses against it, if it has that many. */
     @Nullable
-    Filter designFilter(long origin, byte[] truck, int supporterCount) {
-        Filter weakest = Filter.createWeakest(area, truck);
+    Filter designFilter(long origin, int slot, int supporterCount) {
+        Filter weakest = Filter.createWeakest(area, trucks.getCriteria(slot), trucks.getBall(slot));
         List<Supporter> found = findSupporters(weakest);
         if (found.size() < supporterCount) {
             return null;
@@ -113,9 +123,10 @@ final class SupportFinder implements TruckIndex.Visitor {
     }
 
     @Override
-    public boolean visitDominator(int slot, long criteria, float x, float y, float z, float radius) {
-        if (filter.isWithinChords(area, x, y, z, radius)) {
-            supporters.add(new Supporter(slot, Filter.createStrongest(area, criteria, new Ball(x, y, z, radius))));
+    public boolean visitDominator(int slot) {
+        if (isSupporter(slot, filter)) {
+            supporters.add(
+                    new Supporter(slot, Filter.createStrongest(area, trucks.getCriteria(slot), trucks.getBall(slot))));
         }
         return supporters.size() < MAX_SUPPORTER_COUNT;
     }

@@ -25,9 +25,10 @@ final class TileTree {
     int[] firstQueries = new int[WIDTH];
     int[] endQueries = new int[WIDTH];
 
-    /** By block, the lanes in use, and those with a query that is not plain. */
+    /** By block, the lanes in use, those with children, and those with a query that is not plain. */
     int[] usedLanes = new int[1];
 
+    int[] innerLanes = new int[1];
     int[] specialLanes = new int[1];
 
     /** By query index, whether the query is plain. */
@@ -120,6 +121,7 @@ final class TileTree {
         firstQueries[block * WIDTH + lane] = from;
         endQueries[block * WIDTH + lane] = to;
         if (!isSinglePickup) {
+            innerLanes[block] |= 1 << lane;
             int childBlock = allocateBlock();
             childBlocks[block * WIDTH + lane] = childBlock;
             fillBlock(childBlock, from, to);
@@ -134,6 +136,7 @@ final class TileTree {
             firstQueries = Arrays.copyOf(firstQueries, capacity * WIDTH);
             endQueries = Arrays.copyOf(endQueries, capacity * WIDTH);
             usedLanes = Arrays.copyOf(usedLanes, capacity);
+            innerLanes = Arrays.copyOf(innerLanes, capacity);
             specialLanes = Arrays.copyOf(specialLanes, capacity);
         }
         return blockCount++;

@@ -4,14 +4,14 @@ import static com.dellwyn.skyline.engine.certificate.TileBlock.FLOAT_COUNT;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.WIDTH;
 
 import com.dellwyn.skyline.engine.certificate.Certificate;
-import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Events;
+import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.certificate.Verdict;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
-import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.index.TruckTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ final class VerdictMap {
     private static final int SET_COUNT = 2 * FixedTiles.COUNT;
 
     private final Tile zone;
-    private final CertifiedFleet fleet;
+    private final TruckTable trucks;
     private FixedTiles tiles;
     private int plannedTruckCount;
 
@@ -42,9 +42,9 @@ final class VerdictMap {
     /** By slot, the x, y and z of the truck's centre, and its reach. */
     private float[] reaches = {};
 
-    VerdictMap(Tile zone, CertifiedFleet fleet) {
+    VerdictMap(Tile zone, TruckTable trucks) {
         this.zone = zone;
-        this.fleet = fleet;
+        this.trucks = trucks;
         tiles = new FixedTiles(zone, List.of());
     }
 
@@ -53,18 +53,18 @@ final class VerdictMap {
      * again.
      */
     boolean startBatch() {
-        if (2 * fleet.getSlotLimit() > tileSets.length) {
-            growColumns(fleet.getSlotLimit());
+        int slotLimit = trucks.getSlotLimit();
+        if (2 * slotLimit > tileSets.length) {
+            growColumns(slotLimit);
         }
-        int truckCount = fleet.getTruckCount();
+        int truckCount = trucks.getTruckCount();
         if (truckCount <= 2 * plannedTruckCount && 8 * truckCount >= plannedTruckCount) {
             return false;
         }
         List<FacePoint> sample = new ArrayList<>();
-        for (int slot = 0; slot < fleet.getSlotLimit(); slot += 1 + fleet.getSlotLimit() / SAMPLE_COUNT) {
-            byte[] truck = fleet.getTruck(slot);
-            if (truck != null) {
-                Ball ball = Candidate.getBall(truck);
+        for (int slot = 0; slot < trucks.getSlotLimit(); slot += 1 + trucks.getSlotLimit() / SAMPLE_COUNT) {
+            if (trucks.contains(slot)) {
+                Ball ball = trucks.getBall(slot);
                 sample.add(FacePoint.project(new Direction(ball.x(), ball.y(), ball.z())));
             }
         }
@@ -77,13 +77,13 @@ final class VerdictMap {
      * Appends to {@code records} the slot, the undecided tiles and the certain tiles of a truck, which is absent if
      * {@code certificate} is null. Calls for different slots may be concurrent.
      */
-    void classifyTruck(int slot, @Nullable Certificate certificate, LongArrayList records) {
+    void classifyTruck(int slot, @Nullable Certificate certificate, TileBlock scratch, LongArrayList records) {
         long undecided = 0;
         long certain = 0;
         if (certificate != null && !certificate.isClosed()) {
             for (int block = 0; block < FixedTiles.BLOCK_COUNT; block++) {
-                int reached = certificate.projectTiles(tiles.balls, block * FLOAT_COUNT);
-                int verdicts = reached == 0 || isLocal(certificate) ? 0 : certificate.classifyTiles(reached);
+                int reached = certificate.projectTiles(scratch, tiles.balls, block * FLOAT_COUNT);
+                int verdicts = reached == 0 || isLocal(certificate) ? 0 : certificate.classifyTiles(scratch, reached);
                 int certainLanes = reached & ~verdicts & verdicts >>> WIDTH;
                 certain |= (certainLanes & BLOCK_MASK) << (block * WIDTH);
                 undecided |= (reached & ~verdicts & ~certainLanes & BLOCK_MASK) << (block * WIDTH);
@@ -103,12 +103,12 @@ final class VerdictMap {
     }
 
     /** Returns whether {@code events}, which left a truck's bounds as they were, took a curve into or out of a tile. */
-    boolean isOutdated(int slot, Certificate certificate, Events events) {
+    boolean isOutdated(int slot, Certificate certificate, Events events, TileBlock scratch) {
         for (int block = 0;
                 block < FixedTiles.BLOCK_COUNT && !certificate.isClosed() && !isLocal(certificate);
                 block++) {
-            int reached = certificate.projectTiles(tiles.balls, block * FLOAT_COUNT);
-            if (reached != 0 && (certificate.matchReclassifiedTiles(events) & reached) != 0) {
+            int reached = certificate.projectTiles(scratch, tiles.balls, block * FLOAT_COUNT);
+            if (reached != 0 && (events.matchReclassified(scratch) & reached) != 0) {
                 return true;
             }
         }
@@ -118,7 +118,7 @@ final class VerdictMap {
 
     private boolean isCurrent(int slot, Certificate certificate) {
         LongArrayList record = new LongArrayList();
-        classifyTruck(slot, certificate, record);
+        classifyTruck(slot, certificate, new TileBlock(), record);
         return tileSets[2 * slot] == record.getLong(1) && tileSets[2 * slot + 1] == record.getLong(2);
     }
 

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.engine.certificate.Scope;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.Filter;
 import com.dellwyn.skyline.engine.stream.StreamId;
@@ -29,7 +30,6 @@ public final class Zone {
     /** After this many blocked rounds in a row, the zone retracts all filters and offers none for a while. */
     private static final int MAX_BLOCKED_ROUND_COUNT = 6;
 
-    private static final int MAX_WORKER_COUNT = 8;
     private static final int SUSPENDED_CUT_COUNT = 100;
     private static final int BASE_OFFERS_PER_CUT = 4_000;
 
@@ -45,6 +45,8 @@ public final class Zone {
     private final Upstream upstream;
     private final int reserveDepth;
     private final CertifiedFleet fleet;
+    private final ZoneTrucks trucks = new ZoneTrucks();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final CutAssembler assembler;
     private final CandidateStore store;
     private final SupportFinder finder;
@@ -79,19 +81,15 @@ public final class Zone {
         finder = new SupportFinder(area, fleet);
         mirrors = new PartitionMirror[partitionCount];
         filters = new FilterTable(
-                area,
-                fleet,
-                finder,
-                reserveDepth,
-                origin -> getMirror(origin).feedback.addEmpty((int) origin));
-        store = new CandidateStore(fleet, filters::onTruckChanged);
+                area, finder, reserveDepth, origin -> getMirror(origin).feedback.addEmpty((int) origin));
+        store = new CandidateStore(fleet, trucks, filters::onTruckChanged);
         Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters));
-        evaluator = new Evaluator(fleet);
-        verdictMap = new VerdictMap(tile, fleet);
-        observers = Stream.generate(() -> new BatchObserver(fleet, queries, verdictMap))
-                .limit(MAX_WORKER_COUNT)
+        evaluator = new Evaluator(trucks);
+        verdictMap = new VerdictMap(tile, fleet.getTrucks());
+        observers = Stream.generate(() -> new BatchObserver(trucks, queries, verdictMap))
+                .limit(CertifiedFleet.MAX_WORKER_COUNT)
                 .toList();
-        scanner = new PickupScanner(fleet, verdictMap, evaluator);
+        scanner = new PickupScanner(fleet.getCertificates(), trucks, verdictMap, evaluator);
     }
 
     /** Queues a batch for {@link #advanceCut}. The batches of one stream must arrive in order and without gaps. */
@@ -179,7 +177,7 @@ public final class Zone {
     /** Evaluates any candidate against the other trucks, under the conditions of {@link #openQuery}. */
     public Explanation explainTruck(byte[] truck, Point pickup) {
         requireConsistent();
-        return Explanation.compute(fleet, truck, pickup);
+        return Explanation.compute(trucks.current, truck, pickup);
     }
 
     public int getQueryCount() {
@@ -187,7 +185,7 @@ public final class Zone {
     }
 
     public int getCandidateCount() {
-        return fleet.getTruckCount();
+        return fleet.getTrucks().getTruckCount();
     }
 
     public int getFilterCount() {
@@ -221,9 +219,8 @@ public final class Zone {
         }
         for (int count = BASE_OFFERS_PER_CUT + prunedSlots.size() / 4; count > 0 && !prunedSlots.isEmpty(); count--) {
             int slot = prunedSlots.removeLastInt();
-            byte[] truck = fleet.getTruck(slot);
             long origin = store.getOrigin(slot);
-            Filter filter = truck == null ? null : finder.designFilter(origin, truck, reserveDepth);
+            Filter filter = fleet.getTrucks().contains(slot) ? finder.designFilter(origin, slot, reserveDepth) : null;
             if (filter != null) {
                 getMirror(origin).feedback.addFilter((int) origin, filter);
             }
@@ -235,7 +232,7 @@ public final class Zone {
         fleet.recertify(observers, verdictMap.startBatch() || !usesEvents);
         boolean offers = reserveDepth > 0 && usesEvents;
         observers.forEach(observer -> observer.flush(changes, offers ? prunedSlots::addAndMoveToLast : slot -> {}));
-        changes.sendChanges(fleet, tree.queries, evaluator);
-        fleet.endBatch();
+        changes.sendChanges(trucks, prefetcher, tree.queries, evaluator);
+        trucks.publishTrucks();
     }
 }

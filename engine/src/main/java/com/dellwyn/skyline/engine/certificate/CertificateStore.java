@@ -1,0 +1,35 @@
+package com.dellwyn.skyline.engine.certificate;
+
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.storage.BlockStore;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/** The certificates of a fleet by slot. A {@link Certificate} is a copy of one. */
+public final class CertificateStore {
+    final BlockStore<float[]> blocks = new BlockStore<>(float[]::new);
+
+    boolean contains(int slot) {
+        return blocks.getLength(slot) > 0;
+    }
+
+    /** Loads the certificate of a present truck. */
+    public void load(int slot, Certificate result) {
+        result.load(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot));
+    }
+
+    /** Like {@link Certificate#classify} for the certificate of a present truck, without loading it. */
+    public Verdict classify(int slot, Direction pickup) {
+        return Certificate.classify(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot), pickup, null);
+    }
+
+    /** Prepares {@link #load} for {@code slots}. */
+    public void prefetch(Prefetcher prefetcher, IntArrayList slots, int position) {
+        prefetcher.prefetchFloats(blocks, slots, position, 0);
+    }
+
+    /** Prepares {@link #classify} for {@code slots}. */
+    public void prefetchCurves(Prefetcher prefetcher, IntArrayList slots, int position) {
+        prefetcher.prefetchFloats(blocks, slots, position, Certificate.TRAILER_SIZE + BlockStore.UNIT / 4);
+    }
+}

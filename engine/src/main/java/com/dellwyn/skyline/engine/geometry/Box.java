@@ -1,0 +1,20 @@
+package com.dellwyn.skyline.engine.geometry;
+
+/** A closed rectangle in a {@link Plane}. */
+public record Box(float minU, float maxU, float minV, float maxV) {
+    public Box unite(Box other) {
+        return new Box(
+                Math.min(minU, other.minU),
+                Math.max(maxU, other.maxU),
+                Math.min(minV, other.minV),
+                Math.max(maxV, other.maxV));
+    }
+
+    public Box intersect(Box other) {
+        return new Box(
+                Math.max(minU, other.minU),
+                Math.min(maxU, other.maxU),
+                Math.max(minV, other.minV),
+                Math.min(maxV, other.maxV));
+    }
+}

@@ -1,0 +1,166 @@
+package com.dellwyn.skyline.engine.storage;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * One block of primitive elements per slot, all in one array. Replacing a block creates no object, so the garbage
+ * collector has nothing to copy or trace; see journal/engine-memory-layout.md. Reads, and calls of {@link #tryOverwrite}
+ * for different slots, may be concurrent.
+ *
+ * @param <A> the type of the array
+ */
+public final class BlockStore<A> {
+    /** Blocks are multiples of this many elements. */
+    public static final int UNIT = 16;
+
+    private static final int MAX_CAPACITY = Integer.MAX_VALUE - 2 * UNIT;
+    private static final int MIN_SPARE_CAPACITY = 32 * UNIT;
+
+    /** Each doubling of the block size has two to the power of this many size classes. */
+    private static final int CLASS_BITS = 4;
+
+    private final IntFunction<A> arrayFactory;
+    private final List<IntArrayList> freeOffsetsByClass = new ArrayList<>();
+    private A array;
+    private int capacity = MIN_SPARE_CAPACITY;
+
+    /** By slot, the offset in the high half and the length in the low half. */
+    private long[] blocks = {};
+
+    /** The end of the blocks, and how many elements before it are in free blocks. */
+    private int end;
+
+    private int freeCount;
+
+    public BlockStore(IntFunction<A> arrayFactory) {
+        this.arrayFactory = arrayFactory;
+        array = arrayFactory.apply(capacity);
+    }
+
+    /** Returns a number above every slot in use. */
+    public int getSlotLimit() {
+        return blocks.length;
+    }
+
+    /** Makes the getters valid for the slots below {@code slotLimit}. */
+    public void reserveSlots(int slotLimit) {
+        if (slotLimit > blocks.length) {
+            blocks = Arrays.copyOf(blocks, slotLimit + slotLimit / 4 + 16);
+        }
+    }
+
+    /** Returns the array, which {@link #put} and {@link #compactIfSparse} may replace. */
+    public A getArray() {
+        return array;
+    }
+
+    /** Returns 0 if the slot has no block. */
+    public int getLength(int slot) {
+        return (int) blocks[slot];
+    }
+
+    public int getOffset(int slot) {
+        return (int) (blocks[slot] >>> Integer.SIZE);
+    }
+
+    /** Replaces the block of {@code slot} if that needs no allocation, and returns whether it did. */
+    public boolean tryOverwrite(int slot, A source, int offset, int length) {
+        if (countUnits(length) != countUnits(getLength(slot))) {
+            return false;
+        }
+        blocks[slot] += length - getLength(slot);
+        System.arraycopy(source, offset, array, getOffset(slot), length);
+        return true;
+    }
+
+    /** Sets the block of {@code slot}, or removes it if {@code length} is 0. */
+    public void put(int slot, A source, int offset, int length) {
+        reserveSlots(slot + 1);
+        if (!tryOverwrite(slot, source, offset, length)) {
+            remove(slot);
+            if (length > 0) {
+                insertBlock(slot, source, offset, length);
+            }
+        }
+    }
+
+    public void remove(int slot) {
+        int unitCount = countUnits(getLength(slot));
+        if (unitCount > 0) {
+            getFreeOffsets(unitCount).add(getOffset(slot));
+            blocks[slot] = 0;
+            freeCount += unitCount * UNIT;
+        }
+    }
+
+    /** Releases the free blocks once they are a quarter of all. */
+    public void compactIfSparse() {
+        if (freeCount > end / 4 + MIN_SPARE_CAPACITY) {
+            A oldArray = array;
+            allocateArray(end - freeCount, 8);
+            freeOffsetsByClass.clear();
+            end = 0;
+            freeCount = 0;
+            for (int slot = 0; slot < blocks.length; slot++) {
+                if (getLength(slot) > 0) {
+                    insertBlock(slot, oldArray, getOffset(slot), getLength(slot));
+                }
+            }
+        }
+    }
+
+    private void insertBlock(int slot, A source, int offset, int length) {
+        blocks[slot] = (long) allocateBlock(countUnits(length)) << Integer.SIZE | length;
+        System.arraycopy(source, offset, array, getOffset(slot), length);
+    }
+
+    private int allocateBlock(int unitCount) {
+        IntArrayList freeOffsets = getFreeOffsets(unitCount);
+        int size = unitCount * UNIT;
+        if (!freeOffsets.isEmpty()) {
+            freeCount -= size;
+            return freeOffsets.popInt();
+        }
+        if (size > capacity - end) {
+            A oldArray = array;
+            allocateArray((long) end + size, 3);
+            System.arraycopy(oldArray, 0, array, 0, end);
+        }
+        end += size;
+        return end - size;
+    }
+
+    /** Allocates {@code neededCount} elements, and that number divided by {@code spareDivisor} to spare. */
+    private void allocateArray(long neededCount, int spareDivisor) {
+        if (neededCount > MAX_CAPACITY) {
+            throw new IllegalStateException(
+                    "a store needs %d elements, but holds at most %d".formatted(neededCount, MAX_CAPACITY));
+        }
+        capacity = (int) Math.min(MAX_CAPACITY, neededCount + neededCount / spareDivisor + MIN_SPARE_CAPACITY);
+        array = arrayFactory.apply(capacity);
+    }
+
+    private IntArrayList getFreeOffsets(int unitCount) {
+        int shift = countDroppedBits(unitCount);
+        int sizeClass = (shift << CLASS_BITS) + (unitCount >>> shift);
+        while (freeOffsetsByClass.size() <= sizeClass) {
+            freeOffsetsByClass.add(new IntArrayList());
+        }
+        return freeOffsetsByClass.get(sizeClass);
+    }
+
+    /** Returns the size of the smallest class that holds {@code length} elements. */
+    private static int countUnits(int length) {
+        int unitCount = (length + UNIT - 1) / UNIT;
+        int step = 1 << countDroppedBits(unitCount);
+        return (unitCount + step - 1) & -step;
+    }
+
+    private static int countDroppedBits(int unitCount) {
+        return Math.max(0, Integer.SIZE - 1 - CLASS_BITS - Integer.numberOfLeadingZeros(unitCount));
+    }
+}

@@ -1,0 +1,72 @@
+package com.dellwyn.skyline.engine.storage;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * Brings blocks of a {@link BlockStore} into the cache. Java has no prefetch instruction, so a loop over slots calls one
+ * of these methods at each position, and at the start of each group it reads one element of each cache line. That loop
+ * has so few instructions that dozens of misses overlap, and one miss alone costs as much as 20 overlapping ones. Mutable
+ * and reused.
+ */
+public final class Prefetcher {
+    public static final int GROUP_SIZE = 64;
+
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** Longer blocks are long enough for the hardware's prefetcher. */
+    private static final int MAX_LINE_COUNT = 16;
+
+    /** Keeps the compiler from removing the reads. */
+    int sum;
+
+    private final int[] offsets = new int[GROUP_SIZE * MAX_LINE_COUNT];
+    private final int[] ranges = new int[2 * GROUP_SIZE];
+
+    /** Reads up to {@code maxLength} bytes of each block. */
+    public void prefetchBytes(BlockStore<byte[]> store, IntArrayList slots, int position, int maxLength) {
+        if (position % GROUP_SIZE == 0) {
+            byte[] array = store.getArray();
+            int total = 0;
+            for (int index = 0, count = collectOffsets(store, slots, position, 0, maxLength, CACHE_LINE_BYTES);
+                    index < count;
+                    index++) {
+                total += array[offsets[index]];
+            }
+            sum = total;
+        }
+    }
+
+    /** Reads each block but its last {@code skippedLength} floats. */
+    public void prefetchFloats(BlockStore<float[]> store, IntArrayList slots, int position, int skippedLength) {
+        if (position % GROUP_SIZE == 0) {
+            float[] array = store.getArray();
+            int count = collectOffsets(
+                    store, slots, position, skippedLength, Integer.MAX_VALUE, CACHE_LINE_BYTES / Float.BYTES);
+            int total = 0;
+            for (int index = 0; index < count; index++) {
+                total += Float.floatToRawIntBits(array[offsets[index]]);
+            }
+            sum = total;
+        }
+    }
+
+    private int collectOffsets(
+            BlockStore<?> store, IntArrayList slots, int position, int skippedLength, int maxLength, int lineLength) {
+        int slotCount = Math.min(GROUP_SIZE, slots.size() - position);
+        int[] elements = slots.elements();
+        for (int index = 0; index < slotCount; index++) {
+            ranges[2 * index] = store.getOffset(elements[position + index]);
+            ranges[2 * index + 1] = store.getLength(elements[position + index]);
+        }
+        int limit = Math.min(maxLength, (MAX_LINE_COUNT - 1) * lineLength);
+        int count = 0;
+        for (int index = 0; index < slotCount; index++) {
+            int last = ranges[2 * index] + Math.max(0, Math.min(ranges[2 * index + 1] - skippedLength, limit) - 1);
+            for (int offset = ranges[2 * index]; offset < last; offset += lineLength) {
+                offsets[count++] = offset;
+            }
+            offsets[count++] = last;
+        }
+        return count;
+    }
+}

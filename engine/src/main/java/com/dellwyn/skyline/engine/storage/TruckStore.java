@@ -1,0 +1,69 @@
+package com.dellwyn.skyline.engine.storage;
+
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** {@link Candidate}s by slot. Reads may be concurrent. */
+public final class TruckStore {
+    private final BlockStore<byte[]> blocks = new BlockStore<>(byte[]::new);
+
+    /** Returns a number above every slot in use. */
+    public int getSlotLimit() {
+        return blocks.getSlotLimit();
+    }
+
+    public boolean contains(int slot) {
+        return slot < blocks.getSlotLimit() && blocks.getLength(slot) > 0;
+    }
+
+    /** Returns whether {@code slot} holds an equal of {@code truck} or, if that is null, no truck. */
+    public boolean holdsEqual(int slot, byte @Nullable [] truck) {
+        if (truck == null || !contains(slot)) {
+            return truck == null && !contains(slot);
+        }
+        int offset = blocks.getOffset(slot);
+        return Arrays.equals(blocks.getArray(), offset, offset + blocks.getLength(slot), truck, 0, truck.length);
+    }
+
+    /** Returns a copy of a present truck. */
+    public byte[] copyTruck(int slot) {
+        return copyPrefix(slot, blocks.getLength(slot));
+    }
+
+    /** Returns the record of a present truck up to the end of its id. */
+    public byte[] copyId(int slot) {
+        return copyPrefix(slot, TruckRecord.getIdEnd(blocks.getArray(), blocks.getOffset(slot)));
+    }
+
+    /** Copies a present truck to {@code buffer}, which needs {@link Candidate#MAX_BYTE_COUNT} bytes, and returns that. */
+    public byte[] readTruck(int slot, byte[] buffer) {
+        System.arraycopy(blocks.getArray(), blocks.getOffset(slot), buffer, 0, blocks.getLength(slot));
+        return buffer;
+    }
+
+    /** Sets the truck in {@code slot}, or removes it if {@code truck} is null. */
+    public void put(int slot, byte @Nullable [] truck) {
+        if (truck != null) {
+            blocks.put(slot, truck, 0, truck.length);
+        } else if (contains(slot)) {
+            blocks.remove(slot);
+        }
+    }
+
+    /** See {@link BlockStore#compactIfSparse}. */
+    public void compactIfSparse() {
+        blocks.compactIfSparse();
+    }
+
+    /** Prepares reads of up to {@code byteCount} bytes of each of {@code slots}. */
+    public void prefetch(Prefetcher prefetcher, IntArrayList slots, int position, int byteCount) {
+        prefetcher.prefetchBytes(blocks, slots, position, byteCount);
+    }
+
+    private byte[] copyPrefix(int slot, int byteCount) {
+        return Arrays.copyOfRange(blocks.getArray(), blocks.getOffset(slot), blocks.getOffset(slot) + byteCount);
+    }
+}

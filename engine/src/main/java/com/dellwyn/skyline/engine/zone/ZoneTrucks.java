@@ -1,0 +1,54 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.storage.TruckStore;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A zone's candidates as they are now, and as they were at the published cut. Reads may be concurrent. */
+final class ZoneTrucks {
+    /** Covers the header and an id of ordinary length. */
+    static final int ID_PREFETCH_BYTES = 40;
+
+    static final int TRUCK_PREFETCH_BYTES = 256;
+
+    private static final int MAX_RETAINED_COUNT = 1 << 12;
+
+    final TruckStore current = new TruckStore();
+    private final BitSet isChanged = new BitSet();
+
+    /** Of the changed slots, those that held a truck. */
+    private Int2ObjectOpenHashMap<byte[]> publishedTrucks = new Int2ObjectOpenHashMap<>();
+
+    /** Returns whether the truck in {@code slot} differs from the published one. */
+    boolean isChanged(int slot) {
+        return isChanged.get(slot) && !current.holdsEqual(slot, publishedTrucks.get(slot));
+    }
+
+    /** Returns a record that is valid up to the end of its id, of the truck that {@code slot} holds or held. */
+    byte[] copyId(int slot) {
+        return current.contains(slot) ? current.copyId(slot) : Objects.requireNonNull(publishedTrucks.get(slot));
+    }
+
+    /** Returns the current or the published truck, which must be present. The result may be {@code buffer}. */
+    byte[] readTruck(int slot, boolean isPublished, byte[] buffer) {
+        return isPublished && isChanged.get(slot) ? publishedTrucks.get(slot) : current.readTruck(slot, buffer);
+    }
+
+    void put(int slot, byte @Nullable [] truck) {
+        if (!isChanged.get(slot) && current.contains(slot)) {
+            publishedTrucks.put(slot, current.copyTruck(slot));
+        }
+        isChanged.set(slot);
+        current.put(slot, truck);
+    }
+
+    /** Makes the current trucks the published ones. */
+    void publishTrucks() {
+        isChanged.clear();
+        // A new map is young like its values, so the collector need not track its references.
+        publishedTrucks = new Int2ObjectOpenHashMap<>(Math.min(publishedTrucks.size(), MAX_RETAINED_COUNT));
+        current.compactIfSparse();
+    }
+}
