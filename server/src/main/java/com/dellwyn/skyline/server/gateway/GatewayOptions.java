@@ -2,6 +2,8 @@ package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.TlsFiles;
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,17 @@ public record GatewayOptions(
     }
 
     public record Limits(int maxRequestBytes, int maxQueriesPerStream, int maxConnections) {
-        public static final Limits DEFAULT = new Limits(32 << 20, 10_000, 20_000);
+        public static final Limits DEFAULT = createDefault(
+                ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                        ? system.getMaxFileDescriptorCount()
+                        : Long.MAX_VALUE);
+
+        /** Clients leave a quarter of the file descriptors to the log, the snapshots and the peers. */
+        static Limits createDefault(long maxFileDescriptorCount) {
+            // An unlimited count is reported as -1.
+            long connectionCount = maxFileDescriptorCount < 0 ? Long.MAX_VALUE : maxFileDescriptorCount / 4 * 3;
+            return new Limits(32 << 20, 10_000, (int) Math.min(20_000, connectionCount));
+        }
     }
 
     /** Returns options without TLS or tokens, with the default limits. */

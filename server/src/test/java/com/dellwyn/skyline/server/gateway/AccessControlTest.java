@@ -30,6 +30,8 @@ import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AccessControlTest {
     private static final Map<String, AccessLevel> TOKENS =
@@ -101,6 +103,13 @@ class AccessControlTest {
 
         client.subscribe("q", 45);
         client.waitUntilCurrent();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4096, 3072", "20000, 15000", "1048576, 20000", "-1, 20000"})
+    void connectionLimitLeavesFileDescriptorsToTheNode(long maxFileDescriptorCount, int expectedConnectionCount) {
+        assertThat(Limits.createDefault(maxFileDescriptorCount).maxConnections())
+                .isEqualTo(expectedConnectionCount);
     }
 
     @Test
