@@ -16,6 +16,10 @@ final class RetryPolicy {
     // A broken connection can surface as CANCELLED, INTERNAL or UNKNOWN as well as UNAVAILABLE.
     private static final Set<String> RETRYABLE_CODES =
             Set.of("UNAVAILABLE", "DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "CANCELLED", "INTERNAL", "UNKNOWN");
+
+    /** What gRPC reports when the peer closes a connection without a message. */
+    private static final String CLOSED_DESCRIPTION = "Network closed for unknown reason";
+
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int MAX_DOUBLING_COUNT = 4;
 
@@ -49,6 +53,10 @@ final class RetryPolicy {
     /** Adds the gateway and the cause to the description of a failure of the transport. */
     static Status describeFailure(URI url, Status status) {
         Throwable cause = status.getCause();
+        if (CLOSED_DESCRIPTION.equals(status.getDescription())) {
+            return status.withDescription(url + " closed the connection"
+                    + (url.getScheme().equals("http") ? "; if it uses TLS, expected an https URL" : ""));
+        }
         if (cause == null && status.getCode() != Status.Code.DEADLINE_EXCEEDED) {
             return status;
         }

@@ -46,6 +46,9 @@ final class SecureNodeIT {
             assertThat(runCommand(distribution, "status --timeout 5" + untrusting)
                             .stderr())
                     .contains("TLS certificate is not trusted");
+            assertThat(runCommand(distribution, "status --timeout 5 --url http://" + publicAddress)
+                            .stderr())
+                    .contains(publicAddress);
             assertThat(node.getHandle().children()).isEmpty();
         }
         Program.Result unreachable = runCommand(distribution, "status --timeout 2" + untrusting);
