@@ -86,7 +86,7 @@ final class ImportCommand implements Callable<Integer> {
         }
         String template = json
                 ? "{\"applied\":%d,\"unchanged\":%d,\"failed\":%d,\"seconds\":%.1f}%n"
-                : "%,d applied, %,d unchanged (already stored, or older), %,d failed, in %.1f s.%n";
+                : "%,d applied, %,d unchanged (older, or already stored, also by a retry), %,d failed, in %.1f s.%n";
         spec.commandLine()
                 .getOut()
                 .printf(
