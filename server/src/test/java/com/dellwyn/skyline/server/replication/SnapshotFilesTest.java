@@ -70,8 +70,9 @@ class SnapshotFilesTest {
                 Snapshot snapshot = files.readSnapshot(GROUP_ID).orElseThrow();
                 assertThat(snapshot.header()).isEqualTo(header);
                 assertThat(snapshot.chunks()).containsExactlyElementsOf(chunks);
-            } catch (SnapshotFiles.CorruptFileException e) {
-                assertThat(e).hasMessageContaining(file.toString());
+            } catch (IOException e) {
+                assertThat(e)
+                        .hasMessageMatching(".*%s (is corrupt: |has format version ).+".formatted(file.getFileName()));
             }
         });
     }
