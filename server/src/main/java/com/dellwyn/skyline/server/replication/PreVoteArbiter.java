@@ -19,6 +19,9 @@ final class PreVoteArbiter {
     /** MicroRaft does not restart its timer when it votes, and would depose the winner before its first heartbeat. */
     private static final long VOTE_PAUSE_MS = 300;
 
+    /** How long the other followers leave the election to the preferred one after the leader's process ended. */
+    private static final long SUCCESSION_DELAY_MS = 200;
+
     private final int groupId;
     private final int localNodeId;
     private final LongUnaryOperator durationScaler;
@@ -48,6 +51,16 @@ final class PreVoteArbiter {
         }
         contendingUntilMs = nowMs + CONTENTION_WINDOW_MS;
         return true;
+    }
+
+    /** The followers notice the end of a process at different times, and the first would win every group. */
+    void onLeaderEnded(List<Integer> otherVoterNodeIds, long nowMs) {
+        long rank = otherVoterNodeIds.stream()
+                .filter(nodeId -> nodeId < localNodeId)
+                .count();
+        if (rank != Math.floorMod(groupId, Math.max(1, otherVoterNodeIds.size()))) {
+            pauseCampaign(SUCCESSION_DELAY_MS, nowMs);
+        }
     }
 
     void onPreVoteGranted(long nowMs) {

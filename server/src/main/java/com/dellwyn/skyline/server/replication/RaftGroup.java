@@ -116,6 +116,18 @@ final class RaftGroup {
         }
     }
 
+    /**
+     * The end of a process closes its stream, so its followers need not wait for the leader timeout. If only this
+     * connection broke, the other followers refuse the pre-vote.
+     */
+    void onStreamEnded(int nodeId) {
+        if (getState().role() == RaftRole.FOLLOWER
+                && new NodeEndpoint(nodeId).equals(getState().leader())) {
+            timing.expireLeaderTimeout();
+            link.onLeaderEnded(nodeId);
+        }
+    }
+
     /** Sends the messages that waited for the disk, and counts the leader's own copy toward commits. */
     void onSynced() {
         log.runSyncedActions();

@@ -169,6 +169,13 @@ final class RaftReplica<R> implements Replica<R> {
         }
     }
 
+    void onStreamEnded(int nodeId) {
+        RaftGroup current = group;
+        if (current != null) {
+            current.onStreamEnded(nodeId);
+        }
+    }
+
     void onSynced() {
         RaftGroup current = group;
         if (current != null) {

@@ -75,6 +75,11 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
         slowdownFactor = (double) timeoutMs / LEADER_TIMEOUT_MS;
     }
 
+    /** Advances the clock by one leader timeout. */
+    void expireLeaderTimeout() {
+        baseClockMs += LEADER_TIMEOUT_MS * TIME_SCALE;
+    }
+
     double getSlowdownFactor() {
         return slowdownFactor;
     }

@@ -63,6 +63,14 @@ final class ReplicaLink implements Transport {
         arbiter = new PreVoteArbiter(group.getId(), host.nodeId(), group::scaleDurationMs);
     }
 
+    void onLeaderEnded(int leaderNodeId) {
+        arbiter.onLeaderEnded(
+                NodeEndpoint.toNodeIds(group.getState().votingMembers()).stream()
+                        .filter(nodeId -> nodeId != leaderNodeId)
+                        .toList(),
+                host.loop().getTimeMs());
+    }
+
     void onMessage(int senderNodeId, RaftEnvelope envelope) {
         if (!isAdmitted(envelope)
                 || arbiter.shouldDrop(

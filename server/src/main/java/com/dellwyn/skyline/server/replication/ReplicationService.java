@@ -125,6 +125,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             currentStreams.forEach((nodeId, stream) -> {
                 if (stream == this) {
                     timeouts.onStreamEnded(nodeId);
+                    replicas.values().forEach(replica -> replica.onStreamEnded(nodeId));
                 }
             });
         }

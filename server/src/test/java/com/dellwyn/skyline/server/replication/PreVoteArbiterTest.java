@@ -26,6 +26,18 @@ class PreVoteArbiterTest {
     }
 
     @Test
+    void leavesTheSuccessionOfAnEndedLeaderToOneFollower() {
+        PreVoteArbiter first = createFollower(1);
+        PreVoteArbiter second = createFollower(2);
+        first.onLeaderEnded(List.of(1, 2), 0);
+        second.onLeaderEnded(List.of(1, 2), 0);
+
+        assertThat(first.tryRequestPreVote(VOTERS, 1)).isTrue();
+        assertThat(second.tryRequestPreVote(VOTERS, 1)).isFalse();
+        assertThat(second.tryRequestPreVote(VOTERS, 200)).isTrue();
+    }
+
+    @Test
     void pausesCampaignAfterGrant() {
         PreVoteArbiter arbiter = createFollower(1);
         arbiter.onPreVoteGranted(0);
