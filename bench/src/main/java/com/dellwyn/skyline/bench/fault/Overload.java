@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Sends one gateway far more updates at once than it can queue. The history checker verifies every result. */
@@ -17,6 +18,7 @@ final class Overload {
     private static final int REQUEST_COUNT = 100;
     private static final int UPDATES_PER_REQUEST = 10_000;
     private static final String SUCCESS_CODE = "OK";
+    private static final String REFUSAL_CODE = Status.Code.RESOURCE_EXHAUSTED.name();
 
     private Overload() {}
 
@@ -29,6 +31,7 @@ final class Overload {
                                 "flood-" + truck, truck % load.history.getPartitionCount(), request + truck))
                         .toList())
                 .toList();
+        long startNs = load.history.getTimeNs();
         Map<String, Integer> counts = new ConcurrentHashMap<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             requests.forEach(updates -> executor.execute(() -> load.writes
@@ -36,13 +39,19 @@ final class Overload {
                     .forEach(result -> counts.merge(
                             result.hasError() ? result.getError().getCode() : SUCCESS_CODE, 1, Integer::sum))));
         }
-        if (!counts.containsKey(Status.Code.RESOURCE_EXHAUSTED.name())
-                && !counts.keySet().equals(Set.of(SUCCESS_CODE))) {
+        long refusalMs = load.history.writes.stream()
+                .filter(write -> write.sentNs() >= startNs
+                        && write.result().getError().getCode().equals(REFUSAL_CODE))
+                .mapToLong(write -> TimeUnit.NANOSECONDS.toMillis(write.endNs() - write.sentNs()))
+                .max()
+                .orElse(0);
+        if (!counts.keySet().equals(Set.of(SUCCESS_CODE, REFUSAL_CODE))) {
             load.violations.addViolation(
                     Promise.API_RULES,
                     load.history.getTimeNs(),
-                    "an overload gave %s; expected RESOURCE_EXHAUSTED".formatted(counts));
+                    "an overload gave %s; expected both %s and %s, and nothing else"
+                            .formatted(counts, SUCCESS_CODE, REFUSAL_CODE));
         }
-        return "results " + new TreeMap<>(counts);
+        return "results %s, the slowest refusal after %d ms".formatted(new TreeMap<>(counts), refusalMs);
     }
 }

@@ -9,7 +9,6 @@ import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
@@ -17,18 +16,15 @@ import com.linecorp.armeria.common.ServerCacheControl;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.TlsKeyPair;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
-import com.linecorp.armeria.common.stream.ClosedStreamException;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.HttpStatusException;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
-import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.file.FileService;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.grpc.ServerInterceptors;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
@@ -86,15 +82,14 @@ public final class GatewayRole implements AutoCloseable {
             AccessControl access =
                     new AccessControl(options, address.getAddress().isLoopbackAddress());
             ServerBuilder builder = configureServer(options, address).decorator(access::serveSameOrigin);
-            RequestBudget budget = new RequestBudget(limits.maxRequestBytes());
+            RequestBudget budget = new RequestBudget(limits.maxRequestBytes(), fleet);
             new HttpApi(fleet, queries, admin, workers, access, budget).addRoutes(builder);
             builder.service(
                     "/v1/watch",
                     WebSocketWatchStream.createService(queries).decorate(access.createDecorator(AccessLevel.READ)));
             builder.service(
                     createGrpcService(new GrpcApi(fleet, queries, admin, workers), access, limits),
-                    service -> service.decorate(
-                            (delegate, context, request) -> serveGrpc(delegate, context, request, budget)));
+                    service -> new MeteredGrpcService(service, budget));
             addOperatorRoutes(builder, access, registry);
             server = builder.build();
             server.start().join();
@@ -172,22 +167,6 @@ public final class GatewayRole implements AutoCloseable {
                 .build();
     }
 
-    private static HttpResponse serveGrpc(
-            HttpService delegate, ServiceRequestContext context, HttpRequest request, RequestBudget budget)
-            throws Exception {
-        HttpResponse response;
-        if (context.path().startsWith("/" + SkylineGrpc.getWatchMethod().getFullMethodName())) {
-            // The limits on a request would bound the sum of a stream's commands. gRPC limits each one.
-            context.setMaxRequestLength(0);
-            response = delegate.serve(context, request);
-        } else {
-            response = budget.serve(delegate, context, request);
-        }
-        // Armeria aborts a response with a status when the client disconnects, and would log that as unexpected.
-        return response.mapError(
-                failure -> failure instanceof StatusRuntimeException ? ClosedStreamException.get() : failure);
-    }
-
     private void addOperatorRoutes(ServerBuilder builder, AccessControl access, PrometheusMeterRegistry registry) {
         builder.service("/healthz", (_, _) -> HttpResponse.of("ok\n"));
         builder.service("/readyz", (_, _) -> {
@@ -215,8 +194,9 @@ public final class GatewayRole implements AutoCloseable {
     }
 
     private Status checkReadiness() {
-        if (!queries.isReady()) {
-            return Status.UNAVAILABLE.withDescription("a partition has confirmed no sequence in the last 2 seconds");
+        Status status = queries.checkReadiness();
+        if (!status.isOk()) {
+            return status;
         }
         return admin.hasRejoined()
                 ? Status.OK

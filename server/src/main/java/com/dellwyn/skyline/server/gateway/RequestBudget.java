@@ -1,16 +1,18 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.server.partition.Fleet;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the bytes of the request bodies in progress. A request past the bound fails while its body is read, before it
- * has any effect.
+ * has any effect. So does a large one during an overload, since decoding it first would delay the refusal of the next.
  */
 final class RequestBudget implements DecoratingHttpServiceFunction {
     /** Charged to each request with a body, so that the bound also limits the number of small requests. */
@@ -18,10 +20,19 @@ final class RequestBudget implements DecoratingHttpServiceFunction {
 
     private static final int MAXIMAL_REQUEST_COUNT = 4;
 
+    /** Only a request of hundreds of updates has a larger body. */
+    private static final int MIN_BULK_BYTES = 128 << 10;
+
+    /** Concurrent bodies share the bandwidth, so without this limit a burst's requests would all arrive too late. */
+    private static final int MAX_BULK_UPLOAD_COUNT = 16;
+
+    private final Semaphore bulkUploadPermits = new Semaphore(MAX_BULK_UPLOAD_COUNT);
+    private final Fleet fleet;
     private final long maxByteCount;
     private final AtomicLong usedByteCount = new AtomicLong();
 
-    RequestBudget(int maxRequestBytes) {
+    RequestBudget(int maxRequestBytes, Fleet fleet) {
+        this.fleet = fleet;
         this.maxByteCount = MAXIMAL_REQUEST_COUNT * ((long) maxRequestBytes + REQUEST_OVERHEAD_BYTES);
     }
 
@@ -30,6 +41,7 @@ final class RequestBudget implements DecoratingHttpServiceFunction {
             throws Exception {
         Reservation reservation = new Reservation();
         var _ = context.log().whenComplete().thenRun(reservation::release);
+        var _ = request.whenComplete().whenComplete((_, _) -> reservation.endUpload());
         HttpRequest meteredRequest = request.peekData(data -> reservation.addBytes(data.length()));
         context.updateRequest(meteredRequest);
         return delegate.serve(context, meteredRequest);
@@ -38,6 +50,8 @@ final class RequestBudget implements DecoratingHttpServiceFunction {
     private final class Reservation {
         private long byteCount;
         private boolean isReleased;
+        private boolean isUploadEnded;
+        private boolean holdsPermit;
 
         synchronized void addBytes(int dataByteCount) {
             if (isReleased) {
@@ -51,9 +65,35 @@ final class RequestBudget implements DecoratingHttpServiceFunction {
                         .withDescription("the gateway's requests in progress exceed %d bytes".formatted(maxByteCount))
                         .asRuntimeException();
             }
+            if (byteCount >= MIN_BULK_BYTES) {
+                fleet.checkBulkCapacity();
+                acquireUploadPermit();
+            }
+        }
+
+        synchronized void endUpload() {
+            isUploadEnded = true;
+            if (holdsPermit) {
+                holdsPermit = false;
+                bulkUploadPermits.release();
+            }
+        }
+
+        private void acquireUploadPermit() {
+            if (holdsPermit || isUploadEnded) {
+                return;
+            }
+            holdsPermit = bulkUploadPermits.tryAcquire();
+            if (!holdsPermit) {
+                throw Status.RESOURCE_EXHAUSTED
+                        .withDescription("the gateway is already receiving %d requests of over %d bytes"
+                                .formatted(MAX_BULK_UPLOAD_COUNT, MIN_BULK_BYTES))
+                        .asRuntimeException();
+            }
         }
 
         synchronized void release() {
+            endUpload();
             isReleased = true;
             usedByteCount.addAndGet(-byteCount);
             byteCount = 0;

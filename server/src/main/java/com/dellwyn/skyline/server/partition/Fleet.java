@@ -25,6 +25,9 @@ public interface Fleet {
 
     CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request);
 
+    /** Throws RESOURCE_EXHAUSTED if a large request of updates would be refused now, so that it need not be read. */
+    void checkBulkCapacity();
+
     CompletableFuture<GetTruckResponse> getTruck(String truckId);
 
     CompletableFuture<ChangesResponse> getChanges(ChangesRequest request);

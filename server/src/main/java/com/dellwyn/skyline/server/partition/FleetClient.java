@@ -56,6 +56,11 @@ public final class FleetClient implements Fleet, AutoCloseable {
     }
 
     @Override
+    public void checkBulkCapacity() {
+        router.checkBulkCapacity();
+    }
+
+    @Override
     public CompletableFuture<GetTruckResponse> getTruck(String truckId) {
         return startRead(() -> truckReader.readTruck(truckId));
     }

@@ -28,6 +28,7 @@ class FakeFleet implements Fleet {
 
     final List<Update> appliedUpdates = new CopyOnWriteArrayList<>();
     final AtomicInteger openExportCount = new AtomicInteger();
+    volatile boolean isOverloaded;
     volatile boolean isPartitionOneReachable = true;
     volatile int exportPageCount = 3;
     volatile int failingExportPageIndex = -1;
@@ -74,6 +75,13 @@ class FakeFleet implements Fleet {
                         .setSequence(sequence)
                         .setApplied(false)));
         return CompletableFuture.completedFuture(response.build());
+    }
+
+    @Override
+    public void checkBulkCapacity() {
+        if (isOverloaded) {
+            throw Status.RESOURCE_EXHAUSTED.withDescription("overloaded").asRuntimeException();
+        }
     }
 
     @Override

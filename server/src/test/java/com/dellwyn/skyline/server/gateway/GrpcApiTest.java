@@ -20,6 +20,7 @@ import io.grpc.health.v1.HealthGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.reflection.v1.ServiceResponse;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
@@ -105,6 +106,26 @@ class GrpcApiTest {
                 assertThat(fixture.coordinators.getFirst().getQueryCount()).isZero());
         fixture.coordinators.forEach(coordinator -> coordinator.coldZones = _ -> false);
         assertThat(fixture.sendRequest("/v1/skyline", json).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void refusesOnlyLargeRequestsUnreadDuringAnOverload() {
+        Update update =
+                Update.newBuilder().setTruckId("x".repeat(60)).setRemove(true).build();
+        UpdateRequest large = UpdateRequest.newBuilder()
+                .addAllUpdates(Collections.nCopies(5_000, update))
+                .build();
+
+        try (GatewayFixture defaultLimits = new GatewayFixture()) {
+            defaultLimits.fleet.isOverloaded = true;
+            var client = defaultLimits.createBlockingStub();
+            assertThatThrownBy(() -> client.applyUpdates(large)).hasMessage("RESOURCE_EXHAUSTED: overloaded");
+            assertThat(client.applyUpdates(UpdateRequest.newBuilder()
+                                    .addUpdates(update)
+                                    .build())
+                            .getResultsCount())
+                    .isOne();
+        }
     }
 
     @Test

@@ -78,6 +78,13 @@ final class Query {
         return isSuspended;
     }
 
+    /** Returns whether the client holds a stale answer, or has waited too long for its first. */
+    boolean isStale(FreshnessMonitor freshness, long nowNanos) {
+        return sentRevision > 0
+                ? freshness.isStale(minCut)
+                : nowNanos - createdNanos >= FreshnessMonitor.VALIDITY_NANOS;
+    }
+
     void applyMove(Move move) {
         definition = definition.applyMove(move);
         revision++;

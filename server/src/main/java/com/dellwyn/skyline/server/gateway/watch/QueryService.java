@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.peer.Ticks;
+import io.grpc.Status;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -47,6 +48,7 @@ public final class QueryService implements AutoCloseable {
                 channels,
                 views,
                 freshness,
+                new Readiness(System.nanoTime()),
                 new WatchMetrics(registry, freshness),
                 new EquipmentQuota(System::nanoTime),
                 maxQueriesPerStream);
@@ -77,9 +79,9 @@ public final class QueryService implements AutoCloseable {
         return CompletableFuture.supplyAsync(() -> explainer.explainTruck(request), workers);
     }
 
-    /** Returns whether every partition has confirmed a sequence within the freshness limit. */
-    public boolean isReady() {
-        return services.freshness().isEveryPartitionConfirmed();
+    /** Returns OK, or the reason why this gateway cannot keep the freshness promise yet. */
+    public Status checkReadiness() {
+        return services.readiness().checkStatus(services.freshness().isEveryPartitionConfirmed(), System.nanoTime());
     }
 
     /** Ends every stream with UNAVAILABLE. */

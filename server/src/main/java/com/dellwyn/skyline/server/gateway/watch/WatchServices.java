@@ -9,6 +9,7 @@ record WatchServices(
         PeerChannels channels,
         Supplier<ClusterView> views,
         FreshnessMonitor freshness,
+        Readiness readiness,
         WatchMetrics metrics,
         EquipmentQuota equipmentQuota,
         int maxQueriesPerStream) {}

@@ -230,6 +230,9 @@ public final class WatchSession {
             return;
         }
         query.addToBatch(batch, nowNanos, WatchLoop.HEARTBEAT_NANOS);
+        if (services.readiness().isRecovering() && query.isStale(services.freshness(), nowNanos)) {
+            services.readiness().onStaleQuery(nowNanos);
+        }
         if (query.isSuspended() && !isBacklogged()) {
             query.resume();
             router.routeQuery(query, OpeningWindow.Priority.BULK);

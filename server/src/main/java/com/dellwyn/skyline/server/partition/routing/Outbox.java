@@ -20,11 +20,18 @@ final class Outbox {
     /** Bounds the results that the partition keeps for this gateway. */
     private static final int WINDOW_BATCH_COUNT = 32;
 
+    /**
+     * Batches that are not full are at least this fraction of the oldest unanswered one's age apart. The cost of a write
+     * is mostly per batch, so a slow cluster gets less work. See journal/overload-and-cold-start.md.
+     */
+    private static final int WAIT_DIVISOR = 3;
+
     private final int partition;
     private final long sessionId;
     private final Deque<PendingTruck> queue = new ArrayDeque<>();
     private final NavigableMap<Long, PendingBatch> batches = new TreeMap<>();
     private long nextNumber = 1;
+    private long lastBatchNanos = System.nanoTime() - Leaders.SLOW_CALL.toNanos();
 
     Outbox(int partition, long sessionId) {
         this.partition = partition;
@@ -61,21 +68,25 @@ final class Outbox {
     List<PendingBatch> collectDueBatches(int leaderNodeId, Leaders leaders, ClusterView view, long nowNanos) {
         batches.values().removeIf(batch -> batch.streamTrucks().allMatch(PendingTruck::isFinished));
         List<PendingBatch> dueBatches = new ArrayList<>();
-        boolean isDelayed = false;
+        long maxWaitNanos = 0;
         for (PendingBatch batch : batches.values()) {
             long waitNanos = nowNanos - batch.attemptNanos;
-            isDelayed |= waitNanos > Leaders.SLOW_CALL.toNanos();
+            maxWaitNanos = Math.max(maxWaitNanos, waitNanos);
             if (batch.nodeId == PendingBatch.NO_NODE
                     ? waitNanos >= Leaders.RETRY_DELAY.toNanos()
                     : batch.nodeId != leaderNodeId) {
                 dueBatches.add(batch);
             }
         }
-        if (isDelayed) {
+        if (maxWaitNanos > Leaders.SLOW_CALL.toNanos()) {
             leaders.reportDelay(partition);
         }
-        while (dropFinishedTrucks() && nextNumber - getFirstPendingNumber() < WINDOW_BATCH_COUNT) {
+        while (dropFinishedTrucks()
+                && nextNumber - getFirstPendingNumber() < WINDOW_BATCH_COUNT
+                && (queue.size() >= MAX_BATCH_UPDATE_COUNT
+                        || nowNanos - lastBatchNanos >= maxWaitNanos / WAIT_DIVISOR)) {
             dueBatches.add(createBatch(view));
+            lastBatchNanos = nowNanos;
         }
         return dueBatches;
     }

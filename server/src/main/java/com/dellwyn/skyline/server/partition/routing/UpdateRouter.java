@@ -28,7 +28,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +39,6 @@ public final class UpdateRouter implements AutoCloseable {
     public static final Duration FLUSH_PERIOD = Duration.ofNanos(12_500_000);
 
     private static final int MAX_REQUEST_UPDATE_COUNT = 10_000;
-    private static final int MAX_PENDING_UPDATE_COUNT = 500_000;
     private static final Duration TIMER_PERIOD = FLUSH_PERIOD.multipliedBy(2);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final long HANDOFF_RETRY_NANOS = Duration.ofMillis(2).toNanos();
@@ -60,7 +58,7 @@ public final class UpdateRouter implements AutoCloseable {
     private final ScheduledExecutorService executor = Tasks.createScheduler("update-router");
     private final Pacer pacer = new Pacer(executor, FLUSH_PERIOD, Duration.ZERO, this::flushOutboxes);
     private final Queue<PendingRequest> arrivals = new ConcurrentLinkedQueue<>();
-    private final AtomicInteger pendingUpdateCount = new AtomicInteger();
+    private final UpdateAdmission admission = new UpdateAdmission(System::nanoTime);
     private final Deque<PendingRequest> requests = new ArrayDeque<>();
     private final Map<Integer, Outbox> outboxes = new HashMap<>();
     private final Map<Integer, BatchStream> streams = new HashMap<>();
@@ -76,7 +74,7 @@ public final class UpdateRouter implements AutoCloseable {
         this.fallback = new SearchQueue(new OwnerSearch(peers, views), executor, this::resumeAtOwner);
         redirectCounter = registry.counter("skyline.router.redirects");
         resendCounter = registry.counter("skyline.router.failed.attempts");
-        registry.gauge("skyline.router.pending.updates", pendingUpdateCount);
+        registry.gauge("skyline.router.pending.updates", admission, UpdateAdmission::getPendingCount);
     }
 
     /** Throws INVALID_ARGUMENT if one request may not have {@code updateCount} updates. */
@@ -87,6 +85,11 @@ public final class UpdateRouter implements AutoCloseable {
         }
     }
 
+    /** Throws RESOURCE_EXHAUSTED if a request of the maximum size would be refused now. */
+    public void checkBulkCapacity() {
+        admission.checkCapacity(MAX_REQUEST_UPDATE_COUNT);
+    }
+
     /** Validates {@code request} on the calling thread. Throws if it is refused as a whole. */
     public CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request) {
         int updateCount = request.getUpdatesCount();
@@ -94,12 +97,7 @@ public final class UpdateRouter implements AutoCloseable {
         if (updateCount == 0) {
             return CompletableFuture.completedFuture(UpdateResponse.getDefaultInstance());
         }
-        if (pendingUpdateCount.get() + updateCount > MAX_PENDING_UPDATE_COUNT) {
-            throw Status.RESOURCE_EXHAUSTED
-                    .withDescription("the gateway has %d pending updates, and accepts at most %d"
-                            .formatted(pendingUpdateCount.get(), MAX_PENDING_UPDATE_COUNT))
-                    .asRuntimeException();
-        }
+        admission.admitUpdates(updateCount);
         PendingRequest pending = new PendingRequest(request, System.currentTimeMillis());
         synchronized (arrivals) {
             if (isClosed) {
@@ -107,9 +105,8 @@ public final class UpdateRouter implements AutoCloseable {
             }
             arrivals.add(pending);
         }
-        pendingUpdateCount.addAndGet(updateCount);
         pacer.requestFlush();
-        Tasks.observeFuture(pending.response, _ -> pendingUpdateCount.addAndGet(-updateCount), _ -> {});
+        Tasks.observeFuture(pending.response, _ -> admission.finishUpdates(updateCount), _ -> {});
         // A caller that cancels its copy must not keep the count from falling.
         return pending.response.copy();
     }

@@ -1,0 +1,47 @@
+package com.dellwyn.skyline.server.gateway;
+
+import com.dellwyn.skyline.api.SkylineGrpc;
+import com.linecorp.armeria.common.ExchangeType;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.stream.ClosedStreamException;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.RoutingContext;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import com.linecorp.armeria.server.SimpleDecoratingHttpService;
+import io.grpc.StatusRuntimeException;
+
+/** Applies the {@link RequestBudget} to the gRPC calls. */
+final class MeteredGrpcService extends SimpleDecoratingHttpService {
+    private final HttpService delegate;
+    private final RequestBudget budget;
+
+    MeteredGrpcService(HttpService delegate, RequestBudget budget) {
+        super(delegate);
+        this.delegate = delegate;
+        this.budget = budget;
+    }
+
+    /** Armeria would otherwise buffer the whole body of a unary call before the budget could refuse it. */
+    @Override
+    public ExchangeType exchangeType(RoutingContext context) {
+        return delegate.exchangeType(context).isResponseStreaming()
+                ? ExchangeType.BIDI_STREAMING
+                : ExchangeType.REQUEST_STREAMING;
+    }
+
+    @Override
+    public HttpResponse serve(ServiceRequestContext context, HttpRequest request) throws Exception {
+        HttpResponse response;
+        if (context.path().startsWith("/" + SkylineGrpc.getWatchMethod().getFullMethodName())) {
+            // The limits on a request would bound the sum of a stream's commands. gRPC limits each one.
+            context.setMaxRequestLength(0);
+            response = delegate.serve(context, request);
+        } else {
+            response = budget.serve(delegate, context, request);
+        }
+        // Armeria aborts a response with a status when the client disconnects, and would log that as unexpected.
+        return response.mapError(
+                failure -> failure instanceof StatusRuntimeException ? ClosedStreamException.get() : failure);
+    }
+}

@@ -1,0 +1,47 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import io.grpc.Status;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Whether a gateway keeps the freshness promise again after its start or an outage. That takes longer than the
+ * partitions take to answer, because zones must load and backlogs must drain. A query that lags at any other time does
+ * not count, since one slow zone would make every gateway unready. Thread-safe.
+ */
+final class Readiness {
+    private static final long FRESH_DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** A zone that cannot recover must not keep the gateway from taking updates. */
+    private static final long MAX_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private volatile boolean isRecovering = true;
+    private long lastOutageNanos;
+    private long lastStaleNanos;
+
+    Readiness(long nowNanos) {
+        lastOutageNanos = nowNanos;
+        lastStaleNanos = nowNanos - FRESH_DURATION_NANOS;
+    }
+
+    boolean isRecovering() {
+        return isRecovering;
+    }
+
+    synchronized void onStaleQuery(long nowNanos) {
+        lastStaleNanos = nowNanos;
+    }
+
+    /** Must be called several times a second, or an outage can go unnoticed. */
+    synchronized Status checkStatus(boolean isEveryPartitionConfirmed, long nowNanos) {
+        if (!isEveryPartitionConfirmed) {
+            isRecovering = true;
+            lastOutageNanos = nowNanos;
+            return Status.UNAVAILABLE.withDescription("a partition has confirmed no sequence in the last 2 seconds");
+        }
+        isRecovering &=
+                nowNanos - lastStaleNanos < FRESH_DURATION_NANOS && nowNanos - lastOutageNanos < MAX_RECOVERY_NANOS;
+        return isRecovering
+                ? Status.UNAVAILABLE.withDescription("the queries have not been fresh for 2 seconds since an outage")
+                : Status.OK;
+    }
+}
