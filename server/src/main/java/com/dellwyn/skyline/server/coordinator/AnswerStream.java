@@ -52,6 +52,8 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
                 ZoneActor zone =
                         zonesByQueryKey.computeIfAbsent(open.getQueryKey(), key -> acquireZone(open.getZone()));
                 zone.openQuery(sender, open);
+            } else if (command.hasStandbyZone()) {
+                zones.requestStandby(command.getStandbyZone());
             } else {
                 closeQuery(command.getCloseQueryKey());
             }

@@ -50,10 +50,12 @@ public final class CoordinatorRole implements AutoCloseable {
             Supplier<ClusterView> views,
             int nodeId,
             ScheduledExecutorService enginePool,
+            StandbyBudget standbyBudget,
             MeterRegistry registry) {
         this.views = views;
         links = new PartitionLinks(channels);
-        zones = new ZoneRegistry(nodeId, views, links, enginePool, timer, registry);
+        zones = new ZoneRegistry(nodeId, views, links, enginePool, timer, standbyBudget, registry);
+        Gauge.builder("skyline.standby.zones", zones::countStandbyZones).register(registry);
         registerGauge(registry, "skyline.zones", load -> 1);
         registerGauge(registry, "skyline.zone.queries", ZoneLoad::getQueryCount);
         registerGauge(registry, "skyline.zone.candidates", ZoneLoad::getCandidateCount);

@@ -48,8 +48,9 @@ final class GatewayQueries {
         return openQueries.values().stream().map(OpenEntry::spec);
     }
 
-    void addCommand(OpenQuery command) {
-        waitingCommands.merge(
+    /** Runs {@code command} if its min_cut {@code isReached}, and otherwise keeps it for {@link #runCommands}. */
+    void addCommand(OpenQuery command, Predicate<List<Long>> isReached, ZoneFrame header) {
+        OpenQuery merged = waitingCommands.merge(
                 command.getQueryKey(),
                 command,
                 (earlier, later) -> later.getMinCutCount() > 0
@@ -57,6 +58,9 @@ final class GatewayQueries {
                         : later.toBuilder()
                                 .addAllMinCut(earlier.getMinCutList())
                                 .build());
+        if (tryRunCommand(merged, isReached, header)) {
+            waitingCommands.remove(command.getQueryKey());
+        }
     }
 
     void closeQuery(long queryKey) {
@@ -69,25 +73,7 @@ final class GatewayQueries {
 
     /** Runs the waiting commands whose min_cut {@code isReached}, and sends each result at once. */
     void runCommands(Predicate<List<Long>> isReached, ZoneFrame header) {
-        waitingCommands.values().removeIf(command -> {
-            if (!isReached.test(command.getMinCutList())) {
-                return false;
-            }
-            QueryParameters parameters = toParameters(command.getSpec());
-            OpenEntry entry = openQueries.get(command.getQueryKey());
-
-            if (entry == null) {
-                DeltaBuffer buffer =
-                        new DeltaBuffer(command.getQueryKey(), parameters, command.getRevision(), changes, deltaOutput);
-                entry = new OpenEntry(zone.openQuery(parameters, buffer), buffer, command.getSpec());
-            } else {
-                entry.buffer().startRevision(parameters, command.getRevision());
-                zone.moveQuery(entry.query(), parameters);
-            }
-            openQueries.put(command.getQueryKey(), new OpenEntry(entry.query(), entry.buffer(), command.getSpec()));
-            publishCut(header);
-            return true;
-        });
+        waitingCommands.values().removeIf(command -> tryRunCommand(command, isReached, header));
     }
 
     /** Sends the changes that led to the cut in {@code header}. */
@@ -98,6 +84,26 @@ final class GatewayQueries {
                     .build());
             deltas.clear();
         }
+    }
+
+    private boolean tryRunCommand(OpenQuery command, Predicate<List<Long>> isReached, ZoneFrame header) {
+        if (!isReached.test(command.getMinCutList())) {
+            return false;
+        }
+        QueryParameters parameters = toParameters(command.getSpec());
+        OpenEntry entry = openQueries.get(command.getQueryKey());
+
+        if (entry == null) {
+            DeltaBuffer buffer =
+                    new DeltaBuffer(command.getQueryKey(), parameters, command.getRevision(), changes, deltaOutput);
+            entry = new OpenEntry(zone.openQuery(parameters, buffer), buffer, command.getSpec());
+        } else {
+            entry.buffer().startRevision(parameters, command.getRevision());
+            zone.moveQuery(entry.query(), parameters);
+        }
+        openQueries.put(command.getQueryKey(), new OpenEntry(entry.query(), entry.buffer(), command.getSpec()));
+        publishCut(header);
+        return true;
     }
 
     private static QueryParameters toParameters(QuerySpec spec) {

@@ -26,6 +26,7 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
     private final Map<Long, ZoneActor> zones = new ConcurrentHashMap<>();
     private final CallStreamObserver<SubscriptionCommands> commands;
     private volatile boolean isClosed;
+    private volatile boolean hasReceivedBatch;
 
     PartitionLink(Channel channel, LongSupplier subscriptionIds) {
         this.subscriptionIds = subscriptionIds;
@@ -35,6 +36,10 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
 
     boolean isClosed() {
         return isClosed;
+    }
+
+    boolean hasReceivedBatch() {
+        return hasReceivedBatch;
     }
 
     boolean isConnected() {
@@ -92,6 +97,7 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
 
     @Override
     public void onNext(SealedBatches sealed) {
+        hasReceivedBatch = true;
         Map<Long, ZoneBatch> batches = new HashMap<>();
         sealed.getBatchesList().forEach(batch -> batches.put(batch.getSubscription(), batch));
         zones.forEach((id, zone) -> {

@@ -20,6 +20,8 @@ final class PartitionLinks {
     /** Longer than the control group takes to mark a dead node as down. */
     private static final long CUT_OFF_DELAY_NANOS = TimeUnit.SECONDS.toNanos(7);
 
+    private static final long FAILOVER_DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private final PeerChannels channels;
     private final AtomicLong lastSubscriptionId = new AtomicLong();
     private final Map<Integer, PartitionLink> links = new ConcurrentHashMap<>();
@@ -29,6 +31,7 @@ final class PartitionLinks {
     private volatile boolean isCutOff;
     private long viewVersion = -1;
     private volatile boolean hasBrokenLink;
+    private volatile long failoverEndNanos = System.nanoTime();
 
     PartitionLinks(PeerChannels channels) {
         this.channels = channels;
@@ -42,6 +45,9 @@ final class PartitionLinks {
             for (int partition = 0; partition < view.getPartitionCount(); partition++) {
                 nodeIds.addAll(view.getReplicaNodeIds(partition));
             }
+        }
+        if (links.values().stream().anyMatch(link -> link.isClosed() && link.hasReceivedBatch())) {
+            failoverEndNanos = System.nanoTime() + FAILOVER_DURATION_NANOS;
         }
         hasBrokenLink = links.values().stream().anyMatch(PartitionLink::isClosed);
         updateCutOff(view);
@@ -66,6 +72,11 @@ final class PartitionLinks {
      */
     boolean hasBrokenLink() {
         return hasBrokenLink;
+    }
+
+    /** Returns whether the connection to a node that led partitions has just failed. */
+    boolean isFailingOver() {
+        return System.nanoTime() - failoverEndNanos < 0;
     }
 
     /** Returns whether some node with partitions is up, but has long been unreachable from here. */

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.api.ExplainResponse;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.Zone;
@@ -15,7 +16,6 @@ import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
-import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -52,6 +52,7 @@ final class ZoneActor implements Zone.Upstream {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long LOAD_WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final long MAX_TICK_LATENCY_NS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final int PICKUP_SAMPLE_COUNT = 32;
 
     private final ZoneKey key;
@@ -79,17 +80,25 @@ final class ZoneActor implements Zone.Upstream {
     private volatile ZoneLoad load;
     private volatile boolean hasFailed;
     private volatile boolean hasSettled;
+    private volatile boolean isStandby;
+    private volatile long tickRequestNs;
+    private volatile long tickLatencyNs;
 
     ZoneActor(ZoneKey key, int partitionCount, PartitionLinks links, Executor enginePool, MeterRegistry registry) {
         this.key = key;
         this.links = links;
-        executor = MoreExecutors.newSequentialExecutor(enginePool);
+        executor = new SerialExecutor(enginePool);
         refetchCounter = registry.counter("skyline.refetches");
         tickTimer = registry.timer("skyline.zone.ticks");
         commandTimer = registry.timer("skyline.zone.commands");
         load = ZoneLoad.newBuilder().setZone(key).build();
+        Parallelism pool = new PoolParallelism(enginePool);
         zone = new Zone(
-                Messages.toTile(key.getTile()), partitionCount, RESERVE_DEPTH, this, new PoolParallelism(enginePool));
+                Messages.toTile(key.getTile()),
+                partitionCount,
+                RESERVE_DEPTH,
+                this,
+                (taskCount, task) -> (isStandby ? Parallelism.NONE : pool).runAll(taskCount, task));
     }
 
     ZoneKey getKey() {
@@ -115,12 +124,27 @@ final class ZoneActor implements Zone.Upstream {
         return loadCpuNs.get();
     }
 
+    /** Returns whether the last tick ended long after it was requested. */
+    boolean isLagging() {
+        return tickLatencyNs > MAX_TICK_LATENCY_NS;
+    }
+
+    boolean isStandby() {
+        return isStandby;
+    }
+
+    /** A standby zone uses one thread at most. */
+    void setStandby(boolean isStandby) {
+        this.isStandby = isStandby;
+    }
+
     void receiveBatch(CandidateBatch batch) {
         batches.add(batch);
     }
 
     void requestTick() {
         if (isTickQueued.compareAndSet(false, true)) {
+            tickRequestNs = System.nanoTime();
             submit(tickTimer, this::runTick);
         }
     }
@@ -128,8 +152,7 @@ final class ZoneActor implements Zone.Upstream {
     void openQuery(BoundedSender<ZoneFrames> sender, OpenQuery command) {
         submit(commandTimer, () -> {
             GatewayQueries queries = gateways.computeIfAbsent(sender, unused -> new GatewayQueries(zone, sender));
-            queries.addCommand(command);
-            queries.runCommands(this::isReached, header);
+            queries.addCommand(command, this::isReached, header);
         });
     }
 
@@ -173,7 +196,7 @@ final class ZoneActor implements Zone.Upstream {
                 if (!hasFailed) {
                     task.run();
                 }
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | Error e) {
                 hasFailed = true;
                 LOG.error("Zone {} failed and will be rebuilt", key, e);
             }
@@ -188,6 +211,7 @@ final class ZoneActor implements Zone.Upstream {
     }
 
     private void runTick() {
+        long requestNs = tickRequestNs;
         isTickQueued.set(false);
         for (CandidateBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
             zone.receiveBatch(batch);
@@ -207,6 +231,7 @@ final class ZoneActor implements Zone.Upstream {
         }
         runExplanations();
         updateLoad();
+        tickLatencyNs = System.nanoTime() - requestNs;
         if (zone.isSettled()) {
             hasSettled = true;
         }

@@ -1,13 +1,14 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -17,14 +18,20 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The zones of one coordinator. A zone starts at its first use, and stays warm while it is assigned. Thread-safe. */
+/**
+ * The zones of one coordinator. A zone starts at its first use, and stays warm while it is assigned. With CPU time and
+ * heap to spare, the coordinator also keeps <em>standby</em> zones: those whose queries would fail over to it.
+ * Thread-safe.
+ */
 final class ZoneRegistry {
     /** The property is for measurements; see journal/comparisons.md. */
     private static final long TICK_MS = Long.getLong("skyline.publishIntervalMs", 50);
 
+    private static final int TICKS_PER_STANDBY_TICK = 5;
     private static final long UNASSIGNED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
     /** Equipment names are free text, so their zones cannot stay warm for ever. */
@@ -38,6 +45,7 @@ final class ZoneRegistry {
     private static final long BYTES_PER_CANDIDATE = 800;
     private static final long BYTES_PER_FILTER = 100;
     private static final double MAX_HEAP_SHARE = 0.55;
+    private static final double MAX_HEAP_SHARE_FOR_STANDBY = 0.3;
     private static final Logger LOG = LoggerFactory.getLogger(ZoneRegistry.class);
 
     private final int nodeId;
@@ -46,24 +54,38 @@ final class ZoneRegistry {
     private final Executor enginePool;
     private final ScheduledExecutorService timer;
     private final MeterRegistry registry;
+    private final StandbyBudget standbyBudget;
     private final Map<ZoneKey, Entry> entries = new HashMap<>();
 
     private final Queue<Entry> waitingZones = new ArrayDeque<>();
     private final List<ZoneActor> loadingZones = new ArrayList<>();
 
+    /** The time of the latest request for each standby zone, in the order of the first. */
+    private final Map<ZoneKey, Long> standbyRequestTimesNs = new LinkedHashMap<>();
+
     private boolean hadMemory = true;
     private long loadDurationNs;
 
-    private static final class Entry {
+    private final class Entry {
         final ZoneActor actor;
-        final Future<?> ticks;
         final long creationNs = System.nanoTime();
         int userCount;
         long lastUseNs = System.nanoTime();
 
-        Entry(ZoneActor actor, Future<?> ticks) {
+        private final Future<?> ticks;
+        private long tickCount;
+
+        Entry(ZoneActor actor) {
             this.actor = actor;
-            this.ticks = ticks;
+            long phaseMs = ThreadLocalRandom.current().nextLong(TICK_MS);
+            ticks = timer.scheduleAtFixedRate(this::onTick, phaseMs, TICK_MS, TimeUnit.MILLISECONDS);
+        }
+
+        /** During a failover, the standby zones that get no queries leave the CPU to those that do. */
+        private void onTick() {
+            if (!actor.isStandby() || (++tickCount % TICKS_PER_STANDBY_TICK == 0 && !links.isFailingOver())) {
+                actor.requestTick();
+            }
         }
     }
 
@@ -73,7 +95,9 @@ final class ZoneRegistry {
             PartitionLinks links,
             Executor enginePool,
             ScheduledExecutorService timer,
+            StandbyBudget standbyBudget,
             MeterRegistry registry) {
+        this.standbyBudget = standbyBudget;
         this.nodeId = nodeId;
         this.views = views;
         this.links = links;
@@ -85,6 +109,7 @@ final class ZoneRegistry {
     /** Returns the zone, which stays until it is released. */
     synchronized ZoneActor acquireZone(ZoneKey key) {
         Entry entry = entries.computeIfAbsent(key, this::startZone);
+        entry.actor.setStandby(false);
         if (entry.userCount++ == 0 && !waitingZones.isEmpty()) {
             subscribeWaitingZones();
         }
@@ -99,6 +124,14 @@ final class ZoneRegistry {
         }
     }
 
+    synchronized void requestStandby(ZoneKey key) {
+        standbyRequestTimesNs.put(key, System.nanoTime());
+    }
+
+    synchronized int countStandbyZones() {
+        return (int) streamStandbyZones().count();
+    }
+
     synchronized List<ZoneLoad> getLoads() {
         return entries.values().stream().map(entry -> entry.actor.getLoad()).toList();
     }
@@ -106,17 +139,62 @@ final class ZoneRegistry {
     /** Starts the zones that control is warming, and stops those that failed or are no longer needed. */
     synchronized void reconcile(ClusterView view) {
         view.getWarmingZones(nodeId).forEach(key -> releaseZone(acquireZone(key)));
-        entries.values().removeIf(entry -> {
-            boolean stops = entry.actor.hasFailed() || isExpired(entry, view);
-            if (stops) {
-                entry.ticks.cancel(false);
-                waitingZones.remove(entry);
-                loadingZones.remove(entry.actor);
-                links.unsubscribe(entry.actor);
-            }
-            return stops;
-        });
+        entries.values().stream()
+                .filter(entry -> entry.actor.hasFailed() || isExpired(entry, view))
+                .toList()
+                .forEach(this::stopZone);
         subscribeWaitingZones();
+        reconcileStandbyZones(view);
+    }
+
+    private void reconcileStandbyZones(ClusterView view) {
+        long nowNs = System.nanoTime();
+        standbyRequestTimesNs.values().removeIf(timeNs -> nowNs - timeNs > UNASSIGNED_TIMEOUT_NS);
+        entries.forEach((key, entry) -> entry.actor.setStandby(
+                entry.userCount == 0 && standbyRequestTimesNs.containsKey(key) && !view.isZoneAssigned(key, nodeId)));
+        StandbyBudget.Decision decision = standbyBudget.makeDecision(
+                entries.values().stream().anyMatch(entry -> entry.userCount > 0 && entry.actor.isLagging()), nowNs);
+        if (decision == StandbyBudget.Decision.DROP) {
+            streamStandbyZones().findAny().ifPresent(entry -> {
+                LOG.info(
+                        "Dropping the standby of zone {} for lack of CPU time",
+                        ZoneKeys.formatName(entry.actor.getKey()));
+                stopZone(entry);
+                standbyBudget.onZoneDropped();
+            });
+        } else if (decision == StandbyBudget.Decision.ADD
+                && !links.isFailingOver()
+                && waitingZones.isEmpty()
+                && loadingZones.isEmpty()
+                && estimateUsedBytes()
+                        < MAX_HEAP_SHARE_FOR_STANDBY * Runtime.getRuntime().maxMemory()) {
+            standbyRequestTimesNs.keySet().stream()
+                    .filter(key -> !entries.containsKey(key))
+                    .findFirst()
+                    .ifPresent(key -> {
+                        Entry entry = entries.computeIfAbsent(key, this::startZone);
+                        entry.actor.setStandby(true);
+                        loadZone(entry);
+                    });
+        }
+    }
+
+    private Stream<Entry> streamStandbyZones() {
+        return entries.values().stream().filter(entry -> entry.actor.isStandby());
+    }
+
+    private void loadZone(Entry entry) {
+        waitingZones.remove(entry);
+        loadingZones.add(entry.actor);
+        links.subscribe(entry.actor);
+    }
+
+    private void stopZone(Entry entry) {
+        entries.remove(entry.actor.getKey());
+        entry.ticks.cancel(false);
+        waitingZones.remove(entry);
+        loadingZones.remove(entry.actor);
+        links.unsubscribe(entry.actor);
     }
 
     private void subscribeWaitingZones() {
@@ -127,13 +205,9 @@ final class ZoneRegistry {
             }
         });
         loadingZones.removeIf(ZoneActor::hasSettled);
-        for (Iterator<Entry> waiting = waitingZones.iterator();
-                waiting.hasNext() && loadingZones.size() < MAX_LOADING_ZONE_COUNT; ) {
-            Entry entry = waiting.next();
-            if (isWorthLoading(entry, nowNs) && hasMemoryForZone()) {
-                waiting.remove();
-                loadingZones.add(entry.actor);
-                links.subscribe(entry.actor);
+        for (Entry entry : List.copyOf(waitingZones)) {
+            if (loadingZones.size() < MAX_LOADING_ZONE_COUNT && isWorthLoading(entry, nowNs) && hasMemoryForZone()) {
+                loadZone(entry);
             }
         }
     }
@@ -154,10 +228,7 @@ final class ZoneRegistry {
      * too.
      */
     private boolean hasMemoryForZone() {
-        long usedBytes = getLoads().stream()
-                .mapToLong(load ->
-                        load.getCandidateCount() * BYTES_PER_CANDIDATE + load.getFilterCount() * BYTES_PER_FILTER)
-                .sum();
+        long usedBytes = estimateUsedBytes();
         boolean hasMemory = usedBytes < MAX_HEAP_SHARE * Runtime.getRuntime().maxMemory();
         if (!hasMemory && hadMemory) {
             LOG.warn(
@@ -169,6 +240,13 @@ final class ZoneRegistry {
         return hasMemory;
     }
 
+    private long estimateUsedBytes() {
+        return getLoads().stream()
+                .mapToLong(load ->
+                        load.getCandidateCount() * BYTES_PER_CANDIDATE + load.getFilterCount() * BYTES_PER_FILTER)
+                .sum();
+    }
+
     private boolean isShortOfMemory() {
         return !hadMemory && !waitingZones.isEmpty();
     }
@@ -176,16 +254,19 @@ final class ZoneRegistry {
     private boolean isExpired(Entry entry, ClusterView view) {
         ZoneKey key = entry.actor.getKey();
         long idleNs = entry.userCount > 0 ? 0 : System.nanoTime() - entry.lastUseNs;
-        return (idleNs > UNASSIGNED_TIMEOUT_NS && (isShortOfMemory() || !view.isZoneAssigned(key, nodeId)))
-                || (idleNs > EQUIPMENT_TIMEOUT_NS && !key.getEquipment().isEmpty());
+        if (idleNs <= UNASSIGNED_TIMEOUT_NS) {
+            return false;
+        }
+        boolean isRequested = standbyRequestTimesNs.containsKey(key) && !waitingZones.contains(entry);
+        boolean staysWarm =
+                view.isZoneAssigned(key, nodeId) && (key.getEquipment().isEmpty() || idleNs <= EQUIPMENT_TIMEOUT_NS);
+        return isShortOfMemory() || !(isRequested || staysWarm);
     }
 
     private Entry startZone(ZoneKey key) {
         ZoneActor actor = new ZoneActor(key, views.get().getPartitionCount(), links, enginePool, registry);
 
-        long phaseMs = ThreadLocalRandom.current().nextLong(TICK_MS);
-        Entry entry = new Entry(
-                actor, timer.scheduleAtFixedRate(actor::requestTick, phaseMs, TICK_MS, TimeUnit.MILLISECONDS));
+        Entry entry = new Entry(actor);
         waitingZones.add(entry);
         return entry;
     }

@@ -6,17 +6,22 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.LocalRoles;
 import com.dellwyn.skyline.server.control.ViewStore;
 import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
+import com.dellwyn.skyline.server.coordinator.StandbyBudget;
 import com.dellwyn.skyline.server.partition.PartitionRole;
 import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.replication.RaftHost;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.StateMachine;
+import com.sun.management.ThreadMXBean;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,7 +67,8 @@ final class BackendRoles implements LocalRoles {
         services.addAll(candidateRole.getServices());
         services.addAll(partitionRole.getServices());
         if (config.hasRole(Roles.COORDINATOR)) {
-            coordinatorRole = resources.addResource(new CoordinatorRole(channels, views, nodeId, enginePool, registry));
+            coordinatorRole = resources.addResource(new CoordinatorRole(
+                    channels, views, nodeId, enginePool, createStandbyBudget(config.getSettings()), registry));
             services.addAll(coordinatorRole.getServices());
         } else {
             coordinatorRole = null;
@@ -109,5 +115,17 @@ final class BackendRoles implements LocalRoles {
     @Override
     public Map<String, Double> getMetrics() {
         return metrics.summarizeMeters();
+    }
+
+    /** Counts Java threads only: the compilers are busy just after a start, when standby zones must load again. */
+    private static StandbyBudget createStandbyBudget(NodeSettings settings) {
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        double coreCount = (double) Runtime.getRuntime().availableProcessors() / settings.getNodesPerMachine();
+        return new StandbyBudget(
+                settings.getStandbyZones() ? coreCount : 0,
+                () -> Arrays.stream(threads.getThreadCpuTime(threads.getAllThreadIds()))
+                        .filter(timeNs -> timeNs > 0)
+                        .sum(),
+                System.nanoTime());
     }
 }

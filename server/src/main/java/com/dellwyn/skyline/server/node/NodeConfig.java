@@ -29,6 +29,7 @@ public final class NodeConfig {
             .setPeerAddress("127.0.0.1:7401")
             .setPartitionCount(40)
             .setNodesPerMachine(1)
+            .setStandbyZones(true)
             .setPolicy(ControlPolicy.newBuilder()
                     .setZoneTruckLimit(90_000)
                     .setZoneUtilizationLimit(0.6)

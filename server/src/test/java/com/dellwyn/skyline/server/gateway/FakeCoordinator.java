@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 
@@ -29,6 +30,7 @@ import java.util.function.Predicate;
 final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
     final List<String> violations = new CopyOnWriteArrayList<>();
     final List<OpenQuery> receivedOpenings = new CopyOnWriteArrayList<>();
+    final Set<ZoneKey> standbyZones = ConcurrentHashMap.newKeySet();
     volatile boolean isSilent;
     volatile boolean isCutOff;
     volatile Predicate<ZoneKey> coldZones = _ -> false;
@@ -115,6 +117,10 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
         }
 
         private void applyCommand(QueryCommand command) {
+            if (command.hasStandbyZone()) {
+                standbyZones.add(command.getStandbyZone());
+                return;
+            }
             if (!command.hasOpen()) {
                 closedKeys.add(command.getCloseQueryKey());
                 if (queries.remove(command.getCloseQueryKey()) == null) {

@@ -35,6 +35,7 @@ public final class Observation {
     private static final long MIN_FAILURE_TIMEOUT_MS = 5000;
     private static final int MISSED_REPORT_LIMIT = 4;
     private static final long SETTLING_TIME_MS = 10_000;
+    private static final long RECENT_FAILURE_MS = 20_000;
 
     private final long nowMs;
     private final long startMs;
@@ -105,6 +106,12 @@ public final class Observation {
     boolean isSettled(int nodeId) {
         ReceivedReport report = liveReports.get(nodeId);
         return report != null && nowMs - report.liveSinceMs() >= SETTLING_TIME_MS;
+    }
+
+    /** Returns whether a node has just failed. Its zones are then still being taken over, and it may soon be back. */
+    boolean hasRecentFailure() {
+        return receiveTimesMs.keySet().stream()
+                .anyMatch(nodeId -> hasTimedOut(nodeId) && getSilenceMs(nodeId) < RECENT_FAILURE_MS);
     }
 
     boolean isCaughtUp(int nodeId, int groupId) {

@@ -68,7 +68,7 @@ final class ZoneBalancer {
     void balanceShards(Observation observation) {
         while (true) {
             int targetId = findLeastLoadedId();
-            boolean allowsWarm = observation.isSettled(targetId);
+            boolean allowsWarm = observation.isSettled(targetId) && !observation.hasRecentFailure();
             Optional<Shard> next = shards.stream()
                     .filter(shard -> (allowsWarm || !shard.isWarm()) && isWorthMoving(shard, targetId))
                     .max(Comparator.comparing((Shard shard) -> !shard.isWarm())

@@ -16,6 +16,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -74,6 +75,24 @@ final class CoordinatorLink {
         window.add(opening, priority);
         scheduleAdmission(window);
         return opening;
+    }
+
+    void promoteRelocation(Opening opening, OpeningWindow.Priority priority) {
+        opening.window.promoteRelocation(opening, priority);
+        scheduleAdmission(opening.window);
+    }
+
+    /** Returns one query of each zone that has an opening here. */
+    Collection<Query> selectQueryPerZone() {
+        Map<OpeningWindow, Query> queries = new HashMap<>();
+        openings.values().forEach(opening -> queries.putIfAbsent(opening.window, opening.query));
+        return queries.values();
+    }
+
+    void requestStandby(ZoneKey zone) {
+        idleNanos = 0;
+        commands.addCommands(QueryCommand.newBuilder().setStandbyZone(zone));
+        scheduleSend();
     }
 
     /** Sends the query's latest revision, unless an earlier one is unanswered: a burst of moves is conflated. */
@@ -202,7 +221,7 @@ final class CoordinatorLink {
     private void onDelta(Opening opening, QueryDelta delta, ZoneProgress progress) {
         if (delta.getReset()) {
             bindProgress(opening, progress);
-            opening.window.onAnswered(opening);
+            opening.window.onAnswered(opening, delta.getChanges().size());
             scheduleAdmission(opening.window);
         }
         opening.answeredRevision = delta.getRevision();

@@ -12,11 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the first answers that one zone owes on one stream. Each is a whole answer, so unpaced openings would delay
- * every delta behind them. The limit is per zone, so a zone that is still loading blocks no other.
+ * every delta behind them. The limit is per zone, so a zone that is still loading blocks no other. It
+ * rises for small answers, because a round trip can take a whole tick of a busy zone. See journal/failover.md.
  */
 final class OpeningWindow {
     private static final long SLOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final List<Priority> PRIORITIES = List.of(Priority.values());
+
+    /** The limits of the priorities are for answers of this size or more. */
+    private static final int LARGE_ANSWER_BYTES = 256 << 10;
+
+    private static final int MAX_LIMIT_FACTOR = 16;
 
     /** Most urgent first. An opening is admitted while fewer than its priority's limit are outstanding. */
     enum Priority {
@@ -44,6 +50,9 @@ final class OpeningWindow {
             .toList();
     private int openingCount;
 
+    /** A moving average, or 0 before the first answer. */
+    private long answerByteCount;
+
     OpeningWindow(ZoneKey zone) {
         this.zone = zone;
     }
@@ -53,11 +62,19 @@ final class OpeningWindow {
         openingCount++;
     }
 
+    /** Raises a relocation that still waits here to {@code priority}. */
+    void promoteRelocation(Opening opening, Priority priority) {
+        if (queues.get(PRIORITIES.indexOf(Priority.RELOCATION)).remove(opening)) {
+            queues.get(PRIORITIES.indexOf(priority)).add(opening);
+        }
+    }
+
     /** Returns the next opening to send and counts it as outstanding, or returns null if none may be sent now. */
     @Nullable
     Opening admitNext(long nowNanos) {
+        int factor = answerByteCount == 0 ? 1 : Math.clamp(LARGE_ANSWER_BYTES / answerByteCount, 1, MAX_LIMIT_FACTOR);
         for (int index = 0; index < queues.size(); index++) {
-            if (!queues.get(index).isEmpty() && outstanding.size() < PRIORITIES.get(index).outstandingLimit) {
+            if (!queues.get(index).isEmpty() && outstanding.size() < factor * PRIORITIES.get(index).outstandingLimit) {
                 Opening opening = queues.get(index).removeFirst();
                 outstanding.put(opening, nowNanos);
                 return opening;
@@ -66,7 +83,8 @@ final class OpeningWindow {
         return null;
     }
 
-    void onAnswered(Opening opening) {
+    void onAnswered(Opening opening, int byteCount) {
+        answerByteCount = 1 + (answerByteCount == 0 ? byteCount : (7 * answerByteCount + byteCount) / 8);
         outstanding.remove(opening);
     }
 
