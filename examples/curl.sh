@@ -12,9 +12,7 @@ curl --silent --show-error --fail-with-body "$url/v1/updates" --json '{"updates"
 ]}'
 echo
 
-# Without min_cut, an answer can lag an acknowledged update by up to 2 seconds.
-sleep 2
-
+# The answer includes the updates above, unless it says "stale": true.
 # curl-costly has probability 0.25: it is beaten unless curl-cheap is at its far fix.
 curl --silent --show-error --fail-with-body "$url/v1/skyline" \
   --json '{"pickup": {"lat": 41.88, "lon": -87.63}, "threshold": 0.2}'
