@@ -206,6 +206,7 @@ public final class UpdateWriter implements AutoCloseable {
                 batch.stream().mapToInt(entry -> entry.queue.timeoutCount).max().orElse(0);
         long sentNanos = System.nanoTime();
         List<UpdateResult> results = callGateway(request.build(), timeoutCount);
+        boolean refused = results.getFirst().getError().getCode().equals(Status.Code.RESOURCE_EXHAUSTED.name());
         boolean timedOut = results.getFirst().getError().getCode().equals(Status.Code.DEADLINE_EXCEEDED.name());
         long nowNanos = System.nanoTime();
         int offset = 0;
@@ -215,7 +216,7 @@ public final class UpdateWriter implements AutoCloseable {
             offset += updateCount;
             entry.queue.timeoutCount = timedOut ? entry.queue.timeoutCount + 1 : 0;
         }
-        releaseBatch(batch, results.size(), sentNanos, nowNanos);
+        releaseBatch(batch, results.size(), refused, sentNanos, nowNanos);
     }
 
     /** The attempt timeout doubles with each earlier timeout, so that a slow gateway can still answer. */
@@ -265,11 +266,14 @@ public final class UpdateWriter implements AutoCloseable {
         }
     }
 
-    private void releaseBatch(List<BatchEntry> batch, int updateCount, long sentNanos, long nowNanos) {
+    private void releaseBatch(List<BatchEntry> batch, int updateCount, boolean refused, long sentNanos, long nowNanos) {
         int retriedCount =
                 batch.stream().mapToInt(entry -> entry.updates.size()).sum();
         lock.lock();
         try {
+            if (refused) {
+                window.onBatchRefused(updateCount);
+            }
             window.onBatchEnded(updateCount, updateCount - retriedCount, sentNanos, nowNanos);
             for (BatchEntry entry : batch) {
                 TruckQueue queue = entry.queue;

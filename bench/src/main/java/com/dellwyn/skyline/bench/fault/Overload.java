@@ -39,12 +39,12 @@ final class Overload {
                     .forEach(result -> counts.merge(
                             result.hasError() ? result.getError().getCode() : SUCCESS_CODE, 1, Integer::sum))));
         }
-        long refusalMs = load.history.writes.stream()
+        long[] refusalsMs = load.history.writes.stream()
                 .filter(write -> write.sentNs() >= startNs
                         && write.result().getError().getCode().equals(REFUSAL_CODE))
                 .mapToLong(write -> TimeUnit.NANOSECONDS.toMillis(write.endNs() - write.sentNs()))
-                .max()
-                .orElse(0);
+                .sorted()
+                .toArray();
         if (!counts.keySet().equals(Set.of(SUCCESS_CODE, REFUSAL_CODE))) {
             load.violations.addViolation(
                     Promise.API_RULES,
@@ -52,6 +52,10 @@ final class Overload {
                     "an overload gave %s; expected both %s and %s, and nothing else"
                             .formatted(counts, SUCCESS_CODE, REFUSAL_CODE));
         }
-        return "results %s, the slowest refusal after %d ms".formatted(new TreeMap<>(counts), refusalMs);
+        return "results " + new TreeMap<>(counts)
+                + (refusalsMs.length == 0
+                        ? ""
+                        : ", refused after %d ms at the median and %d ms at most"
+                                .formatted(refusalsMs[refusalsMs.length / 2], refusalsMs[refusalsMs.length - 1]));
     }
 }

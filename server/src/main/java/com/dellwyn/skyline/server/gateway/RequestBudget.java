@@ -1,14 +1,19 @@
 package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.server.partition.Fleet;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpObject;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import org.reactivestreams.Publisher;
 
 /**
  * Bounds the bytes of the request bodies in progress. A request past the bound fails while its body is read, before it
@@ -24,7 +29,10 @@ final class RequestBudget implements DecoratingHttpServiceFunction {
     private static final int MIN_BULK_BYTES = 128 << 10;
 
     /** Concurrent bodies share the bandwidth, so without this limit a burst's requests would all arrive too late. */
-    private static final int MAX_BULK_UPLOAD_COUNT = 16;
+    private static final int MAX_BULK_UPLOAD_COUNT = 8;
+
+    /** A gRPC message starts with a flag byte and its length. */
+    private static final int GRPC_PREFIX_BYTES = 1 + Integer.BYTES;
 
     private final Semaphore bulkUploadPermits = new Semaphore(MAX_BULK_UPLOAD_COUNT);
     private final Fleet fleet;
@@ -39,25 +47,39 @@ final class RequestBudget implements DecoratingHttpServiceFunction {
     @Override
     public HttpResponse serve(HttpService delegate, ServiceRequestContext context, HttpRequest request)
             throws Exception {
-        Reservation reservation = new Reservation();
+        Reservation reservation = new Reservation(request.headers());
         var _ = context.log().whenComplete().thenRun(reservation::release);
         var _ = request.whenComplete().whenComplete((_, _) -> reservation.endUpload());
-        HttpRequest meteredRequest = request.peekData(data -> reservation.addBytes(data.length()));
+        // A plain publisher, because Armeria's own streams collect the whole body before they run any peek.
+        @SuppressWarnings("UnnecessaryMethodReference")
+        Publisher<HttpObject> body = request.peekData(reservation::addData)::subscribe;
+        HttpRequest meteredRequest = HttpRequest.of(request.headers(), body);
         context.updateRequest(meteredRequest);
         return delegate.serve(context, meteredRequest);
     }
 
     private final class Reservation {
+        private final boolean isGrpc;
+        private long declaredByteCount;
         private long byteCount;
         private boolean isReleased;
         private boolean isUploadEnded;
         private boolean holdsPermit;
 
-        synchronized void addBytes(int dataByteCount) {
+        Reservation(RequestHeaders headers) {
+            MediaType type = headers.contentType();
+            isGrpc = type != null && type.subtype().startsWith("grpc");
+            declaredByteCount = headers.contentLength();
+        }
+
+        synchronized void addData(HttpData data) {
             if (isReleased) {
                 return;
             }
-            long addedByteCount = dataByteCount + (byteCount == 0 ? REQUEST_OVERHEAD_BYTES : 0L);
+            if (isGrpc && byteCount == 0 && data.length() >= GRPC_PREFIX_BYTES) {
+                declaredByteCount = data.byteBuf().getUnsignedInt(data.byteBuf().readerIndex() + 1);
+            }
+            long addedByteCount = data.length() + (byteCount == 0 ? REQUEST_OVERHEAD_BYTES : 0L);
             byteCount += addedByteCount;
             if (usedByteCount.addAndGet(addedByteCount) > maxByteCount) {
                 release();
@@ -65,7 +87,7 @@ final class RequestBudget implements DecoratingHttpServiceFunction {
                         .withDescription("the gateway's requests in progress exceed %d bytes".formatted(maxByteCount))
                         .asRuntimeException();
             }
-            if (byteCount >= MIN_BULK_BYTES) {
+            if (Math.max(byteCount, declaredByteCount) >= MIN_BULK_BYTES) {
                 fleet.checkBulkCapacity();
                 acquireUploadPermit();
             }

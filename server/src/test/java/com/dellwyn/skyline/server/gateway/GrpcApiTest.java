@@ -13,13 +13,23 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.WatchCommand;
 import com.google.protobuf.UnknownFieldSet;
+import com.linecorp.armeria.client.WebClient;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpRequestWriter;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.ResponseHeaders;
 import io.grpc.Context;
+import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.reflection.v1.ServiceResponse;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -125,6 +135,28 @@ class GrpcApiTest {
                                     .build())
                             .getResultsCount())
                     .isOne();
+        }
+    }
+
+    @Test
+    void refusesALargeRequestBeforeItsBodyIsComplete() {
+        try (GatewayFixture defaultLimits = new GatewayFixture()) {
+            defaultLimits.fleet.isOverloaded = true;
+            HttpRequestWriter request = HttpRequest.streaming(RequestHeaders.builder(
+                            HttpMethod.POST,
+                            "/" + SkylineGrpc.getApplyUpdatesMethod().getFullMethodName())
+                    .contentType(MediaType.parse("application/grpc"))
+                    .build());
+            request.write(
+                    HttpData.wrap(ByteBuffer.allocate(5).putInt(1, 1 << 20).array()));
+
+            ResponseHeaders response = WebClient.of(defaultLimits.createUri("h2c", ""))
+                    .execute(request)
+                    .aggregate()
+                    .join()
+                    .headers();
+
+            assertThat(response.getInt("grpc-status")).isEqualTo(Status.Code.RESOURCE_EXHAUSTED.value());
         }
     }
 
