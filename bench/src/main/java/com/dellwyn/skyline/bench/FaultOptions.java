@@ -25,7 +25,7 @@ final class FaultOptions {
 
     FaultReport runFaults(RunSettings run, TargetOptions target, Consumer<String> logger) throws IOException {
         List<FaultKind> kinds = FaultKind.parseNames(names, run.workload().seed());
-        var settings = new FaultRun.Settings(run.workload(), kinds, run.warmup(), run.duration(), 1);
+        var settings = new FaultRun.Settings(run.workload(), kinds, run.warmup(), run.duration());
         if (target.urls.isEmpty() ? kinds.contains(FaultKind.EXTERNAL) : !kinds.equals(List.of(FaultKind.EXTERNAL))) {
             throw new IllegalArgumentException(
                     "--fault is %s, but must be external with --url, and only then".formatted(names));

@@ -30,10 +30,8 @@ public final class FaultRun {
 
     /**
      * The faults repeat in the order of {@code kinds} until {@code duration} has passed, and each runs at least once.
-     * {@code extraRateFactor} multiplies the rates of the streams on top of the workload; below 1 the check is weaker.
      */
-    public record Settings(
-            Workload workload, List<FaultKind> kinds, Duration warmup, Duration duration, double extraRateFactor) {}
+    public record Settings(Workload workload, List<FaultKind> kinds, Duration warmup, Duration duration) {}
 
     private final Settings settings;
     private final Endpoints endpoints;
@@ -55,7 +53,7 @@ public final class FaultRun {
             throws IOException {
         try (var cluster = new FaultyCluster(localCluster, settings.kinds())) {
             var endpoints = new Endpoints(cluster.startGateways(), null, null);
-            try (var load = new RecordedLoad(endpoints, settings.workload(), settings.extraRateFactor())) {
+            try (var load = new RecordedLoad(endpoints, settings.workload())) {
                 var run = new FaultRun(settings, endpoints, load, logger);
                 long startNs = run.startLoad();
                 run.repeatFaults(cluster, startNs);
@@ -69,7 +67,7 @@ public final class FaultRun {
     /** Records and checks a running cluster, in which someone else injects faults and heals them. */
     public static FaultReport observeFaults(Settings settings, Endpoints endpoints, Consumer<String> logger)
             throws IOException {
-        try (var load = new RecordedLoad(endpoints, settings.workload(), settings.extraRateFactor())) {
+        try (var load = new RecordedLoad(endpoints, settings.workload())) {
             var run = new FaultRun(settings, endpoints, load, logger);
             long startNs = run.startLoad();
             Waits.sleepMs(settings.duration().toMillis());

@@ -14,17 +14,6 @@ final class LoadTasks {
     private final ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
-    private final double rateFactor;
-
-    LoadTasks(double rateFactor) {
-        this.rateFactor = rateFactor;
-    }
-
-    /** Like {@link #repeatTask}, for a stream on top of the workload, whose rate is multiplied by {@code rateFactor}. */
-    void repeatScaledTask(double fullRatePerSecond, Runnable task) {
-        repeatTask(fullRatePerSecond * rateFactor, task);
-    }
-
     /** Runs {@code task}, which must not block, at a fixed rate. */
     void repeatTask(double ratePerSecond, Runnable task) {
         long periodNs = (long) (1e9 / ratePerSecond);

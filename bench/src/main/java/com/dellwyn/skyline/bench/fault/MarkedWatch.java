@@ -49,7 +49,7 @@ final class MarkedWatch {
     }
 
     void startStream(LoadTasks tasks) {
-        tasks.repeatScaledTask(MARKERS_PER_SECOND, this::sendMarker);
+        tasks.repeatTask(MARKERS_PER_SECOND, this::sendMarker);
     }
 
     /** The gateway of these queries can be down, so freshness is not required of them. */

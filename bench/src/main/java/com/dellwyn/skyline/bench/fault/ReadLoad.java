@@ -61,7 +61,7 @@ final class ReadLoad {
 
     void startStreams(LoadTasks tasks, WriteLoad writes, Workload workload) {
         SplittableRandom readRandom = workload.createRandom(102);
-        tasks.repeatScaledTask(READS_PER_SECOND, () -> {
+        tasks.repeatTask(READS_PER_SECOND, () -> {
             String crossingId = WriteLoad.getCrossingTruckId(readRandom.nextInt(WriteLoad.CROSSING_TRUCK_COUNT));
             String truckId = writes.drawRecentResult(readRandom)
                     .filter(_ -> readRandom.nextBoolean())
@@ -71,7 +71,7 @@ final class ReadLoad {
         });
         SplittableRandom queryRandom = workload.createRandom(103);
         QueryGenerator generator = new QueryGenerator(workload);
-        tasks.repeatScaledTask(ONE_SHOTS_PER_SECOND, () -> {
+        tasks.repeatTask(ONE_SHOTS_PER_SECOND, () -> {
             Subscribe.Builder query = generator.createQuery().toBuilder();
             writes.drawRecentResult(queryRandom)
                     .filter(_ -> queryRandom.nextInt(3) == 0)

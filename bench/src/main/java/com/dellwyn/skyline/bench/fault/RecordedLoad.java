@@ -37,9 +37,9 @@ final class RecordedLoad implements AutoCloseable {
     private final List<MarkedWatch> markedWatches = new ArrayList<>();
     private volatile boolean isClosed;
 
-    RecordedLoad(Endpoints endpoints, Workload workload, double extraRateFactor) throws IOException {
+    RecordedLoad(Endpoints endpoints, Workload workload) throws IOException {
         this.workload = workload;
-        tasks = new LoadTasks(extraRateFactor);
+        tasks = new LoadTasks();
         client = new SkylineClient(
                 endpoints.createClientOptions().setTimeout(CLIENT_TIMEOUT).setMaxPendingUpdates(MAX_PENDING_UPDATES));
         history = new History(client.getStatus().getPartitionsCount());

@@ -83,10 +83,9 @@ final class WriteLoad {
     void startStreams(LoadTasks tasks) {
         long startNs = history.getTimeNs();
         SplittableRandom jumpRandom = workload.createRandom(100);
-        tasks.repeatScaledTask(
-                BATCHES_PER_SECOND, () -> submitDueUpdates((history.getTimeNs() - startNs) / 1e9, jumpRandom));
+        tasks.repeatTask(BATCHES_PER_SECOND, () -> submitDueUpdates((history.getTimeNs() - startNs) / 1e9, jumpRandom));
         SplittableRandom crossingRandom = workload.createRandom(101);
-        tasks.repeatScaledTask(CROSSING_TRUCK_COUNT, () -> {
+        tasks.repeatTask(CROSSING_TRUCK_COUNT, () -> {
             Update update = createCrossingUpdate(crossingRandom);
             tasks.startCall(() -> sendUpdates(callCount.incrementAndGet(), List.of(update)));
         });
@@ -94,7 +93,7 @@ final class WriteLoad {
                 Math.max(MIN_PROBES_PER_PARTITION_PER_SECOND, MIN_PROBES_PER_SECOND / probePositions.size());
         probePositions.keySet().forEach(partition -> {
             AtomicInteger probeCount = new AtomicInteger();
-            tasks.repeatScaledTask(probesPerSecond, () -> {
+            tasks.repeatTask(probesPerSecond, () -> {
                 int index = probeCount.incrementAndGet();
                 String truckId = "probe-%d-%d".formatted(partition, index % gateways.getCount());
                 tasks.startCall(() -> sendUpdates(index, List.of(createProbeUpdate(truckId, partition, index))));

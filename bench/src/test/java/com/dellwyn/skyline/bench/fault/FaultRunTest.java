@@ -15,12 +15,6 @@ import org.junit.jupiter.api.Test;
 final class FaultRunTest {
     private static final long SEED = 7;
 
-    /**
-     * On 2 cores, three restarted nodes do not recover in time at the full rates. So this test does not replace {@code
-     * bench --fault}. See journal/fault-tests.md.
-     */
-    private static final double EXTRA_RATE_FACTOR = 0.1;
-
     @Test
     void keepsGuaranteesThroughFaults() throws IOException {
         var settings = new FaultRun.Settings(
@@ -32,8 +26,7 @@ final class FaultRunTest {
                         FaultKind.EMPTY_DISK,
                         FaultKind.RESTART_ALL),
                 Duration.ZERO,
-                Duration.ZERO,
-                EXTRA_RATE_FACTOR);
+                Duration.ZERO);
         FaultReport report;
         try (var cluster = new OwnedCluster(null, 3, 4, 0)) {
             report = FaultRun.injectFaults(settings, cluster.getCluster(), System.out::println);

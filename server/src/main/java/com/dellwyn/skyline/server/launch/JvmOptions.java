@@ -39,6 +39,21 @@ public final class JvmOptions {
             "-XX:JavaPriority9_To_OSPriority=0",
             "-XX:JavaPriority10_To_OSPriority=0");
 
+    /**
+     * With less than a core per node, most code runs in the quick compiler's version for minutes. Profiling, G1's write
+     * barriers and a thread per core in each pool then cost so much that restarted nodes cannot catch up with their load. See
+     * journal/overload-and-cold-start.md.
+     */
+    private static final List<String> SHARED_CORE_FLAGS = List.of(
+            "-XX:ActiveProcessorCount=1",
+            "-XX:+UseSerialGC",
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-C1ProfileBranches",
+            "-XX:-C1ProfileCalls",
+            "-XX:-C1ProfileVirtualCalls",
+            "-XX:-C1ProfileInlinedCalls",
+            "-XX:-C1ProfileCheckcasts");
+
     private JvmOptions() {}
 
     public static List<String> createFlags(NodeConfig config) {
@@ -56,6 +71,7 @@ public final class JvmOptions {
         boolean hasHeapSize = extraFlags.stream().anyMatch(flag -> flag.startsWith("-Xmx"));
         long heapMb =
                 settings.hasHeapMb() ? settings.getHeapMb() : computeHeapMb(settings.getNodesPerMachine(), memoryMb);
+        int coreCount = Runtime.getRuntime().availableProcessors();
         List<String> flags = new ArrayList<>(List.of(
                 "--add-modules=jdk.incubator.vector",
                 "--enable-native-access=ALL-UNNAMED",
@@ -64,10 +80,11 @@ public final class JvmOptions {
         if (!hasHeapSize) {
             flags.add("-Xmx" + heapMb + "m");
         }
-        if (!hasCollector) {
+        if (!hasCollector && coreCount < settings.getNodesPerMachine()) {
+            flags.addAll(SHARED_CORE_FLAGS);
+        } else if (!hasCollector) {
             flags.addAll(COLLECTOR_FLAGS);
-            flags.add("-XX:ParallelGCThreads="
-                    + Math.max(1, Runtime.getRuntime().availableProcessors() / settings.getNodesPerMachine()));
+            flags.add("-XX:ParallelGCThreads=" + coreCount / settings.getNodesPerMachine());
         }
         if (System.getProperty("os.name").equals("Linux")) {
             flags.add("-XX:+UseTransparentHugePages");

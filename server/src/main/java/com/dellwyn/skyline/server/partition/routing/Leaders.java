@@ -39,6 +39,11 @@ public final class Leaders {
 
     private static final long NO_TERM = -1;
 
+    /** In an overload every call is slow, and back-to-back polls would add to it. */
+    private static final int ROUND_TRIPS_BETWEEN_POLLS = 4;
+
+    private static final Duration MAX_POLL_DELAY = Duration.ofMillis(500);
+
     private static final class Leadership {
         int nodeId;
         long term = NO_TERM;
@@ -99,12 +104,13 @@ public final class Leaders {
                 }
             }
         }
+        long startNanos = System.nanoTime();
         for (int nodeId : nodeIds) {
             peers.<Leaderships>startCall(
                     nodeId,
                     POLL_TIMEOUT,
                     stub -> stub.getLeaderships(LeadershipsRequest.getDefaultInstance()),
-                    response -> onPollEnded(nodeId, response.orElse(Leaderships.getDefaultInstance())));
+                    response -> onPollEnded(nodeId, startNanos, response.orElse(Leaderships.getDefaultInstance())));
         }
     }
 
@@ -134,8 +140,11 @@ public final class Leaders {
                 "partition " + partition + " has no reachable leader with a majority of its replicas");
     }
 
-    private synchronized void onPollEnded(int nodeId, Leaderships claims) {
-        nextPollNanosByNode.put(nodeId, System.nanoTime() + RETRY_DELAY.toNanos());
+    private synchronized void onPollEnded(int nodeId, long startNanos, Leaderships claims) {
+        long nowNanos = System.nanoTime();
+        long delayNanos = Math.clamp(
+                ROUND_TRIPS_BETWEEN_POLLS * (nowNanos - startNanos), RETRY_DELAY.toNanos(), MAX_POLL_DELAY.toNanos());
+        nextPollNanosByNode.put(nodeId, nowNanos + delayNanos);
         claims.getTermsMap().forEach((partition, term) -> {
             Leadership leadership = leaderships.computeIfAbsent(partition, _ -> new Leadership());
             if (term >= leadership.term) {
