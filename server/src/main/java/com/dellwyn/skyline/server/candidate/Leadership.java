@@ -4,19 +4,19 @@ import com.dellwyn.skyline.engine.candidate.CandidateSource;
 import com.dellwyn.skyline.engine.candidate.ShippingCounters;
 import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.peer.BoundedSender;
+import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
 import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +32,9 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     /** The property is for measurements; see journal/comparisons.md. */
     private static final long TICK_MS = Long.getLong("skyline.sealIntervalMs", 25);
 
+    /** All partitions seal together, so that their batches share network writes, and just after their commits. */
+    private static final Duration TICK_PHASE = Duration.ofMillis(15);
+
     private final int partition;
     private final long term;
     private final ScheduledExecutorService pool;
@@ -43,7 +46,6 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private final Timer tickTimer;
     private long reportedShippedCount;
     private long reportedFilteredCount;
-    private @Nullable Future<?> ticks;
     private volatile boolean isStopped;
 
     Leadership(
@@ -68,18 +70,19 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     }
 
     void start() {
-        ticks = pool.scheduleWithFixedDelay(
-                () -> tickTimer.record(this::runTick),
-                ThreadLocalRandom.current().nextLong(TICK_MS),
-                TICK_MS,
-                TimeUnit.MILLISECONDS);
+        var _ = pool.schedule(
+                () -> {
+                    tickTimer.record(this::runTick);
+                    if (!isStopped) {
+                        start();
+                    }
+                },
+                Ticks.computeDelayNanos(Duration.ofMillis(TICK_MS), TICK_PHASE),
+                TimeUnit.NANOSECONDS);
     }
 
     void stop() {
         isStopped = true;
-        if (ticks != null) {
-            ticks.cancel(false);
-        }
     }
 
     void submit(Consumer<CandidateSource<Subscription>> task) {
@@ -112,7 +115,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
 
     @Override
     public void onSealed() {
-        messages.forEach((sender, message) -> sender.send(message.build()));
+        messages.forEach((sender, message) -> sender.sendCoalesced(message.build()));
         messages.clear();
     }
 

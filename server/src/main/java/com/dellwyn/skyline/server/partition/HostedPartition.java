@@ -191,7 +191,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     @Override
     public void onLeadershipAcquired(long term) {
-        RowRange rows = state.getTrucks().copyAll();
+        RowRange rows = state.getTrucks().copyRange(0, state.getTrucks().getSlotCount());
         byte[] @Nullable [] records = new byte[rows.getSlotCount()][];
         for (int slot = 0; slot < records.length; slot++) {
             records[slot] = rows.getTruck(slot);

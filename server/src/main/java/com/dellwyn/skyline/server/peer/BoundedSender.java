@@ -4,9 +4,25 @@ import com.google.protobuf.MessageLite;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /** The thread-safe sending side of a server stream, which it ends when the peer leaves too many bytes unread. */
 public final class BoundedSender<T extends MessageLite> {
+    private static final Duration COALESCING_PERIOD = Duration.ofNanos(2_500_000);
+    private static final int MAX_COALESCED_MESSAGE_BYTES = 64 << 10;
+    private static final ScheduledExecutorService COALESCING_TIMER =
+            Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform()
+                    .name("peer-coalescer")
+                    .daemon()
+                    .priority(Thread.NORM_PRIORITY)
+                    .factory());
+
+    private final Queue<T> heldMessages = new ArrayDeque<>();
     private final ServerCallStreamObserver<T> observer;
     private final long maxBacklogBytes;
     private long backlogBytes;
@@ -23,8 +39,35 @@ public final class BoundedSender<T extends MessageLite> {
         return isClosed;
     }
 
-    /** Sends {@code message}, unless the stream has ended. */
+    /** Sends {@code message} after all earlier ones, unless the stream has ended. */
     public synchronized void send(T message) {
+        sendHeldMessages();
+        writeMessage(message);
+    }
+
+    /**
+     * Does what {@link #send} does, but holds a small message for up to 2.5 ms. gRPC writes messages that follow each
+     * other closely with one system call, and their receiver wakes once.
+     */
+    public synchronized void sendCoalesced(T message) {
+        if (message.getSerializedSize() > MAX_COALESCED_MESSAGE_BYTES) {
+            send(message);
+            return;
+        }
+        if (heldMessages.isEmpty()) {
+            var _ = COALESCING_TIMER.schedule(
+                    this::sendHeldMessages, Ticks.computeDelayNanos(COALESCING_PERIOD), TimeUnit.NANOSECONDS);
+        }
+        heldMessages.add(message);
+    }
+
+    private synchronized void sendHeldMessages() {
+        while (!heldMessages.isEmpty()) {
+            writeMessage(heldMessages.remove());
+        }
+    }
+
+    private void writeMessage(T message) {
         backlogBytes = observer.isReady() ? 0 : backlogBytes + message.getSerializedSize();
         if (backlogBytes > maxBacklogBytes) {
             close(Status.RESOURCE_EXHAUSTED.withDescription(

@@ -74,8 +74,11 @@ final class RowStore {
             if (location != NO_LOCATION) {
                 byte[] page = getPage(location);
                 int offset = getOffset(location);
-                int cellBytes = getCellBytes(location);
-                sum += page[offset] + page[offset + cellBytes / 2] + page[offset + cellBytes - 1];
+                int thirdBytes = (getCellBytes(location) - 1) / 3;
+                sum += page[offset]
+                        + page[offset + thirdBytes]
+                        + page[offset + 2 * thirdBytes]
+                        + page[offset + 3 * thirdBytes];
             }
         }
         return sum;

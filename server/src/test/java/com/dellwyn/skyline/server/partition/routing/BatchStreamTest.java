@@ -1,0 +1,104 @@
+package com.dellwyn.skyline.server.partition.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.server.proto.partition.BatchReplies;
+import com.dellwyn.skyline.server.proto.partition.BatchReply;
+import com.dellwyn.skyline.server.proto.partition.Operation;
+import com.dellwyn.skyline.server.proto.partition.Screening;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class BatchStreamTest {
+    private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final ScheduledExecutorService executor = Tasks.createScheduler("test-router");
+    private final List<Status.Code> replyCodes = new ArrayList<>();
+    private final BatchStream stream = new BatchStream(
+            1,
+            new Peers((_, _) -> new SilentChannel()),
+            executor,
+            (_, _, reply) ->
+                    replyCodes.add(Status.fromCodeValue(reply.getErrorCode()).getCode()));
+    private final PendingBatch batch = new PendingBatch(
+            UpdateBatch.newBuilder()
+                    .addOperations(Operation.getDefaultInstance())
+                    .addOperations(Operation.getDefaultInstance())
+                    .build(),
+            List.of());
+
+    @AfterEach
+    void closeExecutor() {
+        executor.close();
+    }
+
+    @Test
+    void eachAttemptOfABatchEndsOnce() {
+        stream.addBatch(batch, 0);
+        stream.addBatch(batch, 2 * SECOND_NANOS);
+        receiveReply(BatchReply.newBuilder().setErrorCode(Status.Code.FAILED_PRECONDITION.value()));
+
+        stream.checkTimeout(4 * SECOND_NANOS);
+        assertThat(stream.isClosed()).isFalse();
+        stream.checkTimeout(6 * SECOND_NANOS);
+        receiveReply(BatchReply.newBuilder());
+
+        assertThat(stream.isClosed()).isTrue();
+        assertThat(replyCodes).containsExactly(Status.Code.FAILED_PRECONDITION, Status.Code.UNAVAILABLE);
+    }
+
+    @Test
+    void screeningEndsAnAttemptOnlyIfItWithdrawsEveryOperation() {
+        stream.addBatch(batch, 0);
+        receiveReply(BatchReply.newBuilder().setScreening(Screening.newBuilder().addOperationIndices(0)));
+        assertThat(stream.isIdle()).isFalse();
+
+        receiveReply(
+                BatchReply.newBuilder().setScreening(Screening.newBuilder().addAllOperationIndices(List.of(0, 1))));
+        assertThat(stream.isIdle()).isTrue();
+    }
+
+    private void receiveReply(BatchReply.Builder reply) {
+        stream.onNext(BatchReplies.newBuilder().addReplies(reply).build());
+        CompletableFuture.runAsync(() -> {}, executor).join();
+    }
+
+    private static final class SilentChannel extends Channel {
+        @Override
+        public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+            return new ClientCall<>() {
+                @Override
+                public void start(Listener<R> listener, Metadata headers) {}
+
+                @Override
+                public void request(int messageCount) {}
+
+                @Override
+                public void cancel(String message, Throwable cause) {}
+
+                @Override
+                public void halfClose() {}
+
+                @Override
+                public void sendMessage(Q message) {}
+            };
+        }
+
+        @Override
+        public String authority() {
+            return "test";
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package com.dellwyn.skyline.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.StringValue;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BoundedSenderTest {
+    @Test
+    void heldAndImmediateMessagesKeepTheirOrder() {
+        WindowedCall<StringValue> call = new WindowedCall<>();
+        call.extendWindow(Integer.MAX_VALUE);
+        BoundedSender<StringValue> sender = new BoundedSender<>(call, 0);
+        List<StringValue> expected = Stream.of("small", "large".repeat(100_000), "held", "immediate", "last")
+                .map(StringValue::of)
+                .toList();
+
+        expected.subList(0, 3).forEach(sender::sendCoalesced);
+        sender.send(expected.get(3));
+        sender.sendCoalesced(expected.get(4));
+
+        await().untilAsserted(() -> assertThat(call.messages).isEqualTo(expected));
+    }
+}
