@@ -18,6 +18,9 @@ import java.util.function.BooleanSupplier;
 
 /** One WatchPacked call on a connection of its own. It decodes cuts and detects silence. */
 final class WatchConnection extends ClientCall.Listener<PackedFrames> {
+    /** A request passes through two threads. With only one open, a busy process would fall behind without bound. */
+    private static final int PREFETCHED_MESSAGE_COUNT = 16;
+
     private final ManagedChannel channel;
     private final ClientCall<WatchCommand, PackedFrames> call;
     private final BiConsumer<WatchConnection, PackedFrames> receiver;
@@ -37,7 +40,7 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
 
     void startCall() {
         call.start(this, new Metadata());
-        call.request(1);
+        call.request(PREFETCHED_MESSAGE_COUNT);
     }
 
     void sendCommand(WatchCommand command) {
@@ -103,7 +106,7 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
         receiver.accept(this, message);
         lastActivityNanos = System.nanoTime();
         delivering = false;
-        // One message at a time: a slow listener exerts backpressure, and the gateway conflates.
+        // A slow listener exerts backpressure, and the gateway conflates.
         call.request(1);
     }
 

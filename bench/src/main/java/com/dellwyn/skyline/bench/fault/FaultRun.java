@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -123,7 +124,8 @@ public final class FaultRun {
                     addRecoveryFailure("node %d ended by itself".formatted(nodeId));
                     cluster.startNode(nodeId);
                 }
-                return endpoints.urls().stream().allMatch(url -> isGatewayReady(http, url));
+                return endpoints.urls().stream()
+                        .allMatch(url -> probeReadiness(http, url).isEmpty());
             };
             if (Waits.waitUntil(isReady, RECOVERY_TIMEOUT)) {
                 return true;
@@ -131,20 +133,24 @@ public final class FaultRun {
             addRecoveryFailure("%s were not ready after %d s"
                     .formatted(
                             endpoints.urls().stream()
-                                    .filter(url -> !isGatewayReady(http, url))
+                                    .flatMap(url ->
+                                            probeReadiness(http, url).stream().map(reason -> url + ": " + reason))
                                     .toList(),
                             RECOVERY_TIMEOUT.toSeconds()));
             return false;
         }
     }
 
-    private boolean isGatewayReady(HttpClient http, String url) {
+    /** Returns the reason if the gateway is not ready. */
+    private Optional<String> probeReadiness(HttpClient http, String url) {
         return http.sendAsync(
                         endpoints
                                 .createHttpRequest(url, "/readyz", PROBE_TIMEOUT)
                                 .build(),
-                        HttpResponse.BodyHandlers.discarding())
-                .handle((response, _) -> response != null && response.statusCode() == 200)
+                        HttpResponse.BodyHandlers.ofString())
+                .handle((response, failure) -> response == null
+                        ? Optional.of(String.valueOf(failure))
+                        : Optional.of(response.body()).filter(_ -> response.statusCode() != 200))
                 .join();
     }
 

@@ -32,7 +32,9 @@ import org.slf4j.LoggerFactory;
 final class CoordinatorLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorLink.class);
     private static final long SLOT_EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final int PREFETCHED_MESSAGE_COUNT = 16;
+
+    /** Covers the messages that arrive while a request passes through two busy threads, or the stream falls behind. */
+    private static final int PREFETCHED_MESSAGE_COUNT = 256;
 
     private final int nodeId;
     private final QueryRouter router;
