@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class Leadership implements CandidateSource.Sink<Subscription> {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
-    /** The property is for measurements; see journal/comparisons.md. */
+    /** The property trades freshness for CPU time; see journal/comparisons.md. */
     private static final long TICK_MS = Long.getLong("skyline.sealIntervalMs", 25);
 
     /** All partitions seal together, so that their batches share network writes, and just after their commits. */

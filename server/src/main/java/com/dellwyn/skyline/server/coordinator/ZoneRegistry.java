@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 final class ZoneRegistry {
-    /** The property is for measurements; see journal/comparisons.md. */
+    /** The property trades freshness for CPU time; see journal/comparisons.md. */
     private static final long TICK_MS = Long.getLong("skyline.publishIntervalMs", 50);
 
     private static final int TICKS_PER_STANDBY_TICK = 5;

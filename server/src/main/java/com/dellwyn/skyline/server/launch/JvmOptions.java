@@ -41,11 +41,13 @@ public final class JvmOptions {
 
     /**
      * With less than a core per node, most code runs in the quick compiler's version for minutes. Profiling, G1's write
-     * barriers and a thread per core in each pool then cost so much that restarted nodes cannot catch up with their load. See
-     * journal/overload-and-cold-start.md.
+     * barriers, pools of several threads and frequent messages then cost so much that restarted nodes cannot catch up
+     * with their load. See journal/overload-and-cold-start.md.
      */
     private static final List<String> SHARED_CORE_FLAGS = List.of(
             "-XX:ActiveProcessorCount=1",
+            "-Dskyline.sealIntervalMs=100",
+            "-Dskyline.publishIntervalMs=150",
             "-XX:+UseSerialGC",
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:-C1ProfileBranches",
