@@ -119,7 +119,7 @@ public final class CandidateSource<S> {
     public void unsubscribe(S name) {
         Subscription subscription = subscriptions.remove(name);
         if (subscription != null) {
-            subscription.pruner().streams.remove(subscription.stream());
+            subscription.pruner().streams.removeStream(subscription.stream());
             pruners.values().removeIf(pruner -> pruner.streams.isEmpty());
         }
     }

@@ -24,9 +24,6 @@ final class CandidateStream {
     private final FilterStore filters = new FilterStore();
     private boolean isSnapshotPending = true;
 
-    /** Whether a truck was ever shipped from beyond its reach, because its certificate does not cover its antipode. */
-    boolean hasAntipodalTrucks;
-
     CandidateStream(Area area, TruckStore trucks, ShippingCounters counters) {
         this.trucks = trucks;
         this.area = area;

@@ -10,10 +10,11 @@ import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.storage.TruckStore;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Ships each truck of one equipment type to the zones for which it has no witness in its own partition. */
@@ -30,8 +31,9 @@ final class LocalPruner implements CertifiedFleet.Listener {
     private static final double SWEEP_PER_INSERTION = 4;
 
     final CertifiedFleet fleet;
-    final List<CandidateStream> streams = new ArrayList<>();
+    final StreamSet streams = new StreamSet();
     private final Key key;
+    private final IntArrayList streamIndices = new IntArrayList();
     private final TruckTable table;
     private final BitSet isChanged = new BitSet();
     private final BitSet reachesSeveralZones = new BitSet();
@@ -76,7 +78,7 @@ final class LocalPruner implements CertifiedFleet.Listener {
 
     /** Adds a stream and writes its snapshot. The fleet must be between batches. */
     void addStream(CandidateStream stream) {
-        streams.add(stream);
+        streams.addStream(stream);
         Certificate certificate = new Certificate();
         for (int slot = table.findNextSlot(0); slot >= 0; slot = table.findNextSlot(slot + 1)) {
             fleet.getCertificates().load(slot, certificate);
@@ -91,23 +93,22 @@ final class LocalPruner implements CertifiedFleet.Listener {
 
     @Override
     public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
-        if (after == null) {
-            streams.forEach(stream -> stream.dropSlot(slot));
-            reachesSeveralZones.clear(slot);
+        if (before == null && after == null) {
             return;
         }
         Ball ball = table.getBall(slot);
+        streams.selectStreams(encloseReaches(before, after), streamIndices);
         int zoneCount = 0;
-        for (CandidateStream stream : streams) {
-            if (mayReach(after, ball, stream)) {
+        for (int position = 0; position < streamIndices.size(); position++) {
+            CandidateStream stream = streams.getStream(streamIndices.getInt(position));
+            if (after != null && mayReach(after, ball, stream)) {
                 stream.updateSlot(slot, table, isChanged.get(slot));
                 zoneCount++;
-            } else if (before != null && (before.mayLieWithinReach(stream.area) || stream.hasAntipodalTrucks)) {
-                // The cheap test spares most trucks a cache miss per stream.
+            } else {
                 stream.dropSlot(slot);
             }
         }
-        reachesSeveralZones.set(slot, zoneCount > 1 || after.getReach() >= 1);
+        reachesSeveralZones.set(slot, zoneCount > 1 || (after != null && after.getReach() >= 1));
     }
 
     @Override
@@ -118,10 +119,12 @@ final class LocalPruner implements CertifiedFleet.Listener {
     }
 
     private boolean mayReach(Certificate certificate, Ball ball, CandidateStream stream) {
-        if (!key.includesAntipode() && stream.area.isNearAntipode(ball)) {
-            stream.hasAntipodalTrucks = true;
-            return true;
-        }
-        return certificate.mayReach(stream.area);
+        return (!key.includesAntipode() && stream.area.isNearAntipode(ball)) || certificate.mayReach(stream.area);
+    }
+
+    private static Ball encloseReaches(@Nullable Certificate before, @Nullable Certificate after) {
+        Ball first = Objects.requireNonNull(before != null ? before : after).encloseReach();
+        Ball last = after != null ? after.encloseReach() : first;
+        return last.withRadius(Math.max(last.radius(), first.radius() + last.computeChord(first)) + Ball.MARGIN);
     }
 }

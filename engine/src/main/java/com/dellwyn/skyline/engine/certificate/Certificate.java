@@ -76,15 +76,18 @@ public final class Certificate {
         return getOpenSectors() == 0;
     }
 
-    /** A cheap necessary condition for {@link #mayReach}. */
-    public boolean mayLieWithinReach(Area area) {
-        return area.mayLieWithin(getReach(), frame.centreX, frame.centreY, frame.centreZ);
+    /** Returns a ball that contains the truck's cloud and every pickup within its reach. */
+    public Ball encloseReach() {
+        return new Ball(frame.centreX, frame.centreY, frame.centreZ, getReach() + data[RADIUS]);
     }
 
     /** Returns whether {@code area} may have a pickup within the bounds. */
     public boolean mayReach(Area area) {
-        if (!mayLieWithinReach(area)) {
+        if (!area.mayLieWithin(getReach(), frame.centreX, frame.centreY, frame.centreZ)) {
             return false;
+        }
+        if (area.measureDepth(frame.centreX, frame.centreY, frame.centreZ) >= 0) {
+            return true;
         }
         System.arraycopy(data, trailer, exits, 0, Sectors.BOUNDS_SIZE);
         Arrays.fill(negatedEntries, -Float.MAX_VALUE);

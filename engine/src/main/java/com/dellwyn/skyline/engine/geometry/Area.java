@@ -7,7 +7,7 @@ public final class Area {
     private static final double ENLARGEMENT = 20 * Direction.METRE;
 
     /** The chord of 10 degrees. Nearer than this to a truck's antipode, chords are too flat for {@link Ball#MARGIN}. */
-    private static final double ANTIPODE_CHORD = 0.175;
+    public static final double ANTIPODE_CHORD = 0.175;
 
     private final Direction[] corners = new Direction[CORNER_COUNT];
     private final Direction[] inwardNormals = new Direction[CORNER_COUNT];
@@ -51,11 +51,24 @@ public final class Area {
 
     /** Returns whether the area may have a point within {@code chord} of the given unit vector. */
     public boolean mayLieWithin(double chord, double x, double y, double z) {
-        return centre.computeChord(x, y, z) <= radius + chord;
+        return isWithinBall(chord, x, y, z) && measureDepth(x, y, z) >= -chord;
+    }
+
+    /** Returns the distance of a unit vector from the nearest edge's plane, which is negative outside the area. */
+    public double measureDepth(double x, double y, double z) {
+        double depth = 1;
+        for (Direction normal : inwardNormals) {
+            depth = Math.min(depth, normal.x() * x + normal.y() * y + normal.z() * z);
+        }
+        return depth;
     }
 
     /** Returns whether the area may come near the antipode of a point of {@code ball}. */
     public boolean isNearAntipode(Ball ball) {
-        return mayLieWithin(ANTIPODE_CHORD + ball.radius(), -ball.x(), -ball.y(), -ball.z());
+        return isWithinBall(ANTIPODE_CHORD + ball.radius(), -ball.x(), -ball.y(), -ball.z());
+    }
+
+    private boolean isWithinBall(double chord, double x, double y, double z) {
+        return centre.computeChord(x, y, z) <= radius + chord;
     }
 }

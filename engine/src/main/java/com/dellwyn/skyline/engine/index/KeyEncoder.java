@@ -21,7 +21,6 @@ final class KeyEncoder {
     private static final int U = Criteria.COUNT;
     private static final int V = U + 1;
     private static final int SAMPLE_COUNT = 4_000;
-    private static final float COORDINATE_SCALE = 1 << 28;
 
     /** The cosine of 25 degrees. A new plane costs a build of all certificates, so an old one is kept within this. */
     private static final double MIN_PLANE_COSINE = 0.9;
@@ -45,20 +44,20 @@ final class KeyEncoder {
         plane = selectPlane(balls, previousPlane);
         Box[] boxes = Arrays.stream(balls).map(plane::enclose).toArray(Box[]::new);
         for (int dimension = 0; dimension < DIMENSION_COUNT; dimension++) {
-            int[] values = new int[boxes.length];
+            float[] values = new float[boxes.length];
             for (int index = 0; index < values.length; index++) {
                 values[index] = dimension < Criteria.COUNT
-                        ? Criteria.getCost(trucks.getCriteria(sample.getInt(index)), dimension)
-                        : scaleCoordinate(dimension == U ? boxes[index].minU() : boxes[index].minV());
+                        ? (float) Criteria.getCost(trucks.getCriteria(sample.getInt(index)), dimension)
+                        : (dimension == U ? boxes[index].minU() : boxes[index].minV());
             }
             quantizers[dimension] = new Quantizer(values);
         }
     }
 
     long encodeKey(long criteria, Box box) {
-        return quantizers[0].findRank(Criteria.getCost(criteria, 0))
-                | (long) quantizers[1].findRank(Criteria.getCost(criteria, 1)) << 8
-                | (long) quantizers[2].findRank(Criteria.getCost(criteria, 2)) << 16
+        return quantizers[0].findRank((float) Criteria.getCost(criteria, 0))
+                | (long) quantizers[1].findRank((float) Criteria.getCost(criteria, 1)) << 8
+                | (long) quantizers[2].findRank((float) Criteria.getCost(criteria, 2)) << 16
                 | encodeBox(box);
     }
 
@@ -70,10 +69,10 @@ final class KeyEncoder {
     /** Returns a box that contains that of {@code key}. */
     Box decodeBox(long key) {
         return new Box(
-                Math.nextDown((quantizers[U].getLowestValue(KeyTable.getColumn(key, U)) - 1) / COORDINATE_SCALE),
-                decodeMaximum(key, U),
-                Math.nextDown((quantizers[V].getLowestValue(KeyTable.getColumn(key, V)) - 1) / COORDINATE_SCALE),
-                decodeMaximum(key, V));
+                quantizers[U].getLowestValue(KeyTable.getColumn(key, U)),
+                quantizers[U].getHighestValue(MAX_RANK - KeyTable.getColumn(key, U + 2)),
+                quantizers[V].getLowestValue(KeyTable.getColumn(key, V)),
+                quantizers[V].getHighestValue(MAX_RANK - KeyTable.getColumn(key, V + 2)));
     }
 
     /** Reverses the order of the costs, so that a search finds the trucks that are no better. */
@@ -88,19 +87,10 @@ final class KeyEncoder {
     }
 
     private long encodeBox(Box box) {
-        return (long) quantizers[U].findRank(scaleCoordinate(box.minU())) << 24
-                | (long) quantizers[V].findRank(scaleCoordinate(box.minV())) << 32
-                | (long) (MAX_RANK - quantizers[U].findRank(scaleCoordinate(box.maxU()))) << 40
-                | (long) (MAX_RANK - quantizers[V].findRank(scaleCoordinate(box.maxV()))) << 48;
-    }
-
-    private float decodeMaximum(long key, int dimension) {
-        int rank = MAX_RANK - KeyTable.getColumn(key, dimension + 2);
-        return Math.nextUp((quantizers[dimension].getHighestValue(rank) + 1) / COORDINATE_SCALE);
-    }
-
-    private static int scaleCoordinate(float coordinate) {
-        return Math.max(1 - Quantizer.LIMIT, Math.min(Quantizer.LIMIT - 1, (int) (coordinate * COORDINATE_SCALE)));
+        return (long) quantizers[U].findRank(box.minU()) << 24
+                | (long) quantizers[V].findRank(box.minV()) << 32
+                | (long) (MAX_RANK - quantizers[U].findRank(box.maxU())) << 40
+                | (long) (MAX_RANK - quantizers[V].findRank(box.maxV())) << 48;
     }
 
     private static Plane selectPlane(Ball[] balls, Plane previous) {

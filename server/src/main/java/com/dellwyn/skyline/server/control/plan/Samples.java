@@ -65,16 +65,16 @@ record Samples(List<Sample> samples) {
         return new Divider(axis, Math.clamp(quantile, min + margin, min + getSide(tile, axis) - margin));
     }
 
-    /** Returns the median, unless the samples lie too close together for a split to separate their work. */
-    Optional<Divider> findUsefulMedian(Tile tile) {
+    /** Like {@link #findDivider}, unless the samples lie too close together for a split to separate their work. */
+    Optional<Divider> findUsefulDivider(Tile tile, double targetLowShare) {
         if (samples.isEmpty()) {
             return Optional.empty();
         }
-        Divider median = findDivider(tile, 0.5);
-        double lowShare = selectLow(median).sumWeights() / sumWeights();
+        Divider divider = findDivider(tile, targetLowShare);
+        double lowShare = selectLow(divider).sumWeights() / sumWeights();
         boolean isUseful = Math.min(lowShare, 1 - lowShare) >= MIN_SIDE_SHARE
-                && sortAlong(median.axis()).measureSpread(median.axis()) >= 2 * MIN_TILE_SIDE;
-        return isUseful ? Optional.of(median) : Optional.empty();
+                && sortAlong(divider.axis()).measureSpread(divider.axis()) >= 2 * MIN_TILE_SIDE;
+        return isUseful ? Optional.of(divider) : Optional.empty();
     }
 
     private Samples sortAlong(Axis axis) {

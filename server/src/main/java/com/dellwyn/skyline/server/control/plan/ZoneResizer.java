@@ -135,11 +135,13 @@ final class ZoneResizer {
             return leaf;
         }
         List<Integer> ownerIds = List.of(leaf.values().getFirst());
-        return trucks.findUsefulMedian(leaf.tile())
-                .<Node>map(median -> median.splitTile(
+        // Halving would leave zones at as little as half the limit, and each further zone adds shipping.
+        double zoneCount = Math.ceil(trucks.sumWeights() / policy.getZoneTruckLimit());
+        return trucks.findUsefulDivider(leaf.tile(), Math.floor(zoneCount / 2) / zoneCount)
+                .<Node>map(divider -> divider.splitTile(
                         leaf.tile(),
-                        low -> splitBySize(new Leaf(low, ownerIds), trucks.selectLow(median)),
-                        high -> splitBySize(new Leaf(high, ownerIds), trucks.selectHigh(median))))
+                        low -> splitBySize(new Leaf(low, ownerIds), trucks.selectLow(divider)),
+                        high -> splitBySize(new Leaf(high, ownerIds), trucks.selectHigh(divider))))
                 .orElse(leaf);
     }
 
@@ -154,7 +156,7 @@ final class ZoneResizer {
         Samples pickups = load.getPickupLatE7Count() == 0
                 ? trucks
                 : new Samples(Samples.project(load.getPickupLatE7List(), load.getPickupLonE7List(), 1));
-        Optional<Divider> median = pickups.findUsefulMedian(leaf.tile());
+        Optional<Divider> median = pickups.findUsefulDivider(leaf.tile(), 0.5);
         if (ineffectiveCount > maxIneffectiveCount
                 || (median.isEmpty() && leaf.values().size() >= MAX_SHARD_COUNT)
                 || !activity.tryReserveChange(leaf.tile())) {
