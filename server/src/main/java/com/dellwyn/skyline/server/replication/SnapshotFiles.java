@@ -80,6 +80,9 @@ final class SnapshotFiles {
             while (chunks.size() < header.getChunkCount()) {
                 chunks.add(readBlock(file, channel));
             }
+            if (channel.position() < channel.size()) {
+                throw new CorruptFileException(file, "bytes follow the last chunk at offset " + channel.position());
+            }
             return Optional.of(new Snapshot(header, chunks));
         } catch (CorruptFileException e) {
             positions.remove(groupId);
