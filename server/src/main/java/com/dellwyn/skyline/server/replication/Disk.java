@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** The two file operations that fail on a full or broken disk. Tests replace them. */
-interface Disk {
+public interface Disk {
     Disk SYSTEM = new Disk() {};
 
     /** Writes all remaining bytes of {@code source} at {@code offset}. */

@@ -7,10 +7,10 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
+import com.dellwyn.skyline.server.replication.Disk;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * The changes of one log entry, as stored and as sent to gateways. Little-endian: the block's length (4 bytes), the
@@ -89,8 +89,6 @@ public final class FeedBlocks {
     }
 
     private static int computeChecksum(ByteBuffer buffer, int offset, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(buffer.slice(offset + SEQUENCE_OFFSET, length - SEQUENCE_OFFSET));
-        return (int) checksum.getValue();
+        return Disk.computeChecksum(buffer.slice(offset + SEQUENCE_OFFSET, length - SEQUENCE_OFFSET));
     }
 }

@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.server.partition.feed;
 
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
+import com.dellwyn.skyline.server.replication.Disk;
 import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -87,9 +87,7 @@ final class FeedSegment {
     /** Appends the little-endian blocks in {@code buffer}, which must be at position 0. */
     void appendBlocks(ByteBuffer buffer, long nowNanos) throws IOException {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            while (buffer.hasRemaining()) {
-                channel.write(buffer, (long) getByteCount() + buffer.position());
-            }
+            Disk.SYSTEM.write(channel, buffer, getByteCount());
         }
         indexBlocks(buffer);
         needsSync = true;
@@ -149,14 +147,8 @@ final class FeedSegment {
     }
 
     private ByteBuffer readBytes(int offset, int length) throws IOException {
-        ByteBuffer buffer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
         try (FileChannel channel = FileChannel.open(file)) {
-            while (buffer.hasRemaining()) {
-                if (channel.read(buffer, (long) offset + buffer.position()) < 0) {
-                    throw new EOFException("%s ends before offset %d".formatted(file, offset + length));
-                }
-            }
+            return ByteBuffer.wrap(Disk.readBytes(channel, offset, length)).order(ByteOrder.LITTLE_ENDIAN);
         }
-        return buffer.flip();
     }
 }
