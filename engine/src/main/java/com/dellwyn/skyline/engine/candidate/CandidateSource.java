@@ -7,8 +7,10 @@ import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,11 @@ public final class CandidateSource<S> {
 
     private record Subscription(LocalPruner pruner, CandidateStream stream) {}
 
+    @SuppressWarnings("ArrayRecordComponent") // Feedback is never compared or modified.
+    private record Feedback(Subscription subscription, byte[] changes) {}
+
     private final Sink<S> sink;
+    private final List<Feedback> pendingFeedback = new ArrayList<>();
     private final Parallelism parallelism;
     private final ShippingCounters counters = new ShippingCounters();
     private final Map<LocalPruner.Key, LocalPruner> pruners = new LinkedHashMap<>();
@@ -119,28 +125,35 @@ public final class CandidateSource<S> {
     public void unsubscribe(S name) {
         Subscription subscription = subscriptions.remove(name);
         if (subscription != null) {
+            pendingFeedback.removeIf(feedback -> feedback.subscription().equals(subscription));
             subscription.pruner().streams.removeStream(subscription.stream());
             pruners.values().removeIf(pruner -> pruner.streams.isEmpty());
         }
     }
 
-    /** Applies a zone's encoded offers and retractions of filters. The next sealed batches show the result. */
+    /** Queues a zone's encoded offers and retractions of filters. The next sealed batches show the result. */
     public void applyFeedback(S name, byte[] feedback) {
         Subscription subscription = subscriptions.get(name);
         if (subscription != null) {
-            subscription.pruner().recertify();
-            subscription.stream()
-                    .applyFeedback(feedback, subscription.pruner().fleet.getTrucks());
-            hasUnsealedProgress |= !subscription.stream().changes.isEmpty();
+            pendingFeedback.add(new Feedback(subscription, feedback));
         }
     }
 
     /** Sends each subscription a batch, unless nothing happened since the last. */
     public void sealBatches() {
+        if (hasUnsealedProgress) {
+            pruners.values().forEach(LocalPruner::recertify);
+        }
+        for (Feedback feedback : pendingFeedback) {
+            CandidateStream stream = feedback.subscription().stream();
+            stream.applyFeedback(
+                    feedback.changes(), feedback.subscription().pruner().fleet.getTrucks());
+            hasUnsealedProgress |= !stream.changes.isEmpty();
+        }
+        pendingFeedback.clear();
         if (!hasUnsealedProgress) {
             return;
         }
-        pruners.values().forEach(LocalPruner::recertify);
         subscriptions.forEach((name, subscription) -> {
             boolean isSnapshot = subscription.stream().takeSnapshotFlag();
             sink.onBatch(

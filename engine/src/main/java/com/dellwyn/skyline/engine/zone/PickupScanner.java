@@ -2,8 +2,13 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertificateStore;
+import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Verdict;
+import com.dellwyn.skyline.engine.geometry.Box;
 import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.index.Frontier;
+import com.dellwyn.skyline.engine.index.TruckIndex;
+import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class PickupScanner {
     private static final Verdict[] VERDICTS = Verdict.values();
 
+    /** A tile leaves about one truck in this many undecided. */
+    private static final int LIMITED_SCAN_DIVISOR = 16;
+
     private final CertificateStore certificates;
+    private final CertifiedFleet fleet;
+    private final Frontier frontier = new Frontier();
     private final ZoneTrucks trucks;
     private final VerdictMap verdictMap;
     private final Evaluator evaluator;
@@ -23,9 +33,10 @@ final class PickupScanner {
     /** By position in slots, the ordinals of the verdict before and of the verdict after. */
     private final IntArrayList verdicts = new IntArrayList();
 
-    PickupScanner(CertificateStore certificates, ZoneTrucks trucks, VerdictMap verdictMap, Evaluator evaluator) {
+    PickupScanner(CertifiedFleet fleet, ZoneTrucks trucks, VerdictMap verdictMap, Evaluator evaluator) {
         this.verdictMap = verdictMap;
-        this.certificates = certificates;
+        this.fleet = fleet;
+        certificates = fleet.getCertificates();
         this.trucks = trucks;
         this.evaluator = evaluator;
     }
@@ -53,6 +64,24 @@ final class PickupScanner {
         sink.onChangesComplete();
     }
 
+    /** Collects the trucks that may be within the limits of either query, and returns true, if those are few. */
+    private boolean tryCollectWithinLimits(QueryParameters first, QueryParameters second) {
+        if (!first.hasLimits() || !second.hasLimits()) {
+            return false;
+        }
+        TruckIndex index = fleet.getIndex();
+        long criteria = Criteria.selectWorst(first.worstCriteria(), second.worstCriteria());
+        Box box = index.getPlane()
+                .enclose(first.encloseFixes())
+                .unite(index.getPlane().enclose(second.encloseFixes()));
+        if (index.searchDominators(frontier, criteria, box, false)
+                > fleet.getTrucks().getTruckCount() / LIMITED_SCAN_DIVISOR) {
+            return false;
+        }
+        index.visitDominators(frontier, criteria, slots::add);
+        return true;
+    }
+
     @SuppressWarnings("EnumOrdinal") // A list of references would cost a write barrier per truck.
     private void addVerdict(Verdict verdict) {
         verdicts.add(verdict.ordinal());
@@ -66,7 +95,10 @@ final class PickupScanner {
         boolean isPlain = parameters.isPlain() && previous != null && previous.isPlain();
         slots.clear();
         verdicts.clear();
-        verdictMap.collectUndecided(fromTile, from, toTile, to, slots);
+        boolean isComplete = tryCollectWithinLimits(previous != null ? previous : parameters, parameters);
+        if (!isComplete) {
+            verdictMap.collectUndecided(fromTile, from, toTile, to, slots);
+        }
         int keptCount = 0;
         for (int position = 0; position < slots.size(); position++) {
             certificates.prefetchCurves(prefetcher, slots, position);
@@ -80,7 +112,9 @@ final class PickupScanner {
             }
         }
         slots.size(keptCount);
-        verdictMap.collectCertain(fromTile, toTile, !isPlain, slots);
+        if (!isComplete) {
+            verdictMap.collectCertain(fromTile, toTile, !isPlain, slots);
+        }
         for (int position = keptCount; position < slots.size(); position++) {
             addVerdict(previous == null ? Verdict.PRUNED : verdictMap.getVerdict(slots.getInt(position), fromTile));
             addVerdict(verdictMap.getVerdict(slots.getInt(position), toTile));

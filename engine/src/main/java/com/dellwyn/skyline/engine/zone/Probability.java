@@ -3,12 +3,19 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Accumulates the exact chance that one truck is unbeaten, one rival at a time. A rival that dominates no fix changes
  * no bit of the result, and the result never rises. Mutable and reused.
  */
 final class Probability {
+    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+
     private final long[] chords = new long[TruckRecord.MAX_FIX_COUNT];
     private final double[] unbeatenWeights = new double[TruckRecord.MAX_FIX_COUNT];
     private final long[] rivalChords = new long[TruckRecord.MAX_FIX_COUNT];
@@ -22,6 +29,8 @@ final class Probability {
     void reset(byte[] truck, Point newPickup, long maxSquaredChord) {
         pickup = newPickup;
         criteria = TruckRecord.getCriteria(truck);
+        // The lanes after the last fix would otherwise shrink to subnormal numbers, which are slow.
+        Arrays.fill(unbeatenWeights, 0, fixCount, 0);
         fixCount = Candidate.measureFixes(truck, pickup, chords, unbeatenWeights);
         totalWeight = sumWeights(unbeatenWeights, fixCount);
         for (int fix = 0; fix < fixCount; fix++) {
@@ -35,18 +44,20 @@ final class Probability {
     void addRival(byte[] rival) {
         int rivalFixCount = Candidate.measureFixes(rival, pickup, rivalChords, rivalWeights);
         double rivalWeight = sumWeights(rivalWeights, rivalFixCount);
-        // With better static criteria, an equal distance dominates too.
-        long tieBreak = TruckRecord.getCriteria(rival) == criteria ? 0 : 1;
-        for (int fix = 0; fix < fixCount; fix++) {
-            long limit = chords[fix] + tieBreak;
-            double harmlessWeight = 0;
+        // With equal static criteria, an equal distance is harmless too.
+        long tieBreak = TruckRecord.getCriteria(rival) == criteria ? 1 : 0;
+        for (int fix = 0; fix < fixCount; fix += DOUBLES.length()) {
+            LongVector ownChords = LongVector.fromArray(LONGS, chords, fix);
+            DoubleVector harmlessWeights = DoubleVector.zero(DOUBLES);
             for (int rivalFix = 0; rivalFix < rivalFixCount; rivalFix++) {
-                long harmlessMask = ~((rivalChords[rivalFix] - limit) >> 63);
-                harmlessWeight +=
-                        Double.longBitsToDouble(Double.doubleToRawLongBits(rivalWeights[rivalFix]) & harmlessMask);
+                harmlessWeights = harmlessWeights.add(
+                        rivalWeights[rivalFix],
+                        ownChords.lt(rivalChords[rivalFix] + tieBreak).cast(DOUBLES));
             }
             // Both sums run in the same order, so the factor is exactly 1 or 0 when no or every fix dominates.
-            unbeatenWeights[fix] *= harmlessWeight / rivalWeight;
+            DoubleVector.fromArray(DOUBLES, unbeatenWeights, fix)
+                    .mul(harmlessWeights.div(rivalWeight))
+                    .intoArray(unbeatenWeights, fix);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
+import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
 
@@ -21,6 +22,16 @@ public record QueryParameters(
 
     /** Returns whether an unbeaten truck is a member whose entry never changes, whatever its record. */
     boolean isPlain() {
-        return !includesDetails && worstCriteria == Criteria.WORST && maxSquaredChord == Long.MAX_VALUE;
+        return !includesDetails && !hasLimits();
+    }
+
+    boolean hasLimits() {
+        return worstCriteria != Criteria.WORST || maxSquaredChord != Long.MAX_VALUE;
+    }
+
+    /** Returns a ball, with a chord as its radius, around the fixes that count. */
+    Ball encloseFixes() {
+        float chord = (float) (Math.sqrt((double) maxSquaredChord) / Point.EARTH_RADIUS_CM);
+        return Ball.encloseDirection(pickup.toDirection()).withRadius(chord + Ball.MARGIN);
     }
 }

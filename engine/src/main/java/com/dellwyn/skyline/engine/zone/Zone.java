@@ -89,7 +89,7 @@ public final class Zone {
         observers = Stream.generate(() -> new BatchObserver(trucks, queries, verdictMap))
                 .limit(CertifiedFleet.MAX_WORKER_COUNT)
                 .toList();
-        scanner = new PickupScanner(fleet.getCertificates(), trucks, verdictMap, evaluator);
+        scanner = new PickupScanner(fleet, trucks, verdictMap, evaluator);
     }
 
     /** Queues a batch for {@link #advanceCut}. The batches of one stream must arrive in order and without gaps. */

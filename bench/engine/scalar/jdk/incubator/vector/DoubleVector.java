@@ -1,0 +1,29 @@
+package jdk.incubator.vector;
+
+public record DoubleVector(double lane) implements Vector<Double> {
+    public static final VectorSpecies<Double> SPECIES_PREFERRED = () -> 1;
+
+    public static DoubleVector zero(VectorSpecies<Double> species) {
+        return new DoubleVector(0);
+    }
+
+    public static DoubleVector fromArray(VectorSpecies<Double> species, double[] array, int offset) {
+        return new DoubleVector(array[offset]);
+    }
+
+    public void intoArray(double[] array, int offset) {
+        array[offset] = lane;
+    }
+
+    public DoubleVector add(double other, VectorMask<Double> mask) {
+        return new DoubleVector(mask.isSet() ? lane + other : lane);
+    }
+
+    public DoubleVector div(double other) {
+        return new DoubleVector(lane / other);
+    }
+
+    public DoubleVector mul(Vector<Double> other) {
+        return new DoubleVector(lane * ((DoubleVector) other).lane);
+    }
+}
