@@ -59,10 +59,14 @@ public final class Subscription {
         }
     }
 
-    /** Returns the query with its latest pickup, for a one-shot call. */
+    /** Returns the query with its latest pickup, for a one-shot call whose limit leaves the cluster almost no work. */
     SkylineRequest createProbe() {
         synchronized (stream.commandLock) {
-            return query.toBuilder().clearIncludeDetails().clearMinCut().build();
+            return query.toBuilder()
+                    .clearIncludeDetails()
+                    .clearMinCut()
+                    .setMaxDistanceMiles(0)
+                    .build();
         }
     }
 
