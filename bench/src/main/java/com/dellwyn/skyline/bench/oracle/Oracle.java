@@ -20,7 +20,7 @@ public final class Oracle {
 
     /** Adds or replaces a truck. */
     public void putTruck(Truck truck) {
-        trucks.put(truck.getTruckId(), OracleTruck.fromMessage(truck));
+        trucks.computeIfAbsent(truck.getTruckId(), OracleTruck::new).setState(truck);
     }
 
     public void removeTruck(String truckId) {
@@ -43,9 +43,9 @@ public final class Oracle {
                     || update.getFixesCount() == 0) {
                 return false;
             }
-            truck = OracleTruck.createEmpty(update.getTruckId());
+            truck = trucks.computeIfAbsent(update.getTruckId(), OracleTruck::new);
         }
-        trucks.put(truck.id, truck.withFields(update));
+        truck.setFields(update);
         return true;
     }
 
@@ -53,7 +53,7 @@ public final class Oracle {
         return trucks.size();
     }
 
-    /** Computes the answer for the pickup, threshold, limits and equipment of {@code query}. */
+    /** Computes the answer for the pickup, threshold, limits and equipment of {@code query}. It is valid until a truck changes. */
     public ExpectedAnswer computeAnswer(Subscribe query) {
         int[] pickup = new int[3];
         Units.writeCoordinates(query.getPickup().getLat(), query.getPickup().getLon(), pickup, 0);
@@ -85,9 +85,9 @@ public final class Oracle {
 
     private static double computeProbability(
             OracleTruck truck, List<OracleTruck> rivalsByPrice, int[] pickup, Subscribe query) {
-        long[] distances = new long[truck.weights.length];
+        long[] distances = new long[truck.fixCount];
         Arrays.setAll(distances, fix -> truck.getSquaredDistance(fix, pickup));
-        double[] terms = truck.weights.clone();
+        double[] terms = Arrays.copyOf(truck.weights, truck.fixCount);
         for (OracleTruck rival : rivalsByPrice) {
             if (rival.price > truck.price) {
                 break;
@@ -113,7 +113,7 @@ public final class Oracle {
     private static double sumNonDominatingWeights(OracleTruck rival, boolean isBetter, long distance, int[] pickup) {
         double sum = 0;
         boolean canDominate = false;
-        for (int fix = 0; fix < rival.weights.length; fix++) {
+        for (int fix = 0; fix < rival.fixCount; fix++) {
             long rivalDistance = rival.getSquaredDistance(fix, pickup);
             if (rivalDistance < distance || (rivalDistance == distance && isBetter)) {
                 canDominate = true;

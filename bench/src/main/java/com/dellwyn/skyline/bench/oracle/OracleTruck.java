@@ -6,56 +6,53 @@ import com.dellwyn.skyline.api.Update;
 import java.util.Arrays;
 import java.util.List;
 
-/** The immutable state of one truck, in stored units. */
+/** The state of one truck, in stored units. It changes in place, so that a running benchmark leaves little garbage. */
 final class OracleTruck {
-    final String id;
-    final int price;
-    final int rating;
-    final int hours;
-    final String equipment;
-    /** The x, y and z of each fix. */
-    private final int[] coordinates;
-    /** The weight of each fix, normalized by the sum. */
-    final double[] weights;
+    private static final int MIN_FIX_CAPACITY = 8;
 
-    private OracleTruck(
-            String id, int price, int rating, int hours, String equipment, int[] coordinates, double[] weights) {
+    final String id;
+    int price;
+    int rating;
+    int hours;
+    String equipment = "";
+    int fixCount;
+
+    /** The weight of each fix, normalized by the sum. */
+    double[] weights = new double[MIN_FIX_CAPACITY];
+
+    /** The x, y and z of each fix. */
+    private int[] coordinates = new int[3 * MIN_FIX_CAPACITY];
+
+    /** Creates a truck without fixes, to which a whole state is then applied. */
+    OracleTruck(String id) {
         this.id = id;
-        this.price = price;
-        this.rating = rating;
-        this.hours = hours;
-        this.equipment = equipment;
-        this.coordinates = coordinates;
-        this.weights = weights;
     }
 
     static OracleTruck fromMessage(Truck truck) {
-        return new OracleTruck(
-                truck.getTruckId(),
-                Units.round(truck.getPricePerMile(), Units.PRICE_DECIMALS),
-                Units.round(truck.getRating(), Units.RATING_DECIMALS),
-                Units.round(truck.getHoursLeft(), Units.HOURS_DECIMALS),
-                Units.normalizeEquipment(truck.getEquipment()),
-                toCoordinates(truck.getFixesList()),
-                toWeights(truck.getFixesList()));
+        OracleTruck result = new OracleTruck(truck.getTruckId());
+        result.setState(truck);
+        return result;
     }
 
-    /** Returns a truck without fixes, to which a full update is then applied. */
-    static OracleTruck createEmpty(String id) {
-        return new OracleTruck(id, 0, 0, 0, "", new int[0], new double[0]);
+    void setState(Truck truck) {
+        price = Units.round(truck.getPricePerMile(), Units.PRICE_DECIMALS);
+        rating = Units.round(truck.getRating(), Units.RATING_DECIMALS);
+        hours = Units.round(truck.getHoursLeft(), Units.HOURS_DECIMALS);
+        equipment = Units.normalizeEquipment(truck.getEquipment());
+        setFixes(truck.getFixesList());
     }
 
-    /** Returns a copy with the fields that {@code update} sets. */
-    OracleTruck withFields(Update update) {
-        List<Fix> fixes = update.getFixesList();
-        return new OracleTruck(
-                id,
-                update.hasPricePerMile() ? Units.round(update.getPricePerMile(), Units.PRICE_DECIMALS) : price,
-                update.hasRating() ? Units.round(update.getRating(), Units.RATING_DECIMALS) : rating,
-                update.hasHoursLeft() ? Units.round(update.getHoursLeft(), Units.HOURS_DECIMALS) : hours,
-                update.hasEquipment() ? Units.normalizeEquipment(update.getEquipment()) : equipment,
-                fixes.isEmpty() ? coordinates : toCoordinates(fixes),
-                fixes.isEmpty() ? weights : toWeights(fixes));
+    /** Applies the fields that {@code update} sets. */
+    void setFields(Update update) {
+        price = update.hasPricePerMile() ? Units.round(update.getPricePerMile(), Units.PRICE_DECIMALS) : price;
+        rating = update.hasRating() ? Units.round(update.getRating(), Units.RATING_DECIMALS) : rating;
+        hours = update.hasHoursLeft() ? Units.round(update.getHoursLeft(), Units.HOURS_DECIMALS) : hours;
+        if (update.hasEquipment()) {
+            equipment = Units.normalizeEquipment(update.getEquipment());
+        }
+        if (update.getFixesCount() > 0) {
+            setFixes(update.getFixesList());
+        }
     }
 
     long getSquaredDistance(int fixIndex, int[] pickup) {
@@ -67,7 +64,7 @@ final class OracleTruck {
 
     double getExpectedMiles(int[] pickup) {
         double miles = 0;
-        for (int i = 0; i < weights.length; i++) {
+        for (int i = 0; i < fixCount; i++) {
             miles += weights[i] * Units.toMiles(getSquaredDistance(i, pickup));
         }
         return miles;
@@ -80,10 +77,10 @@ final class OracleTruck {
                 || rating != other.rating
                 || hours != other.hours
                 || !equipment.equals(other.equipment)
-                || !Arrays.equals(coordinates, other.coordinates)) {
+                || !Arrays.equals(coordinates, 0, 3 * fixCount, other.coordinates, 0, 3 * other.fixCount)) {
             return false;
         }
-        for (int i = 0; i < weights.length; i++) {
+        for (int i = 0; i < fixCount; i++) {
             if (Math.abs(weights[i] - other.weights[i]) > 1e-12 * weights[i]) {
                 return false;
             }
@@ -91,24 +88,20 @@ final class OracleTruck {
         return true;
     }
 
-    private static int[] toCoordinates(List<Fix> fixes) {
-        int[] coordinates = new int[3 * fixes.size()];
-        for (int i = 0; i < fixes.size(); i++) {
-            Units.writeCoordinates(fixes.get(i).getLat(), fixes.get(i).getLon(), coordinates, 3 * i);
+    private void setFixes(List<Fix> fixes) {
+        fixCount = fixes.size();
+        if (fixCount > weights.length) {
+            weights = new double[fixCount];
+            coordinates = new int[3 * fixCount];
         }
-        return coordinates;
-    }
-
-    private static double[] toWeights(List<Fix> fixes) {
-        double[] weights = new double[fixes.size()];
         double sum = 0;
-        for (int i = 0; i < weights.length; i++) {
+        for (int i = 0; i < fixCount; i++) {
+            Units.writeCoordinates(fixes.get(i).getLat(), fixes.get(i).getLon(), coordinates, 3 * i);
             weights[i] = fixes.get(i).hasWeight() ? fixes.get(i).getWeight() : 1;
             sum += weights[i];
         }
-        for (int i = 0; i < weights.length; i++) {
+        for (int i = 0; i < fixCount; i++) {
             weights[i] /= sum;
         }
-        return weights;
     }
 }

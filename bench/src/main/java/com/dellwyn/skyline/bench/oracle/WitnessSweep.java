@@ -36,7 +36,7 @@ final class WitnessSweep {
             OracleTruck truck = trucks.get(index);
             long nearest = Long.MAX_VALUE;
             long farthest = 0;
-            for (int fix = 0; fix < truck.weights.length; fix++) {
+            for (int fix = 0; fix < truck.fixCount; fix++) {
                 long squaredDistance = truck.getSquaredDistance(fix, pickup);
                 nearest = Math.min(nearest, squaredDistance);
                 farthest = Math.max(farthest, squaredDistance);
