@@ -20,6 +20,9 @@ public final class JvmOptions {
     /** Room for the zones of a failed node at the full load of three nodes. */
     private static final long MAX_SHARED_MACHINE_HEAP_MB = 9 * 1024;
 
+    /** Little survives a collection, so a larger young generation would only add resident memory. */
+    private static final long MAX_YOUNG_MB = 384;
+
     private static final long MAX_HEAP_MB = 24 * 1024;
 
     /**
@@ -87,6 +90,11 @@ public final class JvmOptions {
         } else if (!hasCollector) {
             flags.addAll(COLLECTOR_FLAGS);
             flags.add("-XX:ParallelGCThreads=" + coreCount / settings.getNodesPerMachine());
+            if (!hasHeapSize) {
+                // The young generation lies at the end of the heap, so a growing heap would move it to untouched pages.
+                flags.add("-Xms" + heapMb + "m");
+                flags.add("-XX:MaxNewSize=" + Math.min(MAX_YOUNG_MB, heapMb / 4) + "m");
+            }
         }
         if (System.getProperty("os.name").equals("Linux")) {
             flags.add("-XX:+UseTransparentHugePages");
