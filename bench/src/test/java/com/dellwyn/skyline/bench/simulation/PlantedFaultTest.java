@@ -28,8 +28,9 @@ class PlantedFaultTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = ';', textBlock = """
         dropped sub-threshold rival ; zone/Evaluator ; probability.addRival( ; if (!isBelowThreshold(rivalSlots.getInt(position), parameters)) probability.addRival(
-        skipped support check ; zone/Zone ; isConsistent = filters.checkSupport() ; isConsistent = filters.checkSupport() | true
+        skipped support check ; zone/Zone ; isConsistent = filters.checkSupport() && hideCandidates() ; isConsistent = (filters.checkSupport() && hideCandidates()) | true
         inward-rounded bound ; geometry/Ball ; Math.nextUp( ; 0.95f * Math.nextDown(
+        accepted outdated offer ; candidate/CandidateStream ; states.get(slot) - receivedCount < 0 ; receivedCount >= 0
         ignored handoff dependency ; zone/CutAssembler ; reached < dependency.getValue() ; reached < -1
         """)
     void simulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)

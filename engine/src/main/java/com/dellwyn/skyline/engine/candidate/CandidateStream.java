@@ -11,7 +11,10 @@ import java.util.BitSet;
 
 /**
  * What one zone holds of one partition. Each truck that reaches the zone is either shipped or hidden by the filter of
- * its slot. The stream names every filter in use, so the zone knows exactly which must have support at a cut.
+ * its slot. 
+ *
+ * <p>A zone keeps a filter from its offer until the next change of the slot arrives. So an offer needs no answer: it is
+ * accepted only if no change of its slot was on the way, and ignoring it merely ships more.
  */
 final class CandidateStream {
     final Area area;
@@ -20,8 +23,12 @@ final class CandidateStream {
     private final BitSet reaching = new BitSet();
     private final TruckStore trucks;
     private final BitSet isHidden = new BitSet();
-    private final Int2IntOpenHashMap filterIndices = new Int2IntOpenHashMap();
+
+    /** By reaching slot, the index of its filter if it is hidden, and otherwise the number of its last change. */
+    private final Int2IntOpenHashMap states = new Int2IntOpenHashMap();
+
     private final FilterStore filters = new FilterStore();
+    private int changeCount;
     private boolean isSnapshotPending = true;
 
     CandidateStream(Area area, TruckStore trucks, ShippingCounters counters) {
@@ -42,6 +49,7 @@ final class CandidateStream {
         if (reaching.get(slot)) {
             reaching.clear(slot);
             removeFilter(slot);
+            states.remove(slot);
             changes.addEmpty(slot);
             countShipped();
         }
@@ -53,7 +61,7 @@ final class CandidateStream {
             reaching.set(slot);
             shipCandidate(slot);
         } else if (isTruckChanged) {
-            if (isHidden.get(slot) && hides(filters.getFilter(filterIndices.get(slot)), slot, table)) {
+            if (isHidden.get(slot) && hides(filters.getFilter(states.get(slot)), slot, table)) {
                 counters.filteredCount++;
             } else {
                 shipCandidate(slot);
@@ -65,19 +73,17 @@ final class CandidateStream {
     void applyFeedback(byte[] feedback, TruckTable table) {
         SlotChanges.decode(feedback, new SlotChanges.Visitor() {
             @Override
-            public void onFilter(int slot, Filter filter) {
-                if (reaching.get(slot) && hides(filter, slot, table)) {
-                    removeFilter(slot);
+            public void onFilter(int slot, Filter filter, int receivedCount) {
+                // The difference tolerates overflow.
+                if (reaching.get(slot) && !isHidden.get(slot) && states.get(slot) - receivedCount < 0 && hides(filter, slot, table)) {
                     isHidden.set(slot);
-                    filterIndices.put(slot, filters.addFilter(filter));
-                    changes.addFilter(slot, filter);
-                    countShipped();
+                    states.put(slot, filters.addFilter(filter));
                 }
             }
 
             @Override
             public void onEmpty(int slot) {
-                if (isHidden.get(slot)) {
+                if (reaching.get(slot)) {
                     shipCandidate(slot);
                 }
             }
@@ -95,6 +101,7 @@ final class CandidateStream {
 
     private void shipCandidate(int slot) {
         removeFilter(slot);
+        states.put(slot, changeCount);
         changes.addCandidate(slot, trucks.copyTruck(slot));
         countShipped();
     }
@@ -102,11 +109,12 @@ final class CandidateStream {
     private void removeFilter(int slot) {
         if (isHidden.get(slot)) {
             isHidden.clear(slot);
-            filters.removeFilter(filterIndices.remove(slot));
+            filters.removeFilter(states.get(slot));
         }
     }
 
     private void countShipped() {
+        changeCount++;
         counters.shippedCount += isSnapshotPending ? 0 : 1;
     }
 }

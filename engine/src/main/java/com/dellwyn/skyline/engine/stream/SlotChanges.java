@@ -1,21 +1,22 @@
 package com.dellwyn.skyline.engine.stream;
+import com.dellwyn.skyline.engine.model.Candidate;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * A growable buffer of changes to the slots of one candidate stream. A slot is empty, holds a candidate, or holds a
- * filter that hides its truck. From a partition, the changes are facts. From a coordinator, they are feedback: a filter
+ * A growable buffer of changes to the slots of one candidate stream. From a partition, a change
+ * gives a slot a candidate or empties it, and ends the slot's filter. From a coordinator, changes are feedback: a filter
  * is an offer, and an empty slot is the retraction of that slot's filter.
  *
  * <p>Little-endian encoding of a change: the slot (4 bytes), a length (2), then that many bytes of candidate. The
- * length is 0 for an empty slot, and -1 before the 24 bytes of a filter.
+ * length is 0 for an empty slot, and -1 before the 24 bytes of a filter and the 4 of its change count.
  */
 public final class SlotChanges {
     public static final byte[] NONE = {};
 
     private static final int HEADER_BYTES = Integer.BYTES + Short.BYTES;
-    private static final int FILTER_BYTES = Long.BYTES + 4 * Float.BYTES;
+    private static final int FILTER_BYTES = Long.BYTES + 4 * Float.BYTES + Integer.BYTES;
     private static final short FILTER_TAG = -1;
     private static final int RETAINED_CAPACITY = 1 << 14;
 
@@ -23,7 +24,8 @@ public final class SlotChanges {
     public interface Visitor {
         void onCandidate(int slot, byte[] truck);
 
-        void onFilter(int slot, Filter filter);
+        /** The zone had received {@code changeCount} changes of the stream, modulo 2^32, when it made the offer. */
+        void onFilter(int slot, Filter filter, int changeCount);
 
         void onEmpty(int slot);
     }
@@ -34,13 +36,13 @@ public final class SlotChanges {
         addHeader(slot, (short) truck.length, truck.length).put(truck);
     }
 
-    public void addFilter(int slot, Filter filter) {
+    public void addFilter(int slot, Filter filter, int changeCount) {
         addHeader(slot, FILTER_TAG, FILTER_BYTES)
                 .putLong(filter.criteria())
                 .putFloat(filter.chord0())
                 .putFloat(filter.chord1())
                 .putFloat(filter.chord2())
-                .putFloat(filter.chord3());
+                .putFloat(filter.chord3()).putInt(changeCount);
     }
 
     public void addEmpty(int slot) {
@@ -62,8 +64,10 @@ public final class SlotChanges {
     public static void decode(byte[] changes, Visitor visitor) {
         ByteBuffer input = wrap(changes);
         while (input.hasRemaining()) {
+            requireBytes(input, HEADER_BYTES);
             int slot = input.getInt();
             short length = input.getShort();
+            requireBytes(input, length == FILTER_TAG ? FILTER_BYTES : length);
             if (length == FILTER_TAG) {
                 visitor.onFilter(
                         slot,
@@ -72,7 +76,7 @@ public final class SlotChanges {
                                 input.getFloat(),
                                 input.getFloat(),
                                 input.getFloat(),
-                                input.getFloat()));
+                                input.getFloat()), input.getInt());
             } else if (length == 0) {
                 visitor.onEmpty(slot);
             } else {
@@ -80,6 +84,13 @@ public final class SlotChanges {
                 input.get(truck);
                 visitor.onCandidate(slot, truck);
             }
+        }
+    }
+
+    private static void requireBytes(ByteBuffer input, int byteCount) {
+        if (byteCount < 0 || byteCount > Math.min(input.remaining(), Candidate.MAX_BYTE_COUNT)) {
+            throw new IllegalArgumentException("the change at offset %d of %d bytes needs %d bytes"
+                    .formatted(input.position(), input.limit(), byteCount));
         }
     }
 

@@ -54,9 +54,9 @@ final class FilterTable {
         return filters.getFilterCount();
     }
 
-    /** Records that {@code origin} uses {@code filter}, and returns the filter's index. */
-    int addFilter(long origin, Filter filter, int hiddenIdHash) {
-        int index = filters.addFilter(filter);
+    /** Records that {@code origin} uses a new filter, and returns the filter's index. */
+    int addFilter(long origin, SupportFinder.Design design, int hiddenIdHash) {
+        int index = filters.addFilter(design.filter());
         if (index == origins.size()) {
             origins.add(0);
             hiddenIdHashes.add(0);
@@ -69,7 +69,7 @@ final class FilterTable {
         origins.set(index, origin);
         hiddenIdHashes.set(index, hiddenIdHash);
         isActive.set(index);
-        uncheckedIndices.add(index);
+        linkSupporters(index, design.supporterSlots());
         return index;
     }
 
@@ -120,11 +120,9 @@ final class FilterTable {
         hasNewlyUnsupported = false;
         while (!uncheckedIndices.isEmpty()) {
             int index = uncheckedIndices.removeFirstInt();
-            int[] supporters = finder.selectSupporters(origins.getLong(index), filters.getFilter(index), reserveDepth);
+            int[] supporters = finder.selectSupporters(filters.getFilter(index), reserveDepth);
             unlinkSupporters(index);
-            for (int rank = 0; rank < supporters.length; rank++) {
-                linkSupporter(index * reserveDepth + rank, supporters[rank]);
-            }
+            linkSupporters(index, supporters);
             if (supporters.length < reserveDepth) {
                 retractFilter(index);
             }
@@ -164,6 +162,13 @@ final class FilterTable {
 
     Filter getFilter(int index) {
         return filters.getFilter(index);
+    }
+
+    private void linkSupporters(int index, int[] slots) {
+        for (int rank = 0; rank < slots.length; rank++) {
+            assert finder.isSupporter(slots[rank], getFilter(index)) : "slot " + slots[rank] + " is no supporter";
+            linkSupporter(index * reserveDepth + rank, slots[rank]);
+        }
     }
 
     private void linkSupporter(int link, int slot) {

@@ -1,4 +1,5 @@
 package com.dellwyn.skyline.engine.zone;
+import java.util.function.IntConsumer;
 
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.Filter;
@@ -12,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A zone's end of the candidate streams of one partition: what each of the partition's slots holds, and feedback.
  *
  * <p>A new stream starts without filters. The mirror itself applies the previous stream's filters to the snapshot and
- * offers them again, so a change of leader adds no hidden trucks to the zone. Until the partition accepts an offer it
- * ships every change of that truck, which ends the filter here too. See journal/failover.md.
+ * offers them again, so a change of leader adds no hidden trucks to the zone. See journal/failover.md.
  */
 final class PartitionMirror implements SlotChanges.Visitor {
     private static final int EMPTY = Integer.MIN_VALUE;
@@ -22,6 +22,7 @@ final class PartitionMirror implements SlotChanges.Visitor {
     private final int partition;
     private final CandidateStore store;
     private final FilterTable filters;
+    private final IntConsumer onArrival;
 
     /** By the partition's slot, the zone's slot of its candidate, or the complement of its filter's index. */
     private final Int2IntOpenHashMap contents = new Int2IntOpenHashMap();
@@ -30,8 +31,14 @@ final class PartitionMirror implements SlotChanges.Visitor {
     private final Int2IntOpenHashMap previousFilters = new Int2IntOpenHashMap();
 
     private @Nullable StreamId stream;
+    private boolean isInSnapshot;
 
-    PartitionMirror(int partition, CandidateStore store, FilterTable filters) {
+    /** The number of changes received on the stream, modulo 2^32. */
+    private int changeCount;
+
+    /** {@code onArrival} receives the slot of each truck that becomes a candidate after a snapshot. */
+    PartitionMirror(int partition, CandidateStore store, FilterTable filters, IntConsumer onArrival) {
+        this.onArrival = onArrival;
         this.partition = partition;
         this.store = store;
         this.filters = filters;
@@ -45,8 +52,12 @@ final class PartitionMirror implements SlotChanges.Visitor {
     }
 
     void applyBatch(CandidateBatch batch) {
+        isInSnapshot = batch.isSnapshot();
         if (batch.isSnapshot()) {
             stream = batch.stream();
+            changeCount = 0;
+            // Unsent feedback names the slots and changes of the previous stream.
+            feedback.drain();
             contents.forEach((slot, content) -> {
                 if (content >= 0 || previousFilters.putIfAbsent(filters.getHiddenIdHash(~content), ~content) != EMPTY) {
                     release(CandidateStore.packOrigin(partition, slot), content);
@@ -62,8 +73,18 @@ final class PartitionMirror implements SlotChanges.Visitor {
         }
     }
 
+    /** Replaces the candidate in the partition's {@code slot} with a filter, and offers that to the partition. */
+    void hideCandidate(int slot, SupportFinder.Design design) {
+        long origin = CandidateStore.packOrigin(partition, slot);
+        int content = contents.get(slot);
+        contents.put(slot, ~filters.addFilter(origin, design, store.getIdHash(content)));
+        release(origin, content);
+        feedback.addFilter(slot, design.filter(), changeCount);
+    }
+
     @Override
     public void onCandidate(int slot, byte[] truck) {
+        changeCount++;
         long origin = CandidateStore.packOrigin(partition, slot);
         int content = contents.get(slot);
         if (content >= 0 && store.holdsId(content, truck)) {
@@ -71,26 +92,22 @@ final class PartitionMirror implements SlotChanges.Visitor {
         } else {
             release(origin, content);
             int filterIndex = reuseFilter(origin, truck);
-            contents.put(slot, filterIndex == EMPTY ? store.addCopy(origin, truck) : ~filterIndex);
+            int newContent = filterIndex == EMPTY ? store.addCopy(origin, truck) : ~filterIndex;
+            contents.put(slot, newContent);
+            if (!isInSnapshot) {
+                onArrival.accept(newContent);
+            }
         }
     }
 
     @Override
-    public void onFilter(int slot, Filter filter) {
-        long origin = CandidateStore.packOrigin(partition, slot);
-        int content = contents.get(slot);
-        boolean holdsFilter = content < 0 && content != EMPTY;
-        if (holdsFilter
-                && !filters.isRetracted(~content)
-                && filters.getFilter(~content).equals(filter)) {
-            return;
-        }
-        int idHash = holdsFilter ? filters.getHiddenIdHash(~content) : content == EMPTY ? 0 : store.getIdHash(content);
-        release(origin, contents.put(slot, ~filters.addFilter(origin, filter, idHash)));
+    public void onFilter(int slot, Filter filter, int receivedCount) {
+        throw new IllegalArgumentException("partition " + partition + " sent a filter for slot " + slot);
     }
 
     @Override
     public void onEmpty(int slot) {
+        changeCount++;
         release(CandidateStore.packOrigin(partition, slot), contents.remove(slot));
     }
 
@@ -105,7 +122,7 @@ final class PartitionMirror implements SlotChanges.Visitor {
             return EMPTY;
         }
         previousFilters.remove(idHash);
-        feedback.addFilter((int) origin, filters.getFilter(index));
+        feedback.addFilter((int) origin, filters.getFilter(index), changeCount);
         return index;
     }
 

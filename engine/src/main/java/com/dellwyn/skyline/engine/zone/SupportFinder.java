@@ -20,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the candidates that support a filter, and designs filters that both sides can keep for long. */
 final class SupportFinder implements TruckIndex.Visitor {
+    @SuppressWarnings("ArrayRecordComponent") // Designs are never compared or modified.
+    record Design(Filter filter, int[] supporterSlots) {}
+
     /** A candidate, with the strongest filter that it supports. */
     private record Supporter(int slot, Filter strongest) {}
 
     private static final int MAX_SUPPORTER_COUNT = 6;
-    private static final int MAX_RECENT_DESIGN_COUNT = 64_000;
 
     /** How far a hidden truck may approach the zone before it escapes its filter. */
     private static final float MAX_CHORD_SLACK = (float) (15_000 * Direction.METRE);
@@ -37,7 +39,6 @@ final class SupportFinder implements TruckIndex.Visitor {
     private final CertifiedFleet fleet;
     private final TruckTable trucks;
     private final List<Supporter> supporters = new ArrayList<>();
-    private final Long2ObjectLinkedOpenHashMap<int[]> recentDesigns = new Long2ObjectLinkedOpenHashMap<>();
     private Filter filter = new Filter(0, 0, 0, 0, 0);
 
     SupportFinder(Area area, CertifiedFleet fleet) {
@@ -61,15 +62,8 @@ final class SupportFinder implements TruckIndex.Visitor {
         return supporters;
     }
 
-    /**
-     * Returns {@code supporterCount} supporters of the filter that {@code origin} uses, or all if there are fewer. If
-     * the filter was just offered and the supporters of its design still hold, no search is needed.
-     */
-    int[] selectSupporters(long origin, Filter newFilter, int supporterCount) {
-        int[] designed = recentDesigns.remove(origin);
-        if (designed != null && Arrays.stream(designed).allMatch(slot -> isSupporter(slot, newFilter))) {
-            return designed;
-        }
+    /** Returns {@code supporterCount} supporters of a filter, or all if there are fewer. */
+    int[] selectSupporters(Filter newFilter, int supporterCount) {
         return copySlots(findSupporters(newFilter), supporterCount);
     }
 
@@ -90,17 +84,17 @@ final class SupportFinder implements TruckIndex.Visitor {
 
     /** Returns a filter between a present truck and {@code supporterCount} witnesses against it, if it has that many. */
     @Nullable
-    Filter designFilter(long origin, int slot, int supporterCount) {
-        Filter weakest = Filter.createWeakest(area, trucks.getCriteria(slot), trucks.getBall(slot));
+    Design designFilter(int slot, int supporterCount) {
+        Ball ball = trucks.getBall(slot);
+        if (area.measureDepth(ball.x(), ball.y(), ball.z()) >= 0) {
+            return null;
+        }
+        Filter weakest = Filter.createWeakest(area, trucks.getCriteria(slot), ball);
         List<Supporter> found = findSupporters(weakest);
         if (found.size() < supporterCount) {
             return null;
         }
         List<Supporter> chosen = found.subList(0, supporterCount);
-        recentDesigns.putAndMoveToLast(origin, copySlots(chosen, supporterCount));
-        if (recentDesigns.size() > MAX_RECENT_DESIGN_COUNT) {
-            recentDesigns.removeFirst();
-        }
         float slack = MAX_CHORD_SLACK;
         for (Supporter supporter : chosen) {
             for (int corner = 0; corner < Area.CORNER_COUNT; corner++) {
@@ -114,12 +108,13 @@ final class SupportFinder implements TruckIndex.Visitor {
                 Criteria.getPrice(criteria)
                         + Criteria.getPrice(chosen.getLast().strongest().criteria()),
                 2);
-        return new Filter(
+        Filter designed = new Filter(
                 Criteria.pack(price, Criteria.getRating(criteria), Criteria.getHours(criteria)),
                 weakest.chord0() - slack,
                 weakest.chord1() - slack,
                 weakest.chord2() - slack,
                 weakest.chord3() - slack);
+        return new Design(designed, copySlots(chosen, supporterCount));
     }
 
     @Override

@@ -30,8 +30,6 @@ public final class Zone {
     /** After this many blocked rounds in a row, the zone retracts all filters and offers none for a while. */
     private static final int MAX_BLOCKED_ROUND_COUNT = 6;
 
-    private static final int SUSPENDED_CUT_COUNT = 100;
-    private static final int BASE_OFFERS_PER_CUT = 4_000;
 
     /** Carries a zone's messages to the partitions. */
     public interface Upstream {
@@ -59,12 +57,11 @@ public final class Zone {
     private final PickupScanner scanner;
 
     private final List<BatchObserver> observers;
-    private final IntLinkedOpenHashSet prunedSlots = new IntLinkedOpenHashSet();
+    private final OfferQueue offers;
 
     private boolean isConsistent;
     private boolean usesEvents = true;
     private int blockedRoundCount;
-    private int suspendedCutCount;
     private long refetchCount;
 
     /** A {@code reserveDepth} of 0 turns feedback off. */
@@ -76,6 +73,7 @@ public final class Zone {
         Area area = new Area(tile);
         this.upstream = upstream;
         this.reserveDepth = reserveDepth;
+        offers = new OfferQueue(reserveDepth > 0);
         fleet = new CertifiedFleet(new Scope.Inside(area), parallelism);
         assembler = new CutAssembler(partitionCount);
         finder = new SupportFinder(area, fleet);
@@ -83,7 +81,7 @@ public final class Zone {
         filters = new FilterTable(
                 area, finder, reserveDepth, origin -> getMirror(origin).feedback.addEmpty((int) origin));
         store = new CandidateStore(fleet, trucks, filters::onTruckChanged);
-        Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters));
+        Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters, offers::addSlot));
         evaluator = new Evaluator(trucks);
         verdictMap = new VerdictMap(tile, fleet.getTrucks());
         observers = Stream.generate(() -> new BatchObserver(trucks, queries, verdictMap))
@@ -108,23 +106,22 @@ public final class Zone {
         boolean hasAdvanced = assembler.releaseBatches(filters::isBlockedBy, this::applyBatch)
                 || assembler.releaseBatches(partition -> true, this::applyBatch);
         store.removeVacatedTrucks();
-        if (!hasAdvanced || !assembler.isComplete()) {
+        if (!(hasAdvanced || (isConsistent && offers.hasBacklog())) || !assembler.isComplete()) {
             return null;
         }
 
         boolean wasConsistent = isConsistent;
-        isConsistent = filters.checkSupport();
+        isConsistent = filters.checkSupport() && hideCandidates();
         if (isConsistent) {
             blockedRoundCount = 0;
             updateAnswers();
             store.freeRemovedSlots();
-            offerFilters();
         } else {
             refetchCount += wasConsistent ? 1 : 0;
             // Waiting for a slow partition is not a round: retracting the other filters would not end the wait.
             if (filters.hasNewlyUnsupported() && ++blockedRoundCount >= MAX_BLOCKED_ROUND_COUNT) {
                 filters.retractAll();
-                suspendedCutCount = SUSPENDED_CUT_COUNT;
+                offers.suspendOffers();
             }
         }
         for (PartitionMirror mirror : mirrors) {
@@ -141,6 +138,7 @@ public final class Zone {
      */
     public void disableEvents() {
         usesEvents = false;
+        offers.disableOffers();
     }
 
     public boolean isConsistent() {
@@ -149,7 +147,7 @@ public final class Zone {
 
     /** Returns whether the zone has a cut, and has offered filters for most of the pruned trucks in its snapshots. */
     public boolean isSettled() {
-        return isConsistent && (prunedSlots.size() < BASE_OFFERS_PER_CUT || suspendedCutCount > 0);
+        return isConsistent && !offers.hasBacklog();
     }
 
     /** Sends the whole answer to {@code sink}. The zone must be consistent, and its tile must contain the pickup. */
@@ -211,27 +209,26 @@ public final class Zone {
         return mirrors[CandidateStore.getPartition(origin)];
     }
 
-    /** Offers filters for pruned candidates, the latest changed first: those are the likeliest to cause traffic. */
-    private void offerFilters() {
-        if (suspendedCutCount > 0) {
-            suspendedCutCount--;
-            return;
-        }
-        for (int count = BASE_OFFERS_PER_CUT + prunedSlots.size() / 4; count > 0 && !prunedSlots.isEmpty(); count--) {
-            int slot = prunedSlots.removeLastInt();
-            long origin = store.getOrigin(slot);
-            Filter filter = fleet.getTrucks().contains(slot) ? finder.designFilter(origin, slot, reserveDepth) : null;
-            if (filter != null) {
-                getMirror(origin).feedback.addFilter((int) origin, filter);
+    /**
+     * Replaces new and pruned candidates that have enough witnesses with filters, before their certificates are built.
+     * Returns whether every filter has support. A hidden truck's witnesses support whatever it supported.
+     */
+    private boolean hideCandidates() {
+        offers.takeSlots(slot -> {
+            SupportFinder.Design design = fleet.getTrucks().contains(slot) ? finder.designFilter(slot, reserveDepth) : null;
+            if (design != null) {
+                long origin = store.getOrigin(slot);
+                getMirror(origin).hideCandidate((int) origin, design);
+                store.removeVacatedTrucks();
             }
-        }
+        });
+        return filters.checkSupport();
     }
 
     private void updateAnswers() {
         TileTree tree = queries.getTree();
         fleet.recertify(observers, verdictMap.startBatch() || !usesEvents);
-        boolean offers = reserveDepth > 0 && usesEvents;
-        observers.forEach(observer -> observer.flush(changes, offers ? prunedSlots::addAndMoveToLast : slot -> {}));
+        observers.forEach(observer -> observer.flush(changes, offers::addSlot));
         changes.sendChanges(trucks, prefetcher, tree.queries, evaluator);
         trucks.publishTrucks();
     }

@@ -32,9 +32,9 @@ final class SlotChangesFuzzTest {
         }
 
         @Override
-        public void onFilter(int slot, Filter filter) {
-            changes.add(List.of(slot, filter));
-            encoder.addFilter(slot, filter);
+        public void onFilter(int slot, Filter filter, int changeCount) {
+            changes.add(List.of(slot, filter, changeCount));
+            encoder.addFilter(slot, filter, changeCount);
         }
 
         @Override
@@ -80,7 +80,7 @@ final class SlotChangesFuzzTest {
             if (decoded.length == corrupt.length) {
                 assertThat(failure).isNull();
             } else {
-                assertThat(failure).isInstanceOf(RuntimeException.class);
+                assertThat(failure).isInstanceOf(IllegalArgumentException.class).hasMessageContaining("offset");
             }
         });
     }
@@ -100,7 +100,7 @@ final class SlotChangesFuzzTest {
                                     random.nextFloat(),
                                     random.nextFloat(),
                                     random.nextFloat(),
-                                    random.nextFloat()));
+                                    random.nextFloat()), random.nextInt());
             }
         }
         return recorder;
