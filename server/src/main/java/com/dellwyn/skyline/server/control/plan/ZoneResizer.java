@@ -30,6 +30,10 @@ final class ZoneResizer {
     /** Sampling noise must not split a warm zone that is near the limit. */
     private static final double WARM_LIMIT_FACTOR = 1.25;
 
+    /** Nor must it split a new zone. */
+    private static final double NEW_ZONE_SHARE_OF_LIMIT = 0.85;
+
+    private static final double ZONE_COUNT_TOLERANCE = 0.05;
     private static final long OVERSIZED_DURATION_MS = 2000;
     private static final long HOT_DURATION_MS = 15_000;
     private static final long IDLE_DURATION_MS = 60_000;
@@ -46,6 +50,7 @@ final class ZoneResizer {
     private final ControlPolicy policy;
     private final ZoneActivity activity;
     private final History history;
+    private int minUsZoneCount;
     private int surplusUsZoneCount;
 
     ZoneResizer(ControlPolicy policy, ZoneActivity activity, History history) {
@@ -57,7 +62,8 @@ final class ZoneResizer {
     KdTree resizeZones(KdTree zones, Samples trucks, int coordinatorCount) {
         long usZoneCount =
                 zones.getLeaves().stream().filter(leaf -> isInUs(leaf.tile())).count();
-        surplusUsZoneCount = (int) usZoneCount - DefaultMaps.getMinUsZoneCount(coordinatorCount);
+        minUsZoneCount = DefaultMaps.getMinUsZoneCount(coordinatorCount);
+        surplusUsZoneCount = (int) usZoneCount - minUsZoneCount;
         return KdTree.create(tile -> resizeNode(zones.faces().get(tile.face()), trucks.selectFace(tile.face())));
     }
 
@@ -74,7 +80,8 @@ final class ZoneResizer {
         return switch (node) {
             case Leaf leaf -> resizeLeaf(leaf, trucks);
             case Split split ->
-                tryMerge(split, trucks)
+                tryRedivide(split, trucks)
+                        .or(() -> tryMerge(split, trucks))
                         .orElseGet(() -> new Split(
                                 split.tile(),
                                 split.divider(),
@@ -108,7 +115,9 @@ final class ZoneResizer {
                         trucks.sumWeights() > WARM_LIMIT_FACTOR * policy.getZoneTruckLimit(),
                         OVERSIZED_DURATION_MS)
                 : trucks.sumWeights() > policy.getZoneTruckLimit();
-        if (isOversized && splitBySize(leaf, trucks) instanceof Split split && activity.tryReserveChange(tile)) {
+        if (isOversized
+                && divideEvenly(leaf, trucks, countNeededZones(trucks)) instanceof Split split
+                && activity.tryReserveChange(tile)) {
             return split;
         }
         ZoneLoad busiestLoad = activity.getLoads(tile).stream()
@@ -130,18 +139,41 @@ final class ZoneResizer {
         return leaf;
     }
 
-    private Node splitBySize(Leaf leaf, Samples trucks) {
-        if (trucks.sumWeights() <= policy.getZoneTruckLimit()) {
+    /**
+     * A fleet that is being loaded leaves zones of half the limit behind, and each further zone adds shipping. So an area
+     * without a warm zone is divided again from scratch, if that brings its zone count nearer to the needed one.
+     */
+    private Optional<Node> tryRedivide(Split split, Samples trucks) {
+        List<Leaf> leaves = split.getLeaves();
+        int neededCount = countNeededZones(trucks);
+        int error = Math.abs(leaves.size() - neededCount);
+        if (!split.tile().equals(DefaultMaps.CONTINENTAL_US)
+                || neededCount < minUsZoneCount
+                || error <= ZONE_COUNT_TOLERANCE * neededCount
+                || leaves.stream().anyMatch(leaf -> activity.isWarm(leaf.tile()))) {
+            return Optional.empty();
+        }
+        return Optional.of(divideEvenly(new Leaf(split.tile(), leaves.getFirst().values()), trucks, neededCount))
+                .filter(node -> Math.abs(node.getLeaves().size() - neededCount) < error
+                        && node.getLeaves().size() >= minUsZoneCount);
+    }
+
+    private int countNeededZones(Samples trucks) {
+        return (int) Math.ceil(trucks.sumWeights() / (NEW_ZONE_SHARE_OF_LIMIT * policy.getZoneTruckLimit()));
+    }
+
+    private static Node divideEvenly(Leaf leaf, Samples trucks, int zoneCount) {
+        if (zoneCount <= 1) {
             return leaf;
         }
         List<Integer> ownerIds = List.of(leaf.values().getFirst());
-        // Halving would leave zones at as little as half the limit, and each further zone adds shipping.
-        double zoneCount = Math.ceil(trucks.sumWeights() / policy.getZoneTruckLimit());
-        return trucks.findUsefulDivider(leaf.tile(), Math.floor(zoneCount / 2) / zoneCount)
+        int lowCount = zoneCount / 2;
+        return trucks.findUsefulDivider(leaf.tile(), (double) lowCount / zoneCount)
                 .<Node>map(divider -> divider.splitTile(
                         leaf.tile(),
-                        low -> splitBySize(new Leaf(low, ownerIds), trucks.selectLow(divider)),
-                        high -> splitBySize(new Leaf(high, ownerIds), trucks.selectHigh(divider))))
+                        low -> divideEvenly(new Leaf(low, ownerIds), trucks.selectLow(divider), lowCount),
+                        high -> divideEvenly(
+                                new Leaf(high, ownerIds), trucks.selectHigh(divider), zoneCount - lowCount)))
                 .orElse(leaf);
     }
 
