@@ -146,8 +146,7 @@ public final class CandidateSource<S> {
         }
         for (Feedback feedback : pendingFeedback) {
             CandidateStream stream = feedback.subscription().stream();
-            stream.applyFeedback(
-                    feedback.changes(), feedback.subscription().pruner().fleet.getTrucks());
+            stream.applyFeedback(feedback.changes());
             hasUnsealedProgress |= !stream.changes.isEmpty();
         }
         pendingFeedback.clear();

@@ -1,7 +1,8 @@
 package com.dellwyn.skyline.engine.candidate;
 
 import com.dellwyn.skyline.engine.geometry.Area;
-import com.dellwyn.skyline.engine.index.TruckTable;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import com.dellwyn.skyline.engine.stream.Filter;
 import com.dellwyn.skyline.engine.stream.FilterStore;
@@ -11,7 +12,7 @@ import java.util.BitSet;
 
 /**
  * What one zone holds of one partition. Each truck that reaches the zone is either shipped or hidden by the filter of
- * its slot. 
+ * its slot.
  *
  * <p>A zone keeps a filter from its offer until the next change of the slot arrives. So an offer needs no answer: it is
  * accepted only if no change of its slot was on the way, and ignoring it merely ships more.
@@ -55,27 +56,35 @@ final class CandidateStream {
         }
     }
 
-    /** Brings up to date a truck of {@code table} that reaches the zone. */
-    void updateSlot(int slot, TruckTable table, boolean isTruckChanged) {
+    /** Brings up to date a truck that reaches the zone. */
+    void updateSlot(int slot, boolean isTruckChanged) {
         if (!reaching.get(slot)) {
             reaching.set(slot);
             shipCandidate(slot);
         } else if (isTruckChanged) {
-            if (isHidden.get(slot) && hides(filters.getFilter(states.get(slot)), slot, table)) {
-                counters.filteredCount++;
-            } else {
-                shipCandidate(slot);
-            }
+            updateIfReaching(slot);
         }
     }
 
-    /** Applies encoded feedback. The stream must be up to date with {@code table}. */
-    void applyFeedback(byte[] feedback, TruckTable table) {
+    /** Brings up to date a changed truck whose reach is the same. */
+    void updateIfReaching(int slot) {
+        if (isHidden.get(slot) && hides(filters.getFilter(states.get(slot)), slot)) {
+            counters.filteredCount++;
+        } else if (reaching.get(slot)) {
+            shipCandidate(slot);
+        }
+    }
+
+    /** Applies encoded feedback. The stream must be up to date with its trucks. */
+    void applyFeedback(byte[] feedback) {
         SlotChanges.decode(feedback, new SlotChanges.Visitor() {
             @Override
             public void onFilter(int slot, Filter filter, int receivedCount) {
                 // The difference tolerates overflow.
-                if (reaching.get(slot) && !isHidden.get(slot) && states.get(slot) - receivedCount < 0 && hides(filter, slot, table)) {
+                if (reaching.get(slot)
+                        && !isHidden.get(slot)
+                        && states.get(slot) - receivedCount < 0
+                        && hides(filter, slot)) {
                     isHidden.set(slot);
                     states.put(slot, filters.addFilter(filter));
                 }
@@ -95,8 +104,9 @@ final class CandidateStream {
         });
     }
 
-    private boolean hides(Filter filter, int slot, TruckTable table) {
-        return filter.hides(area, table.getCriteria(slot), table.getBall(slot));
+    private boolean hides(Filter filter, int slot) {
+        byte[] truck = trucks.copyTruck(slot);
+        return filter.hides(area, TruckRecord.getCriteria(truck), Candidate.getBall(truck));
     }
 
     private void shipCandidate(int slot) {

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
@@ -35,7 +36,13 @@ final class LocalPruner implements CertifiedFleet.Listener {
     private final Key key;
     private final IntArrayList streamIndices = new IntArrayList();
     private final TruckTable table;
-    private final BitSet isChanged = new BitSet();
+    private final Certificate certificate = new Certificate();
+    private final Prefetcher prefetcher = new Prefetcher();
+
+    /** The changed trucks of which the streams have not been told, and the trucks that moved within their anchors. */
+    private final BitSet isUnreported = new BitSet();
+
+    private final IntArrayList anchoredSlots = new IntArrayList();
     private final BitSet reachesSeveralZones = new BitSet();
     private int sweepSlot;
     private double sweepCredit;
@@ -50,24 +57,38 @@ final class LocalPruner implements CertifiedFleet.Listener {
         }
         sweepCredit = 0;
         fleet.recertify(Collections.nCopies(CertifiedFleet.MAX_WORKER_COUNT, NONE), false);
-        isChanged.clear();
+        isUnreported.clear();
     }
 
     void putTruck(int slot, byte @Nullable [] truck) {
         boolean wasPresent = table.contains(slot);
         if (truck != null && (key.equipment().isEmpty() || key.equipment().equals(TruckRecord.getEquipment(truck)))) {
-            fleet.put(slot, truck);
-            isChanged.set(slot);
+            long criteria = TruckRecord.getCriteria(truck);
+            Ball cloud = Candidate.getBall(truck);
+            boolean isAnchored = wasPresent && Anchors.isSuitable(table.getBall(slot), cloud);
+            if (!isAnchored) {
+                fleet.put(slot, criteria, Anchors.createAnchor(wasPresent ? table.getBall(slot) : cloud, cloud));
+            } else if (criteria != table.getCriteria(slot)) {
+                fleet.put(slot, criteria, table.getBall(slot));
+            } else {
+                anchoredSlots.add(slot);
+            }
+            isUnreported.set(slot);
             sweepCredit += wasPresent ? SWEEP_PER_CHANGE : SWEEP_PER_INSERTION;
         } else if (wasPresent) {
-            fleet.put(slot, null);
+            fleet.remove(slot);
+            isUnreported.clear(slot);
         }
     }
 
     /** Brings the streams up to date with the trucks. */
     void recertify() {
         fleet.recertify(List.of(this), false);
-        isChanged.clear();
+        for (int position = 0; position < anchoredSlots.size(); position++) {
+            fleet.getCertificates().prefetch(prefetcher, anchoredSlots, position);
+            reportAnchoredMove(anchoredSlots.getInt(position));
+        }
+        anchoredSlots.clear();
         for (sweepCredit = Math.min(sweepCredit, table.getSlotLimit()); sweepCredit >= 1; sweepCredit--) {
             sweepSlot = (sweepSlot + 1) % table.getSlotLimit();
             if (reachesSeveralZones.get(sweepSlot)) {
@@ -79,14 +100,13 @@ final class LocalPruner implements CertifiedFleet.Listener {
     /** Adds a stream and writes its snapshot. The fleet must be between batches. */
     void addStream(CandidateStream stream) {
         streams.addStream(stream);
-        Certificate certificate = new Certificate();
         for (int slot = table.findNextSlot(0); slot >= 0; slot = table.findNextSlot(slot + 1)) {
             fleet.getCertificates().load(slot, certificate);
             if (certificate.getReach() >= 1) {
                 reachesSeveralZones.set(slot);
             }
             if (mayReach(certificate, table.getBall(slot), stream)) {
-                stream.updateSlot(slot, table, true);
+                stream.updateSlot(slot, true);
             }
         }
     }
@@ -102,12 +122,13 @@ final class LocalPruner implements CertifiedFleet.Listener {
         for (int position = 0; position < streamIndices.size(); position++) {
             CandidateStream stream = streams.getStream(streamIndices.getInt(position));
             if (after != null && mayReach(after, ball, stream)) {
-                stream.updateSlot(slot, table, isChanged.get(slot));
+                stream.updateSlot(slot, isUnreported.get(slot));
                 zoneCount++;
             } else {
                 stream.dropSlot(slot);
             }
         }
+        isUnreported.clear(slot);
         reachesSeveralZones.set(slot, zoneCount > 1 || (after != null && after.getReach() >= 1));
     }
 
@@ -115,6 +136,17 @@ final class LocalPruner implements CertifiedFleet.Listener {
     public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events) {
         if (events.isRebuilt() && !(before.isClosed() && after.isClosed())) {
             onReplaced(slot, before, after);
+        }
+    }
+
+    private void reportAnchoredMove(int slot) {
+        if (isUnreported.get(slot)) {
+            isUnreported.clear(slot);
+            fleet.getCertificates().load(slot, certificate);
+            streams.selectStreams(encloseReaches(null, certificate), streamIndices);
+            for (int position = 0; position < streamIndices.size(); position++) {
+                streams.getStream(streamIndices.getInt(position)).updateIfReaching(slot);
+            }
         }
     }
 

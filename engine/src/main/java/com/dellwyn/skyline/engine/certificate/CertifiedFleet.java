@@ -4,8 +4,6 @@ import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Plane;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.index.TruckTable;
-import com.dellwyn.skyline.engine.model.Candidate;
-import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The criteria and balls of trucks by slot, each with a {@link Certificate} that is kept valid as trucks change.
  * Partitions and zones both use it.
  *
- * <p>A batch is any number of {@link #put} calls and then {@link #recertify}. A changed truck fires an event at each
+ * <p>A batch is any number of calls of {@link #put} and {@link #remove}, and then {@link #recertify}. A changed truck fires an event at each
  * certificate that lists it or must now list it. Most events only replace one curve; a certificate is built again only if
  * its own truck changed or a sector lost its witness. A closed truck need not be listed, since its witnesses are, so it
  * looks for the certificates that must list it only when it opens.
@@ -96,34 +94,26 @@ public final class CertifiedFleet {
         return certificates;
     }
 
+    /** Returns how many events have changed a certificate. */
+    public long countEvents() {
+        return workers.stream().mapToLong(worker -> worker.eventCount).sum();
+    }
+
     /** Returns the index of the current trucks. Its influences are valid between batches. */
     public TruckIndex getIndex() {
         index.refresh();
         return index;
     }
 
-    /** Sets the {@link Candidate} in {@code slot}, or removes it if {@code truck} is null. */
-    public void put(int slot, byte @Nullable [] truck) {
-        if (slot < isListed.length && isListed[slot]) {
-            isListed[slot] = false;
-            listedTrucks.put(
-                    slot,
-                    new Previous(getTrucks().getCriteria(slot), getTrucks().getBall(slot)));
-        }
-        if (truck == null) {
-            index.remove(slot);
-        } else {
-            index.put(slot, TruckRecord.getCriteria(truck), Candidate.getBall(truck));
-        }
-        if (slot >= isListed.length) {
-            certificates.blocks.reserveSlots(slot + 1);
-            isListed = Arrays.copyOf(isListed, certificates.blocks.getSlotLimit());
-            isClosed = Arrays.copyOf(isClosed, isListed.length);
-        }
-        if (!isChanged.get(slot)) {
-            isChanged.set(slot);
-            changedSlots.add(slot);
-        }
+    /** Sets the truck in {@code slot}, whose fixes lie in {@code ball}. */
+    public void put(int slot, long criteria, Ball ball) {
+        markChanged(slot);
+        index.put(slot, criteria, ball);
+    }
+
+    public void remove(int slot) {
+        markChanged(slot);
+        index.remove(slot);
     }
 
     /**
@@ -153,6 +143,24 @@ public final class CertifiedFleet {
     public void tightenCertificate(int slot, Listener listener) {
         workers.getFirst().replaceCertificate(slot, listener);
         flushWorkers();
+    }
+
+    private void markChanged(int slot) {
+        if (slot < isListed.length && isListed[slot]) {
+            isListed[slot] = false;
+            listedTrucks.put(
+                    slot,
+                    new Previous(getTrucks().getCriteria(slot), getTrucks().getBall(slot)));
+        }
+        if (slot >= isListed.length) {
+            certificates.blocks.reserveSlots(slot + 1);
+            isListed = Arrays.copyOf(isListed, certificates.blocks.getSlotLimit());
+            isClosed = Arrays.copyOf(isClosed, isListed.length);
+        }
+        if (!isChanged.get(slot)) {
+            isChanged.set(slot);
+            changedSlots.add(slot);
+        }
     }
 
     private void replaceAll(List<? extends Listener> listeners) {

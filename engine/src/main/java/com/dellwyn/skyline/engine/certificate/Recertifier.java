@@ -25,6 +25,9 @@ final class Recertifier {
 
     final Prefetcher prefetcher = new Prefetcher();
 
+    /** The events that changed a certificate so far. */
+    long eventCount;
+
     private final CertifiedFleet fleet;
     private final TruckIndex index;
     private final TruckTable trucks;
@@ -141,6 +144,7 @@ final class Recertifier {
             return false;
         }
         certificates.load(slot, before);
+        eventCount += rivalSlots.size();
         events.reset(rivalSlots.size());
         int lostSectors = 0;
         for (int event = 0; event < rivalSlots.size(); event++) {

@@ -1,6 +1,6 @@
 package com.dellwyn.skyline.engine.stream;
-import com.dellwyn.skyline.engine.model.Candidate;
 
+import com.dellwyn.skyline.engine.model.Candidate;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -42,7 +42,8 @@ public final class SlotChanges {
                 .putFloat(filter.chord0())
                 .putFloat(filter.chord1())
                 .putFloat(filter.chord2())
-                .putFloat(filter.chord3()).putInt(changeCount);
+                .putFloat(filter.chord3())
+                .putInt(changeCount);
     }
 
     public void addEmpty(int slot) {
@@ -76,7 +77,8 @@ public final class SlotChanges {
                                 input.getFloat(),
                                 input.getFloat(),
                                 input.getFloat(),
-                                input.getFloat()), input.getInt());
+                                input.getFloat()),
+                        input.getInt());
             } else if (length == 0) {
                 visitor.onEmpty(slot);
             } else {

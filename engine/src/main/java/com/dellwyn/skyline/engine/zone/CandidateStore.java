@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
@@ -146,7 +147,11 @@ final class CandidateStore {
     private void setTruck(int slot, byte @Nullable [] truck) {
         if (!trucks.current.holdsEqual(slot, truck)) {
             trucks.put(slot, truck);
-            fleet.put(slot, truck);
+            if (truck == null) {
+                fleet.remove(slot);
+            } else {
+                fleet.put(slot, TruckRecord.getCriteria(truck), Candidate.getBall(truck));
+            }
             onTruckChanged.accept(slot);
         }
     }

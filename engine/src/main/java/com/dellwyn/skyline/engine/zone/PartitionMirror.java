@@ -1,5 +1,4 @@
 package com.dellwyn.skyline.engine.zone;
-import java.util.function.IntConsumer;
 
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.Filter;
@@ -7,6 +6,7 @@ import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,7 +11,6 @@ import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.stream.Filter;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

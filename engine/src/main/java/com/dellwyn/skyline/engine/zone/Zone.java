@@ -8,9 +8,7 @@ import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
-import com.dellwyn.skyline.engine.stream.Filter;
 import com.dellwyn.skyline.engine.stream.StreamId;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,7 +27,6 @@ public final class Zone {
 
     /** After this many blocked rounds in a row, the zone retracts all filters and offers none for a while. */
     private static final int MAX_BLOCKED_ROUND_COUNT = 6;
-
 
     /** Carries a zone's messages to the partitions. */
     public interface Upstream {
@@ -190,6 +187,11 @@ public final class Zone {
         return filters.getFilterCount();
     }
 
+    /** Returns how many dominance-change events have changed a certificate. */
+    public long countEvents() {
+        return fleet.countEvents();
+    }
+
     /** Returns how often a cut had to wait for the retraction of a filter. */
     public long getRefetchCount() {
         return refetchCount;
@@ -215,7 +217,8 @@ public final class Zone {
      */
     private boolean hideCandidates() {
         offers.takeSlots(slot -> {
-            SupportFinder.Design design = fleet.getTrucks().contains(slot) ? finder.designFilter(slot, reserveDepth) : null;
+            SupportFinder.Design design =
+                    fleet.getTrucks().contains(slot) ? finder.designFilter(slot, reserveDepth) : null;
             if (design != null) {
                 long origin = store.getOrigin(slot);
                 getMirror(origin).hideCandidate((int) origin, design);

@@ -60,6 +60,7 @@ final class ZoneActor implements Zone.Upstream {
     private final PartitionLinks links;
     private final Executor executor;
     private final Counter refetchCounter;
+    private final Counter eventCounter;
     private final Timer tickTimer;
     private final Timer commandTimer;
     private final Queue<CandidateBatch> batches = new ConcurrentLinkedQueue<>();
@@ -89,6 +90,7 @@ final class ZoneActor implements Zone.Upstream {
         this.links = links;
         executor = new SerialExecutor(enginePool);
         refetchCounter = registry.counter("skyline.refetches");
+        eventCounter = registry.counter("skyline.zone.events");
         tickTimer = registry.timer("skyline.zone.ticks");
         commandTimer = registry.timer("skyline.zone.commands");
         load = ZoneLoad.newBuilder().setZone(key).build();
@@ -217,7 +219,9 @@ final class ZoneActor implements Zone.Upstream {
             zone.receiveBatch(batch);
         }
         long refetchCount = zone.getRefetchCount();
+        long eventCount = zone.countEvents();
         long[] cut = zone.advanceCut();
+        eventCounter.increment((double) (zone.countEvents() - eventCount));
         refetchCounter.increment((double) (zone.getRefetchCount() - refetchCount));
         links.sendFeedback(feedback);
         feedback.clear();

@@ -100,7 +100,8 @@ final class SlotChangesFuzzTest {
                                     random.nextFloat(),
                                     random.nextFloat(),
                                     random.nextFloat(),
-                                    random.nextFloat()), random.nextInt());
+                                    random.nextFloat()),
+                            random.nextInt());
             }
         }
         return recorder;
