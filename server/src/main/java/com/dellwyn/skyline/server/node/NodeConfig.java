@@ -31,7 +31,7 @@ public final class NodeConfig {
             .setNodesPerMachine(1)
             .setStandbyZones(true)
             .setPolicy(ControlPolicy.newBuilder()
-                    .setZoneTruckLimit(95_000)
+                    .setZoneTruckLimit(90_000)
                     .setZoneUtilizationLimit(0.6)
                     .setRegionSkewLimit(2)
                     .setReplacementDelaySeconds(120))
