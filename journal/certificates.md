@@ -61,8 +61,9 @@ Counted rather than timed, at scale 0.1:
 - A partition first tries a moved truck's previous witnesses. Forward searches per update fell from 7.2 to 6.5 on anti-correlated data, and from 5.1 to 4.0 on independent data. Kept.
 - Splitting the index by the sum of the criteria as well raised the cache lines read per update from 3,400 to between 3,700 and 5,100 on anti-correlated data, and lowered them from 9,200 to 7,300 at best on independent data. Not kept; the index instead splits by position more often when dominance is common.
 
-## What is left
+## What was left
 
 A zone change costs about 50 µs: index searches 35%, reading certificates that turn out unaffected 10%, tile tests 15%, the rest
 spread thinly. The next step would be anchors: build lists for a ball of 2 to 3 km around each truck and keep reverse lists, so
 that most position updates need no search. Estimated gain: 30% on anti-correlated data, none in dense independent data.
+[engine-memory-layout.md](engine-memory-layout.md) has what was done instead.

@@ -14,7 +14,7 @@ test, 264,600 with the bisector test, 116,900 with ideal feedback, and 143,750 w
 | One 7-dimensional point per hidden truck, between it and two witnesses | Measured: 302,000 candidates per zone fall to 118,000, with 191,000 filters. | Chosen. |
 
 A point that is as weak as its one truck allows can change supporters without telling the partition: only 0.07 retractions per
-update remain. The partition names each filter in the stream, so no generation numbers are needed.
+update remain.
 
 ## Where the remaining traffic comes from
 
@@ -32,6 +32,16 @@ Changes per update at scale 1.0 with 32 zones, in process:
 
 Without feedback the same run would ship 5.75 (calculated from these counts), so the net saving is 29%. Price changes make trucks
 enter and leave far zones all the time, and a filter addressed to one truck cannot catch an arrival. Shared filters could.
+
+## Offers without a confirmation
+
+The confirmations in that table are gone. A zone now hides the truck when it offers the filter, and keeps the filter until the
+next change of that slot arrives. The offer says how many changes the zone had received, and the partition accepts it only if it
+has sent none for the slot since. Ignoring an offer is always safe, so nothing needs an answer. A new candidate is hidden before
+its certificate is built. Accepting an outdated offer is one of the faults that the simulation must catch.
+
+Sharing filters between trucks was considered again and not built. On anti-correlated data a strong point dominates few trucks of
+its own layer, so a zone would need an estimated 10,000 to 20,000 of them, and each partition would search them for every arrival.
 
 ## Failure
 
