@@ -119,12 +119,16 @@ final class AnswerTracker {
     }
 
     private void compareDecided(TileTree tree, int tile, Verdict verdictBefore, Verdict verdictAfter) {
-        for (int index = tree.firstQueries[tile]; index < tree.endQueries[tile]; index++) {
-            if (!tree.isPlain[index]) {
-                compareSpecial(tree, index, verdictBefore, verdictAfter);
-            } else if (verdictBefore != verdictAfter) {
-                changes.addChange(index, slot, verdictAfter == Verdict.CERTAIN ? 1 : 0);
+        int firstPlain = tree.firstQueries[tile];
+        while (firstPlain < tree.endQueries[tile]) {
+            int endPlain = Math.min(tree.nextSpecialQueries[firstPlain], tree.endQueries[tile]);
+            if (verdictBefore != verdictAfter && firstPlain < endPlain) {
+                changes.addChanges(firstPlain, endPlain, slot, verdictAfter == Verdict.CERTAIN ? 1 : 0);
             }
+            if (endPlain < tree.endQueries[tile]) {
+                compareSpecial(tree, endPlain, verdictBefore, verdictAfter);
+            }
+            firstPlain = endPlain + 1;
         }
     }
 
@@ -134,12 +138,12 @@ final class AnswerTracker {
         double sharedBefore = 0;
         double sharedAfter = 0;
         for (int index = tree.firstQueries[tile]; index < tree.endQueries[tile]; index++) {
-            if (!tree.isPlain[index]) {
+            if (tree.nextSpecialQueries[index] == index) {
                 compareSpecial(tree, index, verdictBefore, verdictAfter);
                 continue;
             }
             QueryParameters parameters = tree.queries[index].parameters;
-            double cutoff = parameters.getCutoff();
+            double cutoff = tree.queries[index].cutoff;
             if (cutoff < sharedCutoff) {
                 sharedCutoff = cutoff;
                 sharedBefore = evaluator.evaluate(slot, true, before, verdictBefore, parameters);

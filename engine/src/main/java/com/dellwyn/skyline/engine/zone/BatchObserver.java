@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects what one worker's share of a batch means for a zone: changed answers, verdicts and pruned trucks. */
 final class BatchObserver implements CertifiedFleet.Listener {
     private final VerdictMap verdictMap;
-    private final ChangeLog changes = new ChangeLog();
+    final ChangeLog changes = new ChangeLog();
     private final AnswerTracker tracker;
     private final TileBlock scratch = new TileBlock();
     private final LongArrayList verdictRecords = new LongArrayList();
@@ -41,9 +41,8 @@ final class BatchObserver implements CertifiedFleet.Listener {
         }
     }
 
-    /** Hands over what was collected. Call it when no worker runs. */
-    void flush(ChangeLog allChanges, IntConsumer onPruned) {
-        changes.moveTo(allChanges);
+    /** Hands over the verdicts and the pruned trucks. Call it when no worker runs. */
+    void flush(IntConsumer onPruned) {
         verdictMap.applyRecords(verdictRecords);
         verdictRecords.clear();
         prunedSlots.forEach(onPruned);

@@ -12,6 +12,8 @@ public final class Query {
     double y;
     double z;
     boolean isPlain;
+    boolean includesDetails;
+    double cutoff;
 
     /** The position in the zone's list of queries. */
     int listIndex;
@@ -29,5 +31,7 @@ public final class Query {
         y = direction.y();
         z = direction.z();
         isPlain = newParameters.isPlain();
+        includesDetails = newParameters.includesDetails();
+        cutoff = newParameters.getCutoff();
     }
 }

@@ -31,8 +31,8 @@ final class TileTree {
     int[] innerLanes = new int[1];
     int[] specialLanes = new int[1];
 
-    /** By query index, whether the query is plain. */
-    final boolean[] isPlain;
+    /** By query index, the first index from there on whose query is not plain, or the number of queries. */
+    final int[] nextSpecialQueries;
 
     private final double[][] coordinates;
     private final long[] keys;
@@ -55,10 +55,11 @@ final class TileTree {
         }
         fillBlock(0, 0, queryCount);
         queries = new Query[queryCount];
-        isPlain = new boolean[queryCount];
-        for (int index = 0; index < queryCount; index++) {
+        nextSpecialQueries = new int[queryCount];
+        for (int index = queryCount - 1, nextSpecial = queryCount; index >= 0; index--) {
             queries[index] = unordered.get((int) keys[index]);
-            isPlain[index] = isPlainUnordered[(int) keys[index]];
+            nextSpecial = isPlainUnordered[(int) keys[index]] ? nextSpecial : index;
+            nextSpecialQueries[index] = nextSpecial;
         }
     }
 
@@ -94,8 +95,10 @@ final class TileTree {
             double minimum = 1;
             double maximum = -1;
             for (int index = from; index < to; index++) {
-                minimum = Math.min(minimum, coordinates[axis][(int) keys[index]]);
-                maximum = Math.max(maximum, coordinates[axis][(int) keys[index]]);
+                // Math.min and Math.max are several times slower, because of their rules for NaN and zeros.
+                double value = coordinates[axis][(int) keys[index]];
+                minimum = value < minimum ? value : minimum;
+                maximum = value > maximum ? value : maximum;
             }
             middle[axis] = (minimum + maximum) / 2;
             if (maximum - minimum > widestSpread) {

@@ -48,7 +48,6 @@ public final class Zone {
     private final FilterTable filters;
     private final PartitionMirror[] mirrors;
     private final QuerySet queries = new QuerySet();
-    private final ChangeLog changes = new ChangeLog();
     private final Evaluator evaluator;
     private final VerdictMap verdictMap;
     private final PickupScanner scanner;
@@ -231,8 +230,13 @@ public final class Zone {
     private void updateAnswers() {
         TileTree tree = queries.getTree();
         fleet.recertify(observers, verdictMap.startBatch() || !usesEvents);
-        observers.forEach(observer -> observer.flush(changes, offers::addSlot));
-        changes.sendChanges(trucks, prefetcher, tree.queries, evaluator);
+        observers.forEach(observer -> observer.flush(offers::addSlot));
+        ChangeLog.sendChanges(
+                observers.stream().map(observer -> observer.changes).toList(),
+                trucks,
+                prefetcher,
+                tree.queries,
+                evaluator);
         trucks.publishTrucks();
     }
 }
