@@ -62,6 +62,6 @@ Found by reading its handlers. The adapters use classes of `io.microraft.impl`, 
 | Each commit sends an empty append. | Skipped within 60 ms of another append. Not measured separately. |
 | Snapshots stay on the heap and are written on the group's thread. A snapshot soon after another moves the log's head back over deleted entries. | It sees only snapshot positions. Its automatic snapshot is pre-empted at the same index. |
 | A replica that replays its own past removal terminates, and an initial member cannot return as a learner. | Membership entries carry only the new set. |
-| Four voters commit with two. | Such groups are refused. In a replacement, the removal is appended as soon as the promotion commits. |
+| Four voters commit with two. | A padding voter makes that three: see [library-review.md](library-review.md). |
 
 The design study's Ratis settings worked unchanged. Ratis 3.3.1 resolves when `ratis-metrics-default` is declared at 3.3.0.
