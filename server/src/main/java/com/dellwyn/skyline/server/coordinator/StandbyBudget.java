@@ -15,6 +15,7 @@ public final class StandbyBudget {
     }
 
     private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final double MAX_HEAP_SHARE = 0.3;
     private static final double MAX_UTILIZATION_TO_ADD = 0.55;
     private static final double MIN_UTILIZATION_TO_DROP = 0.75;
 
@@ -25,6 +26,7 @@ public final class StandbyBudget {
     private static final int PAUSED_WINDOWS_AFTER_DROP = 60;
 
     private final double coreCount;
+    private final long maxUsedBytes;
     private final LongSupplier cpuClockNs;
     private long windowStartNs;
     private long windowStartCpuNs;
@@ -33,8 +35,10 @@ public final class StandbyBudget {
     private int pausedWindowCount;
 
     /** A {@code coreCount} below 1 allows no standby zones. {@code cpuClockNs} returns the node's CPU time so far. */
-    public StandbyBudget(double coreCount, LongSupplier cpuClockNs, long nowNs) {
+    public StandbyBudget(double coreCount, long limitBytes, LongSupplier cpuClockNs, long nowNs) {
         this.coreCount = coreCount;
+        maxUsedBytes = Math.min(
+                limitBytes, (long) (MAX_HEAP_SHARE * Runtime.getRuntime().maxMemory()));
         this.cpuClockNs = cpuClockNs;
         windowStartNs = nowNs;
         windowStartCpuNs = cpuClockNs.getAsLong();
@@ -57,6 +61,11 @@ public final class StandbyBudget {
             return Decision.DROP;
         }
         return utilization <= MAX_UTILIZATION_TO_ADD && pausedWindowCount == 0 ? Decision.ADD : Decision.KEEP;
+    }
+
+    /** Returns whether one more standby zone may load while all zones take {@code usedBytes}. */
+    boolean hasRoom(long usedBytes) {
+        return usedBytes < maxUsedBytes;
     }
 
     void onZoneDropped() {

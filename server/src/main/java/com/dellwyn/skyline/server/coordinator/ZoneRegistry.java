@@ -45,7 +45,6 @@ final class ZoneRegistry {
     private static final long BYTES_PER_CANDIDATE = 800;
     private static final long BYTES_PER_FILTER = 100;
     private static final double MAX_HEAP_SHARE = 0.55;
-    private static final double MAX_HEAP_SHARE_FOR_STANDBY = 0.3;
     private static final Logger LOG = LoggerFactory.getLogger(ZoneRegistry.class);
 
     private final int nodeId;
@@ -166,8 +165,7 @@ final class ZoneRegistry {
                 && !links.isFailingOver()
                 && waitingZones.isEmpty()
                 && loadingZones.isEmpty()
-                && estimateUsedBytes()
-                        < MAX_HEAP_SHARE_FOR_STANDBY * Runtime.getRuntime().maxMemory()) {
+                && standbyBudget.hasRoom(estimateUsedBytes())) {
             standbyRequestTimesNs.keySet().stream()
                     .filter(key -> !entries.containsKey(key))
                     .findFirst()

@@ -123,6 +123,7 @@ final class BackendRoles implements LocalRoles {
         double coreCount = (double) Runtime.getRuntime().availableProcessors() / settings.getNodesPerMachine();
         return new StandbyBudget(
                 settings.getStandbyZones() ? coreCount : 0,
+                (long) settings.getStandbyLimitMb() << 20,
                 () -> Arrays.stream(threads.getThreadCpuTime(threads.getAllThreadIds()))
                         .filter(timeNs -> timeNs > 0)
                         .sum(),

@@ -30,6 +30,10 @@ public final class NodeConfig {
             .setPartitionCount(40)
             .setNodesPerMachine(1)
             .setStandbyZones(true)
+            // Excludes nodes with a third of the full load, where standbys would add about half to the CPU time and
+            // heap.
+            // Raise it where failover time matters more. See journal/failover.md.
+            .setStandbyLimitMb(800)
             .setPolicy(ControlPolicy.newBuilder()
                     .setZoneTruckLimit(90_000)
                     .setZoneUtilizationLimit(0.6)
@@ -175,6 +179,7 @@ public final class NodeConfig {
         requireRange("partition_count", settings.getPartitionCount(), 1, MAX_PARTITION_COUNT);
         requireRange("initial_node_count", settings.getInitialNodeCount(), 1, MAX_NODE_COUNT);
         requireRange("nodes_per_machine", settings.getNodesPerMachine(), 1, 1000);
+        requireRange("standby_limit_mb", settings.getStandbyLimitMb(), 0, 1_000_000);
         if (settings.hasHeapMb()) {
             requireRange("heap_mb", settings.getHeapMb(), 64, 1_000_000);
         }

@@ -13,7 +13,13 @@ class StandbyBudgetTest {
 
     private long nowNs;
     private long cpuNs;
-    private StandbyBudget budget = new StandbyBudget(CORE_COUNT, () -> cpuNs, 0);
+    private StandbyBudget budget = new StandbyBudget(CORE_COUNT, 1_000, () -> cpuNs, 0);
+
+    @Test
+    void hasRoomBelowItsLimit() {
+        assertThat(budget.hasRoom(999)).isTrue();
+        assertThat(budget.hasRoom(1_000)).isFalse();
+    }
 
     @Test
     void addsOneZonePerWindowWhileCpuTimeIsSpare() {
@@ -42,7 +48,7 @@ class StandbyBudgetTest {
 
     @Test
     void addsNothingWithLessThanOneCore() {
-        budget = new StandbyBudget(0.7, () -> cpuNs, 0);
+        budget = new StandbyBudget(0.7, 1_000, () -> cpuNs, 0);
 
         assertThat(runSeconds(3, 0)).containsOnly(Decision.KEEP);
     }

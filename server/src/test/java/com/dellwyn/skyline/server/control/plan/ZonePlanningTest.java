@@ -41,6 +41,23 @@ final class ZonePlanningTest {
         assertThat(cluster.getZones()).isEqualTo(settledZones);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void leavesOnlyTheNeededZonesAfterAGradualLoad(long seed) {
+        SimulatedCluster cluster = new SimulatedCluster(seed, createMembers(3), 40);
+        for (int truckCount = 100_000; truckCount <= 2_000_000; truckCount += 100_000) {
+            cluster.truckCount = truckCount;
+            cluster.runSeconds(1);
+        }
+        cluster.runSeconds(10);
+        List<ZoneAssignment> settledZones = cluster.getZones();
+        cluster.runSeconds(5);
+
+        // 30 zones hold 85% of the limit of 80,000 each.
+        assertThat(getUsZones(cluster)).hasSizeBetween(29, 31);
+        assertThat(cluster.getZones()).isEqualTo(settledZones);
+    }
+
     @Test
     void switchesWarmZonesOnlyAfterTheirSuccessorsAreReady() {
         SimulatedCluster cluster = createWarmCluster();
