@@ -150,6 +150,11 @@ public final class Certificate {
         return verdicts;
     }
 
+    /** Returns whether the rival at {@code index} of the list is undecided for every pickup. */
+    boolean isOverlapping(int index) {
+        return data[HEADER_SIZE + 2 * capacity + index] == Curve.OVERLAP_MARGIN;
+    }
+
     int decideRival(int index, TileBlock tiles) {
         int offset = HEADER_SIZE + index;
         return tiles.decideCurve(data[offset], data[offset + capacity], data[offset + 2 * capacity]);

@@ -10,7 +10,7 @@ package com.dellwyn.skyline.engine.certificate;
  */
 final class Curve {
     /** The margin of a rival whose cloud overlaps the truck's: it is undecided for every pickup. */
-    private static final float OVERLAP_MARGIN = 1e30f;
+    static final float OVERLAP_MARGIN = 1e30f;
 
     private static final float RELATIVE_ERROR = 1e-5f;
 

@@ -28,18 +28,24 @@ public final class TileDescent {
     private int end;
     private int reachedLanes;
 
+    /** The verdicts of the overlapping rivals, which are the same for all tiles. In a crowd, those are most of a list. */
+    private int baseVerdicts;
+
     /** Starts at a top block, with the first {@code rivalCount} rivals. A null certificate is pruned everywhere. */
     public void reset(@Nullable Certificate newCertificate, int rivalCount) {
         start = newCertificate == null ? PRUNED : 0;
-        end = rivalCount;
         // A store of a reference costs a write barrier.
         if (newCertificate != null && !newCertificate.equals(certificate)) {
             certificate = newCertificate;
         }
         reserve(rivalCount);
+        int keptCount = 0;
         for (int index = 0; index < rivalCount; index++) {
-            listIndices[index] = index;
+            listIndices[keptCount] = index;
+            keptCount += certificate.isOverlapping(index) ? 0 : 1;
         }
+        end = keptCount;
+        baseVerdicts = keptCount == rivalCount ? TileBlock.ALL_CERTAIN : 0;
     }
 
     /** Loads {@link #tiles} and returns those that the truck may reach. If there are none, they may not be loaded. */
@@ -50,7 +56,7 @@ public final class TileDescent {
 
     /** Returns the verdicts of the projected block, of which those of {@code neededLanes} are valid. */
     public int classifyTiles(int neededLanes) {
-        int combined = TileBlock.ALL_CERTAIN | (~reachedLanes & ALL);
+        int combined = baseVerdicts | (~reachedLanes & ALL);
         for (int position = start; (neededLanes & ~combined) != 0 && position < end; position++) {
             verdicts[position] = certificate.decideRival(listIndices[position], tiles);
             combined = TileBlock.combineVerdicts(combined, verdicts[position]);
