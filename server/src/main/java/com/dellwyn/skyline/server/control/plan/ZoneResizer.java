@@ -20,7 +20,8 @@ final class ZoneResizer {
         OVERSIZED,
         HOT,
         OVERSHARDED,
-        MERGEABLE
+        MERGEABLE,
+        REDIVIDED
     }
 
     private record ConditionKey(Condition condition, Tile tile, int shardCount) {}
@@ -146,13 +147,17 @@ final class ZoneResizer {
     private Optional<Node> tryRedivide(Split split, Samples trucks) {
         List<Leaf> leaves = split.getLeaves();
         int neededCount = countNeededZones(trucks);
+        ConditionKey key = new ConditionKey(Condition.REDIVIDED, split.tile(), neededCount);
         int error = Math.abs(leaves.size() - neededCount);
         if (!split.tile().equals(DefaultMaps.CONTINENTAL_US)
                 || neededCount < minUsZoneCount
                 || error <= ZONE_COUNT_TOLERANCE * neededCount
+                || history.hasActedWithin(key, IDLE_DURATION_MS)
                 || leaves.stream().anyMatch(leaf -> activity.isWarm(leaf.tile()))) {
             return Optional.empty();
         }
+        // Where the new zones are uneven, splitting them and dividing again must not alternate.
+        history.recordAction(key);
         return Optional.of(divideEvenly(new Leaf(split.tile(), leaves.getFirst().values()), trucks, neededCount))
                 .filter(node -> Math.abs(node.getLeaves().size() - neededCount) < error
                         && node.getLeaves().size() >= minUsZoneCount);
