@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
@@ -19,10 +21,13 @@ import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
 import io.grpc.StatusRuntimeException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -36,14 +41,19 @@ final class FleetExport implements Fleet.Export {
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
+    /** The pages that are read and converted while the client receives an earlier one. */
+    private static final int READ_AHEAD_COUNT = 3;
+
+    private record PartitionPage(int partition, ExportPage content, OptionalInt nextSlot) {}
+
     private final Peers peers;
     private final Leaders leaders;
     private final long exportId = new SecureRandom().nextLong();
     private final Set<Integer> usedNodeIds = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Leaders.Answer<Capture>> captures = new TreeMap<>();
+    private final Queue<CompletableFuture<PartitionPage>> pendingPages = new ArrayDeque<>();
     private ExportCut cut = new ExportCut(List.of());
     private int nextPartition;
-    private int nextSlot;
 
     FleetExport(Peers peers, Leaders leaders) {
         this.peers = peers;
@@ -99,34 +109,47 @@ final class FleetExport implements Fleet.Export {
         return answer;
     }
 
+    /** Takes pages from up to {@link #READ_AHEAD_COUNT} partitions in rotation. */
     private synchronized Optional<ExportPage> readNextPage() {
-        Leaders.Answer<Capture> capture = captures.get(nextPartition);
-        if (capture == null) {
+        while (pendingPages.size() < READ_AHEAD_COUNT && nextPartition < captures.size()) {
+            startRead(nextPartition++, 0);
+        }
+        if (pendingPages.isEmpty()) {
             return Optional.empty();
         }
+        // A failed read stays at the head, so that no later call can skip its rows.
+        PartitionPage page = Tasks.awaitResult(pendingPages.element(), CALL_TIMEOUT.multipliedBy(2));
+        var _ = pendingPages.remove();
+        page.nextSlot().ifPresent(slot -> startRead(page.partition(), slot));
+        return Optional.of(page.content());
+    }
+
+    private void startRead(int partition, int firstSlot) {
+        pendingPages.add(Tasks.startBlocking(() -> readPartitionPage(partition, firstSlot)));
+    }
+
+    private PartitionPage readPartitionPage(int partition, int firstSlot) {
+        Leaders.Answer<Capture> capture = requireNonNull(captures.get(partition));
         ExportRows rows;
         try {
             rows = peers.createBlockingStub(capture.nodeId(), Lane.BULK, CALL_TIMEOUT)
                     .readExport(ExportRowsRequest.newBuilder()
                             .setExportId(exportId)
-                            .setPartition(nextPartition)
+                            .setPartition(partition)
                             .setSequence(capture.response().getSequence())
-                            .setFirstSlot(nextSlot)
-                            .addAllExcludedTargets(cut.listExcludedTargets(nextPartition))
+                            .setFirstSlot(firstSlot)
+                            .addAllExcludedTargets(cut.listExcludedTargets(partition))
                             .build());
         } catch (StatusRuntimeException exception) {
             throw Tasks.createUnavailable("node %d cannot continue the export of partition %d: %s"
                     .formatted(
-                            capture.nodeId(),
-                            nextPartition,
-                            exception.getStatus().getDescription()));
+                            capture.nodeId(), partition, exception.getStatus().getDescription()));
         }
-        nextSlot = rows.getNextSlot();
-        nextPartition += rows.hasNextSlot() ? 0 : 1;
         ExportPage.Builder page =
                 ExportPage.newBuilder().addAllCut(cut.getSequences()).setTotalTruckCount(cut.countTrucks());
         rows.getRowsList().forEach(row -> page.addTrucks(toUpdate(row.toByteArray())));
-        return Optional.of(page.build());
+        return new PartitionPage(
+                partition, page.build(), rows.hasNextSlot() ? OptionalInt.of(rows.getNextSlot()) : OptionalInt.empty());
     }
 
     private static Update toUpdate(byte[] row) {
