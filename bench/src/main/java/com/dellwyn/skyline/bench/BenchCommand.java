@@ -58,6 +58,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         refuseCombination("--fault", "--output", "--protocol", "--start-at", "--one-shot-rate", "--verify-from-feed");
+        refuseCombination("--start-file", "--start-at", "--fault");
         refuseCombination("--url", "--nodes", "--partitions", "--data-dir");
         RunSettings settings = load.createSettings();
         Workload workload = settings.workload();
@@ -94,11 +95,11 @@ public final class BenchCommand implements Callable<Integer> {
         }
     }
 
-    private RunResult runLoad(RunSettings settings, Endpoints endpoints) throws InterruptedException {
+    private RunResult runLoad(RunSettings settings, Endpoints endpoints) throws IOException, InterruptedException {
         try (Transport transport = transportDecorator.apply(settings.protocol().openTransport(endpoints));
                 BenchRun run = new BenchRun(settings, endpoints, transport, this::logMessage)) {
             run.prepareLoad();
-            return run.measureLoad();
+            return run.measureLoad(load.awaitStartTime(settings, this::logMessage));
         }
     }
 

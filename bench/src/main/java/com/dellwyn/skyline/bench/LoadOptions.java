@@ -5,11 +5,16 @@ import com.dellwyn.skyline.bench.transport.Protocol;
 import com.dellwyn.skyline.bench.workload.Variant;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.bench.workload.WorkloadKind;
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -20,6 +25,7 @@ import picocli.CommandLine.Option;
 final class LoadOptions {
     private static final Pattern SHARD_PATTERN = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
     private static final double MAX_SECONDS = 86_400;
+    private static final Duration START_FILE_POLL_INTERVAL = Duration.ofMillis(100);
 
     @Option(
             names = "--workload",
@@ -69,12 +75,19 @@ final class LoadOptions {
     @Option(
             names = "--shard",
             paramLabel = "I/N",
-            description = "Run slice I (from 0) of N drivers. Needs --url, --seed and --start-at.")
+            description = "Run slice I (from 0) of N drivers. Needs --url, --seed, and --start-at or --start-file.")
     String shard = "0/1";
 
     @Option(names = "--start-at", paramLabel = "UNIX_SECONDS", description = "The time at which the warm-up starts.")
     @Nullable
     Long startEpochSeconds;
+
+    @Option(
+            names = "--start-file",
+            paramLabel = "FILE",
+            description = "After the queries are subscribed, wait until FILE holds the value of --start-at.")
+    @Nullable
+    Path startFile;
 
     RunSettings createSettings() {
         if (workloadName == null) {
@@ -95,22 +108,42 @@ final class LoadOptions {
                 hotspotSize,
                 Integer.parseInt(shardMatcher.group(1)),
                 Integer.parseInt(shardMatcher.group(2)));
-        if (workload.shardCount() > 1 && (seed == null || startEpochSeconds == null)) {
-            throw new IllegalArgumentException("--shard %s needs --seed and --start-at".formatted(shard));
+        if (workload.shardCount() > 1 && (seed == null || (startEpochSeconds == null && startFile == null))) {
+            throw new IllegalArgumentException(
+                    "--shard %s needs --seed and --start-at or --start-file".formatted(shard));
         }
         return new RunSettings(
                 workload,
                 parseName("--protocol", protocolName, Protocol.values()),
                 toDuration(requireInRange("--warmup", warmupSeconds, 0, MAX_SECONDS)),
                 toDuration(requireInRange("--duration", durationSeconds, 1, MAX_SECONDS)),
-                startEpochSeconds == null ? null : toStartTime(startEpochSeconds),
+                startEpochSeconds == null ? null : toStartTime("--start-at", startEpochSeconds),
                 verifiesFromFeed,
                 requireInRange("--one-shot-rate", oneShotsPerSecond, 0, 10_000));
     }
 
-    private static Instant toStartTime(long epochSeconds) {
+    /** Returns the time in the start file once it has one, or at once the time of --start-at or null without one. */
+    @Nullable
+    Instant awaitStartTime(RunSettings settings, Consumer<String> log) throws IOException, InterruptedException {
+        if (startFile == null) {
+            return settings.startTime();
+        }
+        log.accept("ready; waiting for a start time in " + startFile);
+        while (!Files.exists(startFile) || Files.size(startFile) == 0) {
+            Thread.sleep(START_FILE_POLL_INTERVAL);
+        }
+        String content = Files.readString(startFile).strip();
+        Long epochSeconds = Longs.tryParse(content);
+        if (epochSeconds == null) {
+            throw new IllegalArgumentException(
+                    "--start-file %s holds '%.40s', but must hold Unix seconds".formatted(startFile, content));
+        }
+        return toStartTime("the time in --start-file", epochSeconds);
+    }
+
+    private static Instant toStartTime(String option, long epochSeconds) {
         long nowSeconds = Instant.now().getEpochSecond();
-        requireInRange("--start-at", (double) epochSeconds, nowSeconds - MAX_SECONDS, nowSeconds + MAX_SECONDS);
+        requireInRange(option, (double) epochSeconds, nowSeconds - MAX_SECONDS, nowSeconds + MAX_SECONDS);
         return Instant.ofEpochSecond(epochSeconds);
     }
 

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.bench.transport.Transport;
 import com.dellwyn.skyline.client.PackedListener;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,21 @@ class BenchCommandTest {
     }
 
     @Test
+    void startFileSetsTheStartTime(@TempDir Path directory) throws IOException {
+        Path startFile = directory.resolve("start");
+        Files.writeString(startFile, (Instant.now().getEpochSecond() - 1_000) + "\n");
+        CommandOutput output =
+                runBench(new BenchCommand(), "--workload independent --start-file", startFile.toString());
+        assertVerified(output);
+        assertThat(output.getNumber("start_delay_seconds")).isGreaterThan(1_000);
+
+        Files.writeString(startFile, "noon");
+        assertThat(runBench(new BenchCommand(), "--workload independent --start-file", startFile.toString())
+                        .err())
+                .contains("holds 'noon', but must hold Unix seconds");
+    }
+
+    @Test
     void invalidOptionNamesItsValueAndRange() {
         assertThat(runBench(new BenchCommand(), "--workload uniform").err())
                 .contains("--workload is 'uniform', but must be one of [independent, anticorrelated,");
@@ -100,6 +116,7 @@ class BenchCommandTest {
         "--fault external --start-at 1, --start-at has no effect with --fault",
         "--fault external --one-shot-rate 2, --one-shot-rate has no effect with --fault",
         "--fault external --verify-from-feed, --verify-from-feed has no effect with --fault",
+        "--start-file start --start-at 1, --start-at has no effect with --start-file",
         "--nodes 5, --nodes has no effect with --url"
     })
     void optionWithoutEffectIsRefused(String options, String expectedMessage) {

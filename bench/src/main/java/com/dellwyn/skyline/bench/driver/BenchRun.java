@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -80,20 +81,21 @@ public final class BenchRun implements AutoCloseable {
         updates.loadFleet();
         endPhase("loaded the fleet", Figure.FLEET_LOAD_SECONDS, startNanos);
 
+        CompletableFuture<Void> fleetInitialization = CompletableFuture.runAsync(
+                this::initializeHistory,
+                Thread.ofPlatform().name("bench-history").daemon()::start);
         log.accept("subscribing %d queries on %d connections"
                 .formatted(workload.getQueryCount(), workload.getConnectionCount()));
         startNanos = System.nanoTime();
         queries.subscribeQueries(transport);
         endPhase("subscribed", Figure.INITIAL_SUBSCRIBE_SECONDS, startNanos);
-        if (history != null) {
-            history.initializeFleet();
-        }
+        fleetInitialization.join();
     }
 
-    /** Runs the warm-up and the measured window. */
-    public RunResult measureLoad() throws InterruptedException {
+    /** Runs the warm-up and the measured window, from {@code startTime} or at once if that is null. */
+    public RunResult measureLoad(@Nullable Instant startTime) throws InterruptedException {
         Verifier verifier = history == null ? null : new Verifier(history, queries.getHeldAnswers(), log);
-        Timeline timeline = createTimeline();
+        Timeline timeline = createTimeline(startTime);
         var newQueries = new NewQueryLoad(workload, timeline, events);
         var sampler = new ProgressSampler(verifier == null ? null : monitor, queries::getReceivedByteCount, log);
         try (Scheduler scheduler = new Scheduler(timeline)) {
@@ -136,6 +138,14 @@ public final class BenchRun implements AutoCloseable {
         client.close();
     }
 
+    private void initializeHistory() {
+        if (history != null) {
+            long startNanos = System.nanoTime();
+            history.initializeFleet();
+            log.accept("initialized the oracle's fleet in %.1f s".formatted((System.nanoTime() - startNanos) / 1e9));
+        }
+    }
+
     private void endPhase(String description, Figure figure, long startNanos) throws InterruptedException {
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         figures.put(figure, seconds);
@@ -145,10 +155,10 @@ public final class BenchRun implements AutoCloseable {
         }
     }
 
-    private Timeline createTimeline() {
+    private Timeline createTimeline(@Nullable Instant startTime) {
         Instant now = Instant.now();
         Instant earliestStart = now.plus(START_MARGIN);
-        Instant requestedStart = settings.startTime() == null ? earliestStart : settings.startTime();
+        Instant requestedStart = startTime == null ? earliestStart : startTime;
         Instant start = requestedStart.isBefore(earliestStart) ? earliestStart : requestedStart;
         figures.put(
                 Figure.START_DELAY_SECONDS,

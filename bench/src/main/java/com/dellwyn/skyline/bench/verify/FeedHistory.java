@@ -6,8 +6,11 @@ import com.dellwyn.skyline.bench.measure.Cuts;
 import com.dellwyn.skyline.bench.oracle.Oracle;
 import com.dellwyn.skyline.client.SkylineClient;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -19,6 +22,7 @@ import java.util.stream.IntStream;
 public final class FeedHistory implements FleetHistory {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final int MAX_EMPTY_POLL_COUNT = 500;
+    private static final int MAX_PENDING_PAGE_COUNT = 8;
 
     private final SkylineClient client;
     private Oracle oracle = new Oracle();
@@ -31,11 +35,18 @@ public final class FeedHistory implements FleetHistory {
 
     @Override
     public void initializeFleet() {
-        oracle = new Oracle();
+        Oracle target = new Oracle();
+        oracle = target;
+        Queue<CompletableFuture<Void>> pendingPages = new ArrayDeque<>();
         client.exportFleet(page -> {
             cut = Cuts.toArray(page.getCutList());
-            page.getTrucksList().parallelStream().forEach(oracle::applyUpdate);
+            pendingPages.add(
+                    CompletableFuture.runAsync(() -> page.getTrucksList().forEach(target::applyUpdate)));
+            if (pendingPages.size() > MAX_PENDING_PAGE_COUNT) {
+                pendingPages.remove().join();
+            }
         });
+        pendingPages.forEach(CompletableFuture::join);
         isConsistent = true;
     }
 
