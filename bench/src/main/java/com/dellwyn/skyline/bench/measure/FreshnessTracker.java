@@ -1,9 +1,11 @@
 package com.dellwyn.skyline.bench.measure;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Measures freshness over (update, query) pairs: the time from the update's acknowledgement until the query holds a cut
@@ -18,6 +20,12 @@ import java.util.function.LongSupplier;
  */
 public final class FreshnessTracker {
     private static final int MAX_QUERIES_PER_SAMPLE = 3_000;
+    private static final long CHECKPOINT_INTERVAL_NANOS = 50_000_000;
+    private static final int MAX_CHECKPOINT_COUNT = 40;
+
+    /** A cut that includes every acknowledgement before {@code nanos}. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+    private record Checkpoint(long nanos, long[] cut) {}
 
     private final LongSupplier clock;
     private final int stride;
@@ -37,6 +45,9 @@ public final class FreshnessTracker {
     private final LongAccumulator intervalMaxNanos = new LongAccumulator(Math::max, 0);
     private long maxNanos;
 
+    /** The newest first. */
+    private volatile List<Checkpoint> checkpoints = List.of();
+
     public FreshnessTracker(int partitionCount, int queryCount, double sampleProbability, LongSupplier clock) {
         this.clock = clock;
         this.sampleProbability = sampleProbability;
@@ -51,6 +62,12 @@ public final class FreshnessTracker {
 
     public synchronized void onAcknowledgement(int partition, long sequence) {
         long nowNanos = clock.getAsLong();
+        if (checkpoints.isEmpty() || nowNanos - checkpoints.getFirst().nanos() >= CHECKPOINT_INTERVAL_NANOS) {
+            checkpoints = Stream.concat(
+                            Stream.of(new Checkpoint(nowNanos, highestSequences.clone())), checkpoints.stream())
+                    .limit(MAX_CHECKPOINT_COUNT)
+                    .toList();
+        }
         if (sequence > highestSequences[partition]) {
             highestSequences[partition] = sequence;
             advances[partition].append(partition, sequence, nowNanos);
@@ -63,11 +80,13 @@ public final class FreshnessTracker {
     /** Records the pairs that end because a query's cut changes from {@code previousCut} to {@code cut} now. */
     public void onCut(int queryIndex, long[] previousCut, long[] cut) {
         long nowNanos = clock.getAsLong();
-        long firstExcludedNanos = nowNanos;
-        for (AckLog log : advances) {
-            firstExcludedNanos = Math.min(firstExcludedNanos, log.findFirstExcludedNanos(previousCut));
+        if (mayExceedIntervalMax(previousCut, nowNanos)) {
+            long firstExcludedNanos = nowNanos;
+            for (AckLog log : advances) {
+                firstExcludedNanos = Math.min(firstExcludedNanos, log.findFirstExcludedNanos(previousCut));
+            }
+            intervalMaxNanos.accumulate(nowNanos - firstExcludedNanos);
         }
-        intervalMaxNanos.accumulate(nowNanos - firstExcludedNanos);
 
         int sampleCount = samples.getSize();
         int firstOutstandingIndex = Integer.MAX_VALUE;
@@ -85,6 +104,19 @@ public final class FreshnessTracker {
         }
         firstOutstandingIndexes[queryIndex] = Math.min(firstOutstandingIndex, index);
         seenCounts[queryIndex] = sampleCount;
+    }
+
+    /** Spares most cuts the search per partition: one that includes a recent checkpoint cannot raise the maximum. */
+    private boolean mayExceedIntervalMax(long[] cut, long nowNanos) {
+        long maxAgeNanos = intervalMaxNanos.get();
+        Checkpoint oldest = null;
+        for (Checkpoint checkpoint : checkpoints) {
+            if (nowNanos - checkpoint.nanos() > maxAgeNanos) {
+                break;
+            }
+            oldest = checkpoint;
+        }
+        return oldest == null || !Cuts.includesCut(cut, oldest.cut());
     }
 
     /** Records the outstanding pairs of a query that holds {@code cut} with their current age, a lower bound. */
