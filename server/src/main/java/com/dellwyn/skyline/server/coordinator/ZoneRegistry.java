@@ -37,9 +37,13 @@ final class ZoneRegistry {
     /** Equipment names are free text, so their zones cannot stay warm for ever. */
     private static final long EQUIPMENT_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(10);
 
-    /** A zone of a national fleet takes about 300 MB more while it loads than afterwards. */
-    private static final long MAX_LOADING_ZONE_COUNT =
-            Math.max(2, Runtime.getRuntime().maxMemory() / (1L << 30));
+    /**
+     * A loading zone holds every partition's snapshot without filters, which takes about 8 MB more per partition of
+     * 50,000 trucks than afterwards.
+     */
+    private static final long HEAP_BYTES_PER_LOADING_SNAPSHOT = 25 << 20;
+
+    private static final long MIN_HEAP_BYTES_PER_LOADING_ZONE = 1L << 30;
 
     private static final long MAX_TAKEOVER_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long BYTES_PER_CANDIDATE = 800;
@@ -203,8 +207,12 @@ final class ZoneRegistry {
             }
         });
         loadingZones.removeIf(ZoneActor::hasSettled);
+        long bytesPerZone = Math.max(
+                MIN_HEAP_BYTES_PER_LOADING_ZONE,
+                HEAP_BYTES_PER_LOADING_SNAPSHOT * views.get().getPartitionCount());
+        long maxLoadingCount = Math.max(2, Runtime.getRuntime().maxMemory() / bytesPerZone);
         for (Entry entry : List.copyOf(waitingZones)) {
-            if (loadingZones.size() < MAX_LOADING_ZONE_COUNT && isWorthLoading(entry, nowNs) && hasMemoryForZone()) {
+            if (loadingZones.size() < maxLoadingCount && isWorthLoading(entry, nowNs) && hasMemoryForZone()) {
                 loadZone(entry);
             }
         }
