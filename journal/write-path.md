@@ -54,6 +54,18 @@ One run each, in this order, without the flag. The totals of the middle rows are
 
 Every partition used to hand off a few trucks each second, for four commits and three calls outside any batch.
 
+## Redirects between ticks
+
+Each of a request's two redirects waited for a tick. They are now sent 1 ms after the reply; log entries keep their tick.
+`bench --workload independent --scale 0.2 --seed 13`, one run each at the same time, on 10 vCPUs each:
+
+| redirects | ack p50 / p99 | freshness p99 | server cores |
+| --- | --- | --- | --- |
+| at the next tick | 60 / 93 ms | 167 ms | 4.9–5.4 |
+| after 1 ms | 48 / 78 ms | 174 ms | 5.1–5.4 |
+
+Freshness counts from the acknowledgement, so it rises by part of the gain.
+
 ## Fixed cost
 
 What an idle cluster pays for:

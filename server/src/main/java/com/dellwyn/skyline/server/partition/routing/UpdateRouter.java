@@ -42,6 +42,7 @@ public final class UpdateRouter implements AutoCloseable {
     private static final Duration TIMER_PERIOD = FLUSH_PERIOD.multipliedBy(2);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final long HANDOFF_RETRY_NANOS = Duration.ofMillis(2).toNanos();
+    private static final long REDIRECT_DELAY_NANOS = Duration.ofMillis(1).toNanos();
     private static final int MAX_HANDOFF_RETRY_STEPS = 50;
     private static final Status TIMED_OUT = Status.UNAVAILABLE.withDescription(
             "the update was not acknowledged within " + REQUEST_TIMEOUT.toMillis() + " ms, and its outcome is unknown");
@@ -63,6 +64,7 @@ public final class UpdateRouter implements AutoCloseable {
     private final Map<Integer, Outbox> outboxes = new HashMap<>();
     private final Map<Integer, BatchStream> streams = new HashMap<>();
     private boolean isTimerScheduled;
+    private boolean areRedirectsScheduled;
     private boolean isClosed;
 
     public UpdateRouter(
@@ -152,6 +154,21 @@ public final class UpdateRouter implements AutoCloseable {
             requests.add(request);
             request.trucks.forEach(this::routeByGuess);
         }
+        return sendDueBatches();
+    }
+
+    /** A request is as slow as its most redirected update, so redirects do not wait for the next tick. */
+    private void scheduleRedirects() {
+        if (!areRedirectsScheduled) {
+            areRedirectsScheduled = true;
+            Tasks.scheduleTask(executor, REDIRECT_DELAY_NANOS, () -> {
+                areRedirectsScheduled = false;
+                sendDueBatches();
+            });
+        }
+    }
+
+    private int sendDueBatches() {
         long nowNanos = System.nanoTime();
         ClusterView view = views.get();
         int operationCount = 0;
@@ -246,6 +263,7 @@ public final class UpdateRouter implements AutoCloseable {
         for (PendingTruck truck : batch.acceptScreening(screening)) {
             rerouteTruck(truck, batch.message.getPartition(), outcomes.next(), redirects);
         }
+        scheduleRedirects();
     }
 
     private void onResult(PendingBatch batch, BatchResult result) {
