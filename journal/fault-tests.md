@@ -50,13 +50,15 @@ that it replaced.
 | Markers instead of a transit allowance | As a proof, yes: the promise is about the send time, and nothing bounds the transit. But none of its 1,173 hits was shown to be false. | No. It is tighter on 36 queries over `Watch`. On the workload's 600 queries over `WatchPacked`, a false flag on a frozen cut passed unless the query moved. Two planted tests were deleted. | Both rules apply. The old one is the verdict `late_frame`, with its old limits, and fails the run. |
 | Search among equal updates | Yes. A greedy match can reject a legal history. | Yes. A truck passes only if one whole replay meets every old condition. | Kept. Neither version checked that the feed's order respects real time, which matters more once matches are searched. It is now checked. |
 | Availability only for active partitions | Yes, for a partition that gets no update. That the silent partitions were empty was never confirmed. | No. A partition that was already stuck before a fault looked idle, and was left out of the verdict and of `writes_ms`. | A partition is exempt only if no update failed or waited in that window. |
-| Lower extra rates | No. **It fitted the test to the machine**, twice: 15 probes per partition became 100 in all, and then all extra rates shrank below scale 0.01. | No. The markers shrank too, so at scale 0.001 they proved only 2.5 s. | Undone for `bench --fault`, at every scale. **Not undone for `FaultRunTest`.** |
+| Lower extra rates | No. **It fitted the test to the machine**, twice: 15 probes per partition became 100 in all, and then all extra rates shrank below scale 0.01. | No. The markers shrank too, so at scale 0.001 they proved only 2.5 s. | Undone for `bench --fault`, and later for `FaultRunTest`. |
 
 The reviewer ran `FaultRunTest` once with the original rates, on 8c32577 and 2 vCPUs of a busy machine. It failed
 `recovery`: the first start took 115 s, the recovery from `old-disk-lagging` 119 s, and after `restart-all` no node was
 ready in 120 s. It found no safety violation. So finding 2 is still open at that size. The suite has to pass on 2 cores, and
 keeps a tenth of the extra rates as an explicit constant. That is a known exception to the rule against changing a failing
 fault test, not an equally strict replacement.
+
+The full rates have since been restored: see "Three nodes on 2 cores" in overload-and-cold-start.md.
 
 ## Runs
 
@@ -117,6 +119,12 @@ The other faults were not repeated on this commit. Earlier, on three 8-vCPU mach
 
 A stream that stopped reading for 30 s had a backlog of 1.3 MB, while an equal stream received 112 MB.
 
+### After the work on failover
+
+Commit dbd6e66, by the author of its changes: `random` with seeds 9101 and 9102, as above but on 8 vCPUs. Each ran once, with
+22 and 20 faults and no violation. Every node was ready 17 s after the first `old-disk-lagging` was healed, and every query
+fresh after 13 s.
+
 ## Findings
 
 1. **`RESOURCE_EXHAUSTED` for applied updates. Fixed.** During an outage many calls pass their deadline and reset their
@@ -128,10 +136,10 @@ A stream that stopped reading for 30 s had a backlog of 1.3 MB, while an equal s
    elections in 20 s. With 8 vCPUs it took 18 s. A guess, not tested: heartbeats wait behind candidate snapshots on the
    shared event loops. The freshness violations came in runs with restarts or soon after the start; the three runs with
    almost only network faults and pauses (57 faults) had none. Restricting the nodes to C1 did not help.
-3. **Queries are not fresh within 2 s of a kill. Open.** 2.8 to 6.7 s on separate machines, though gateways notice a kill at
+3. **Queries are not fresh within 2 s of a kill. Reduced (see failover.md), but open.** 2.8 to 6.7 s on separate machines, though gateways notice a kill at
    once. Presumably the fallback coordinator loads its zones first. After a silent failure, the client library's 3 s
    silence timeout alone exceeds the target.
-4. **Overload mostly times out. Open.** Of 1,000,000 updates sent at once, 710,000 and 450,000 passed a 10 s deadline,
+4. **Overload mostly times out. Fixed (see overload-and-cold-start.md).** Of 1,000,000 updates sent at once, 710,000 and 450,000 passed a 10 s deadline,
    and 0 and 300,000 were refused.
 5. **A lost region silences some queries.** Only 61% to 100% got frames while three of five nodes were down. The promise
    allows the delay. Partitions with a majority took writes in all 7 such faults.

@@ -29,7 +29,8 @@ later made the timeout adaptive, and added the failover from a coordinator that 
 ## Pacing
 
 A window per stream would let one loading zone block all others, so it is per zone and stream: 32 outstanding first answers for moves and
-one-shot queries, 16 for subscriptions and failovers, 2 for planned changes. An opening whose `min_cut` is unreachable would hold its slot
+one-shot queries, 16 for subscriptions and failovers, 2 for planned changes ([failover](failover.md) raised these for small
+answers). An opening whose `min_cut` is unreachable would hold its slot
 for ever. Expiring all slots would flood the stream when a slow zone becomes ready, so one expires every 500 ms.
 
 ## Slow clients

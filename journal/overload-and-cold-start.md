@@ -62,3 +62,61 @@ Of 1,000,000 updates sent at once, most time out instead of being refused. Refus
 hold 8 MiB changed nothing (950,000 timed out, none was refused), and neither did a 32 MiB HTTP/2 connection window. The
 gateway's threads were nearly idle in the first run, so the requests presumably waited in the starved client. Both changes
 were removed.
+
+## Refusing a burst
+
+That guess was wrong. Armeria collects a whole body before any decorator sees it, for two separate reasons: a unary gRPC
+call is aggregated, and `peekData` is fused with `collect`. The 100 bodies shared the connection, so all arrived late, and the
+byte budget bounded nothing in transfer. `--fault overload`, seed 9104, one run each, in updates:
+
+| version | vCPUs, scale | acknowledged | refused | timed out | slowest refusal |
+| --- | --- | --- | --- | --- | --- |
+| Pending updates limited to a second of throughput | 6, 0.02 | 140,000 | 110,000 | 750,000 | 7.7 s |
+| Also 16 large uploads at a time, which had no effect yet | 6, 0.02 | 180,000 | 820,000 | 0 | 8.9 s |
+| Also streamed unary calls, still without effect | 6, 0.02 | 80,000 | 60,000 | 860,000 | 9.2 s |
+| The same | 6, 0.002 | 60,000 | 430,000 | 510,000 | 10.6 s |
+| Also an unfused peek | 4, 0.002 | 30,000 | 830,000 | 140,000 | 10.0 s |
+| 8 uploads, judged by their declared length | 4, 0.002 | 80,000 | 920,000 | 0 | 6.9 s |
+| The same, after a warm-up of 15 s | 4, 0.002 | 140,000 | 860,000 | 0 | 5.2 s; median 1.6 s |
+| The same, on more cores | 8, 0.02 | 80,000 | 920,000 | 0 | 1.5 s; median 1.0 s |
+
+The times include the driver, which stamps and encodes the million updates on the same cores meanwhile. The fault used to
+pass if everything was acknowledged, or if anything was refused. It now needs both results, and no other.
+
+## Three nodes on 2 cores
+
+The load of `FaultRunTest` at its full rates, with its driver on the same 2 vCPUs. One run each. "First" is the time from
+loading the fleet until every query is fresh, and "restart" from the restart of all nodes until the same.
+
+| version | first | restart |
+| --- | --- | --- |
+| Before | 123 s | over 120 s |
+| C1 only, serial collector | 63 s | 44 s |
+| The same, and a driver with C1 only | 31 s | 47 s |
+| No profiling, serial collector, C2 for the engine, a driver with C1 only | 31 s | 76 s |
+| Old flags; fewer messages between nodes, batches paced by latency | over 120 s | over 120 s |
+| That code with no profiling and the serial collector | 55 s | 75 s |
+| Also leader polls paced by their round trip | 39 s | 81 s |
+| That code with C1 only | 41 s | 43 s |
+| No profiling, serial collector, one thread per pool | 37 s | 59 s |
+
+The nodes were saturated even without a fault, mostly in network code that stayed at the profiling tier. C1 alone recovers
+fastest, but the engine then cannot keep up with `skyline demo`: its answer was still stale after 20 s. Without profiling
+the demo's first answer took 31 s, against 39 s with the old flags. Neither kind of pacing has a shown gain.
+
+`FaultRunTest` itself, in seconds until every node is ready after `old-disk-lagging`, `empty-disk` and `restart-all`. The limit is 120.
+
+| version | seconds | result |
+| --- | --- | --- |
+| No profiling, serial collector | over 120 | failed |
+| Also one thread per pool | 80, 63 | stopped before its end, for the next version |
+| Also prefetching on the answer streams (see failover.md) | 62, 40, 44 | passed |
+| The same, and a driver with C1 only: not adopted | 50, 42, 57 | passed |
+| Prefetching, and a third to a quarter of the ticks: adopted | 33, 22, 72 | passed |
+
+## Readiness
+
+`/readyz` succeeded as soon as the partitions answered, up to 5 s before the zones had loaded. After its start or an outage,
+a gateway now also waits until its queries have been fresh for 2 s. That does not make the recovery faster: it moves the
+start of the period in which the fault test demands freshness. Making every lag count was rejected, since one slow zone
+would take all gateways out of a load balancer.
