@@ -43,6 +43,9 @@ class LeaderChangeTest implements Zone.Upstream {
             links.add(new SimulatedLeader(partition, 1, logs.getLog(partition)).openLink(zone, tile, "", partition));
         }
         for (int round = 0; round < 10; round++) {
+            // A zone offers filters only when its cut advances.
+            logs.commitUpdates(PARTITION_COUNT);
+            links.forEach(link -> link.leader().applyEntries(Integer.MAX_VALUE));
             exchangeMessages(zone);
         }
         int candidateCount = zone.getCandidateCount();
