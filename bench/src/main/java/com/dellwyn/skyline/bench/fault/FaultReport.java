@@ -123,6 +123,7 @@ public final class FaultReport {
                     times.measureRecovery(
                             outage.startNs() + INJECTION_DELAY_NS, times.findActivePartitions(outage.startNs())));
         }
+        times.findLateAnswers(startNs).forEach(period -> addRow("late-answers", period));
     }
 
     private void checkPartitions(Fault fault, Interval interval, List<Integer> activePartitions) {

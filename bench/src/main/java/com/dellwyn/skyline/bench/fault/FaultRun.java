@@ -6,6 +6,7 @@ import com.dellwyn.skyline.bench.history.HistoryChecker;
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.transport.Endpoints;
 import com.dellwyn.skyline.bench.workload.Workload;
+import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.launch.LocalCluster;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One run: a recorded load, faults with a healthy period after each, and the check of the history. */
 public final class FaultRun {
@@ -102,7 +104,14 @@ public final class FaultRun {
             boolean resetsConnections = random.nextBoolean();
             logEvent("healing: " + fault.description());
             cluster.healFaults(resetsConnections);
-            if (!waitForReadyNodes(cluster)) {
+            long healedNs = history.getTimeNs();
+            // Readiness waits for fresh queries, so it cannot be the only start of the period that checks them.
+            if (!waitForNodes(cluster, healedNs, reason -> reason.contains(QueryService.NOT_FRESH_REASON))) {
+                return;
+            }
+            logEvent("every node has rejoined");
+            long rejoinedNs = history.getTimeNs() + Duration.ofMillis(SETTLE_MS).toNanos();
+            if (!waitForNodes(cluster, healedNs, _ -> false)) {
                 return;
             }
             logEvent("every node is ready");
@@ -111,13 +120,15 @@ public final class FaultRun {
             Waits.sleepMs(HEALTHY_MS);
             boolean isFresh = waitForFreshQueries();
             history.healthyIntervals.add(new Interval(healthyNs, history.getTimeNs()));
+            history.rejoinedIntervals.add(new Interval(rejoinedNs, history.getTimeNs()));
             if (!isFresh) {
                 return;
             }
         }
     }
 
-    private boolean waitForReadyNodes(FaultyCluster cluster) {
+    /** Waits until each gateway is ready, or names a reason for which {@code isTolerated} holds. */
+    private boolean waitForNodes(FaultyCluster cluster, long healedNs, Predicate<String> isTolerated) {
         try (HttpClient http = endpoints.createHttpClient()) {
             BooleanSupplier isReady = () -> {
                 for (int nodeId : cluster.collectCrashedNodeIds()) {
@@ -125,9 +136,9 @@ public final class FaultRun {
                     cluster.startNode(nodeId);
                 }
                 return endpoints.urls().stream()
-                        .allMatch(url -> probeReadiness(http, url).isEmpty());
+                        .allMatch(url -> probeReadiness(http, url).stream().allMatch(isTolerated));
             };
-            if (Waits.waitUntil(isReady, RECOVERY_TIMEOUT)) {
+            if (Waits.waitUntil(isReady, RECOVERY_TIMEOUT.minusNanos(history.getTimeNs() - healedNs))) {
                 return true;
             }
             addRecoveryFailure("%s were not ready after %d s"

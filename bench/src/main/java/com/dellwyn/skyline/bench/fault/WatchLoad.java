@@ -19,11 +19,13 @@ import com.dellwyn.skyline.client.PackedStream;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.client.Subscription;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** The workload's standing queries and moves, through the client library. Records every frame, and samples answers. */
@@ -49,6 +51,7 @@ final class WatchLoad {
     private final List<PackedStream> streams = new ArrayList<>();
     private final List<RecordedQuery> queries = new ArrayList<>();
     private final List<Subscription> subscriptions = new ArrayList<>();
+    private final AtomicReferenceArray<long[]> recentCuts = new AtomicReferenceArray<>(4_093);
     private final Map<FrameKind, AtomicLong> nextSampleNs = new ConcurrentHashMap<>();
 
     WatchLoad(History history, Violations violations, Workload workload) {
@@ -86,6 +89,17 @@ final class WatchLoad {
     void finishQueries() {
         streams.forEach(PackedStream::close);
         queries.forEach(RecordedQuery::finishTrace);
+    }
+
+    /** Returns a recent equal cut if there is one. All queries of a zone get the same cuts, which would fill the heap. */
+    private long[] shareCut(long[] cut) {
+        int index = Math.floorMod(Arrays.hashCode(cut), recentCuts.length());
+        long[] recent = recentCuts.get(index);
+        if (Arrays.equals(recent, cut)) {
+            return recent;
+        }
+        recentCuts.set(index, cut);
+        return cut;
     }
 
     private boolean acquireSample(FrameKind kind, long nowNs) {
@@ -131,7 +145,7 @@ final class WatchLoad {
                 return;
             }
             FrameKind kind = classifyFrame(changes, revision, stale);
-            frames.add(new Frame(requestTimesNs.get(revision - 1), nowNs, revision, cut, stale));
+            frames.add(new Frame(requestTimesNs.get(revision - 1), nowNs, revision, shareCut(cut), stale));
             if (!stale) {
                 lastFreshNs = nowNs;
             }

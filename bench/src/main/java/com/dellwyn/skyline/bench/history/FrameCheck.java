@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /** Checks every frame of a query for monotonic cuts, for a false {@code stale: false}, and for freshness. */
 final class FrameCheck {
-    private static final long FRESHNESS_BOUND_NS = Duration.ofSeconds(2).toNanos();
+    static final long FRESHNESS_BOUND_NS = Duration.ofSeconds(2).toNanos();
 
     /** The allowance for a frame between two processes whose link has no fault. */
     private static final long TRANSIT_NS = Duration.ofMillis(500).toNanos();
@@ -109,12 +109,27 @@ final class FrameCheck {
         if (endNs - missingAckNs <= FRESHNESS_BOUND_NS) {
             return;
         }
-        for (Interval healthy : history.healthyIntervals) {
-            long fromNs = Math.max(missingAckNs, healthy.startNs());
-            long toNs = Math.min(endNs, healthy.endNs());
+        if (!checkIntervals(Promise.FRESHNESS, history.healthyIntervals, query, frame, missingAckNs, endNs)) {
+            checkIntervals(Promise.REJOIN_FRESHNESS, history.rejoinedIntervals, query, frame, missingAckNs, endNs);
+        }
+    }
+
+    /** Returns whether the query lacked an update for too long within one of {@code intervals}. */
+    private boolean checkIntervals(
+            Promise promise,
+            Iterable<Interval> intervals,
+            QueryTrace query,
+            Frame frame,
+            long missingAckNs,
+            long endNs) {
+        boolean isViolated = false;
+        for (Interval interval : intervals) {
+            long fromNs = Math.max(missingAckNs, interval.startNs());
+            long toNs = Math.min(endNs, interval.endNs());
             if (toNs > frame.receivedNs() && toNs - fromNs - history.getStalledNs(fromNs, toNs) > FRESHNESS_BOUND_NS) {
+                isViolated = true;
                 violations.addViolation(
-                        Promise.FRESHNESS,
+                        promise,
                         toNs,
                         "%s still held cut %s, without an update acknowledged at %s"
                                 .formatted(
@@ -123,5 +138,6 @@ final class FrameCheck {
                                         History.formatSeconds(missingAckNs)));
             }
         }
+        return isViolated;
     }
 }

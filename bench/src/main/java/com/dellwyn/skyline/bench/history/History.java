@@ -74,6 +74,9 @@ public final class History {
     /** The periods in which every machine was healthy. */
     public final Queue<Interval> healthyIntervals = new ConcurrentLinkedQueue<>();
 
+    /** The same periods, extended back to when every node had rejoined, even if it was not ready. */
+    public final Queue<Interval> rejoinedIntervals = new ConcurrentLinkedQueue<>();
+
     /** The periods in which the recording process did not run, and so could not receive. */
     public final Queue<Interval> recorderStalls = new ConcurrentLinkedQueue<>();
 

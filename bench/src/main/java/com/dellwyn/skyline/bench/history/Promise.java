@@ -9,6 +9,8 @@ public enum Promise {
     MONOTONIC_CUTS,
     FRESHNESS,
     NO_MIXING,
+    /** Freshness failed after every node had rejoined, but before the gateways' own readiness confirmed it. */
+    REJOIN_FRESHNESS,
     /** A frame arrived 2.5 s old and not stale. Either its flag was false, or it spent over 500 ms in transit. */
     LATE_FRAME,
     /** The update rules, linearizable reads, the change feed, revisions and error codes. */

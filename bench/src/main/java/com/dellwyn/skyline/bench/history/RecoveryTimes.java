@@ -129,17 +129,46 @@ public final class RecoveryTimes {
                 }
             }
         }
-        gaps.sort(Comparator.comparingLong(Interval::startNs));
-        List<Interval> outages = new ArrayList<>();
-        for (Interval gap : gaps) {
-            if (outages.isEmpty() || gap.startNs() > outages.getLast().endNs()) {
-                outages.add(gap);
-            } else {
-                Interval last = outages.removeLast();
-                outages.add(new Interval(last.startNs(), Math.max(last.endNs(), gap.endNs())));
+        return mergeOverlaps(gaps);
+    }
+
+    /**
+     * Returns the periods after {@code startNs} in which some standing query lacked an update that was acknowledged more
+     * than 2 s earlier.
+     */
+    public List<Interval> findLateAnswers(long startNs) {
+        var acks = new AckIndex(history);
+        return mergeOverlaps(standingQueries.parallelStream()
+                .flatMap(query -> findLateAnswers(query.frames(), acks, startNs).stream())
+                .toList());
+    }
+
+    private static List<Interval> findLateAnswers(List<Frame> frames, AckIndex acks, long startNs) {
+        List<Interval> periods = new ArrayList<>();
+        for (int index = 1; index < frames.size(); index++) {
+            long lateNs = acks.findEarliestMissingAckNs(frames.get(index - 1).cut()) + FrameCheck.FRESHNESS_BOUND_NS;
+            var period =
+                    new Interval(Math.max(startNs, lateNs), frames.get(index).receivedNs());
+            if (period.startNs() < period.endNs()) {
+                periods.add(period);
             }
         }
-        return outages;
+        return mergeOverlaps(periods);
+    }
+
+    private static List<Interval> mergeOverlaps(List<Interval> intervals) {
+        List<Interval> sorted = new ArrayList<>(intervals);
+        sorted.sort(Comparator.comparingLong(Interval::startNs));
+        List<Interval> merged = new ArrayList<>();
+        for (Interval interval : sorted) {
+            if (merged.isEmpty() || interval.startNs() > merged.getLast().endNs()) {
+                merged.add(interval);
+            } else {
+                Interval last = merged.removeLast();
+                merged.add(new Interval(last.startNs(), Math.max(last.endNs(), interval.endNs())));
+            }
+        }
+        return merged;
     }
 
     private Optional<Write> findFirstWrite(int partition, long startNs) {

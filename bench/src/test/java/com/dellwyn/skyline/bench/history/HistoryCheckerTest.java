@@ -201,6 +201,17 @@ final class HistoryCheckerTest {
     }
 
     @Test
+    void findsLateAnswerBetweenRejoinAndReadiness() {
+        addQuery(createFrame(2, OLD_CUT, false), createFrame(9, NEW_CUT, false));
+        addHealthyInterval(11, 20);
+        history.rejoinedIntervals.add(new Interval(toNanos(7.5), toNanos(20)));
+        assertViolations();
+        history.rejoinedIntervals.add(new Interval(toNanos(6), toNanos(20)));
+        assertViolations(Promise.REJOIN_FRESHNESS);
+        assertThat(new RecoveryTimes(history).findLateAnswers(0)).containsExactly(new Interval(toNanos(7), toNanos(9)));
+    }
+
+    @Test
     void findsQueryWithoutFrames() {
         addQuery();
         addHealthyInterval(0, 20);

@@ -195,11 +195,8 @@ public final class GatewayRole implements AutoCloseable {
 
     private Status checkReadiness() {
         Status status = queries.checkReadiness();
-        if (!status.isOk()) {
-            return status;
-        }
         return admin.hasRejoined()
-                ? Status.OK
+                ? status
                 : Status.UNAVAILABLE.withDescription("the node's replicas have not rejoined their groups");
     }
 

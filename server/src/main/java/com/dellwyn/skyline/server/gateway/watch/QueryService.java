@@ -25,6 +25,9 @@ import java.util.function.Supplier;
 
 /** Answers queries for all transports of a gateway: standing queries, one-shot queries and explanations. */
 public final class QueryService implements AutoCloseable {
+    /** Why a gateway that lacks nothing else is not ready. */
+    public static final String NOT_FRESH_REASON = "the queries have not been fresh for 2 seconds since an outage";
+
     private final EventLoopGroup eventLoops;
     private final Executor workers;
     private final WatchServices services;

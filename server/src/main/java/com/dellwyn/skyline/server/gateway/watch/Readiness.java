@@ -40,8 +40,6 @@ final class Readiness {
         }
         isRecovering &=
                 nowNanos - lastStaleNanos < FRESH_DURATION_NANOS && nowNanos - lastOutageNanos < MAX_RECOVERY_NANOS;
-        return isRecovering
-                ? Status.UNAVAILABLE.withDescription("the queries have not been fresh for 2 seconds since an outage")
-                : Status.OK;
+        return isRecovering ? Status.UNAVAILABLE.withDescription(QueryService.NOT_FRESH_REASON) : Status.OK;
     }
 }
