@@ -47,6 +47,14 @@ C2 used a quarter of all CPU time for the whole run. `skyline demo` on the same 
 
 An excluded method stays excluded, so this is the default only with few cores. Its cost in throughput is not measured.
 
+### A warm-up of the engine at the start
+
+The first query on 2,000,000 stored trucks makes every partition build its certificates, with vector code that is not yet
+compiled. A background run of a private engine with 4,000 random trucks was meant to compile it first. On 22 shared vCPUs,
+the first query took 7.6 s without it and 8.0 s with it right after the start, and 11.3 and 9.0 s ten seconds later, under a
+profiler. The engine's CPU time in the first 5 s fell from 56 to 37 s, but the nodes used only half of their cores, presumably
+waiting for the first touch of memory. Not kept. The command line now waits 30 s instead of 10.
+
 ## Clients and coordinators
 
 - A writer resent all pending updates with the same timeout, so a cluster that needs longer completed none. Two tests

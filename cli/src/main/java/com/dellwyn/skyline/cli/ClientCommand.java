@@ -2,6 +2,7 @@ package com.dellwyn.skyline.cli;
 
 import com.dellwyn.skyline.client.SkylineClient;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -18,9 +19,14 @@ abstract class ClientCommand implements Callable<Integer> {
 
     abstract void runWithClient(SkylineClient client, PrintWriter out) throws Exception;
 
+    /** The first query after a start waits until the whole fleet is indexed, which takes about 10 s for 2,000,000 trucks. */
+    Duration getDefaultTimeout() {
+        return Duration.ofSeconds(30);
+    }
+
     @Override
     public Integer call() throws Exception {
-        try (SkylineClient client = connection.openClient()) {
+        try (SkylineClient client = connection.openClient(getDefaultTimeout())) {
             runWithClient(client, spec.commandLine().getOut());
         }
         return ExitCode.OK;

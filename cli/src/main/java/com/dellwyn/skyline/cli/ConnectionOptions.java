@@ -28,16 +28,16 @@ final class ConnectionOptions {
             names = "--timeout",
             paramLabel = "SECONDS",
             converter = Seconds.class,
-            description = "For how long to retry. Default: 10; for import 30.")
+            description = "For how long to retry. Default: 30; for status 10.")
     @Nullable
     Duration timeout;
 
-    Duration getTimeout() {
-        return timeout == null ? Duration.ofSeconds(10) : timeout;
+    Duration getTimeout(Duration defaultTimeout) {
+        return timeout == null ? defaultTimeout : timeout;
     }
 
-    SkylineClient openClient() throws IOException {
-        return new SkylineClient(createOptions().setTimeout(getTimeout()));
+    SkylineClient openClient(Duration defaultTimeout) throws IOException {
+        return new SkylineClient(createOptions().setTimeout(getTimeout(defaultTimeout)));
     }
 
     /** Returns options whose timeout is the library's default unless the user gave one. */

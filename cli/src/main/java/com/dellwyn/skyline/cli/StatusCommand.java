@@ -8,6 +8,7 @@ import com.dellwyn.skyline.cli.output.Json;
 import com.dellwyn.skyline.cli.output.Table;
 import com.dellwyn.skyline.client.SkylineClient;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -20,6 +21,11 @@ final class StatusCommand extends ClientCommand {
 
     @Option(names = "--all", description = "Also list every partition and zone.")
     boolean all;
+
+    @Override
+    Duration getDefaultTimeout() {
+        return Duration.ofSeconds(10);
+    }
 
     @Override
     void runWithClient(SkylineClient client, PrintWriter out) {

@@ -43,7 +43,7 @@ final class WatchCommand extends ClientCommand {
         Duration interval = Terminal.getRowCount() > 0 || query.json ? TERMINAL_INTERVAL : PIPE_INTERVAL;
         try (Watcher watcher = client.openWatcher()) {
             StandingQuery standingQuery = watcher.subscribe(query.toRequest(), live);
-            live.awaitFirstAnswer(standingQuery, connection.getTimeout());
+            live.awaitFirstAnswer(standingQuery, connection.getTimeout(getDefaultTimeout()));
             long endNanos = System.nanoTime() + duration.toNanos();
             List<Object> drawnState = List.of();
             do {
