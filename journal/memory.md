@@ -24,6 +24,20 @@ ZGC's heap is shared memory, for which this kernel has no huge pages, and the en
 Live data was 1.3 GB per node at scale 0.5, so three nodes would fit in 16 GB at scale 1.0. But a node that takes over half of a
 failed node's zones needs about 4 GB, and G1 has no soft limit. The 9 GB limit chooses surviving a failover over the memory target.
 
+## With flat stores
+
+Once the engine and the partitions kept their data in [a few arrays](engine-memory-layout.md), live data was 3.5 GB per node
+at scale 1.0 with 37 zones. One run each.
+
+| change | result |
+| --- | --- |
+| None | G1 grew the young generation to 4 GB. Each growth of the heap moved it to untouched pages, with pauses of up to 1.8 s, and gateways failed over. |
+| A heap of fixed size, with a young generation of at most 384 MB | Young pauses of 7 to 23 ms, and 8 to 8.6 GB resident per node. Chosen. |
+| Also marking from 3.4 GB on, and regions of 2 MB, to reach 16 GB for three nodes | Still 8.1 GB resident: the zones' loading touches 6.7 GB of the heap. Marking and mixed pauses of 13 to 50 ms never stopped. Reverted. |
+
+The driver had the same fault, with pauses of 100 to 250 ms that counted toward every latency. It now has a fixed heap too,
+and its verifier keeps updates in reused arrays and changes its trucks in place.
+
 ## False failovers
 
 Loading a zone costs seconds of CPU, so a failover to escape a slow node makes things worse. A fallback coordinator now waits for about

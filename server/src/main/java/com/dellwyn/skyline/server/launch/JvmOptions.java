@@ -23,13 +23,6 @@ public final class JvmOptions {
     /** Little survives a collection, so a larger young generation would only add resident memory. */
     private static final long MAX_YOUNG_MB = 384;
 
-    /**
-     * About the live data of a node with a third of the full load. Marking is cheap, because that data is a few large
-     * arrays, and the adaptive threshold would let garbage fill the heap first. With small regions, most of those arrays
-     * are freed at the next young collection.
-     */
-    private static final long MARKING_THRESHOLD_MB = 3_400;
-
     private static final long MAX_HEAP_MB = 24 * 1024;
 
     /**
@@ -101,10 +94,6 @@ public final class JvmOptions {
                 // The young generation lies at the end of the heap, so a growing heap would move it to untouched pages.
                 flags.add("-Xms" + heapMb + "m");
                 flags.add("-XX:MaxNewSize=" + Math.min(MAX_YOUNG_MB, heapMb / 4) + "m");
-                flags.add("-XX:-G1UseAdaptiveIHOP");
-                flags.add("-XX:InitiatingHeapOccupancyPercent="
-                        + Math.clamp(100 * MARKING_THRESHOLD_MB / heapMb, 30, 70));
-                flags.add("-XX:G1HeapRegionSize=2m");
             }
         }
         if (System.getProperty("os.name").equals("Linux")) {
