@@ -64,6 +64,9 @@ public final class EngineBenchmark {
     @Option(names = "--zone-tick-ms", description = "The virtual time between a zone's cuts.")
     int zoneTickMs = 50;
 
+    @Option(names = "--verify-interval-ms", description = "The virtual time between verified answers in steady mode.")
+    int verifyIntervalMs = 2_000;
+
     @Option(
             names = "--intervals",
             split = ",",
@@ -107,6 +110,7 @@ public final class EngineBenchmark {
         requireRange("--reserve-depth", reserveDepth, 0, 8);
         requireRange("--partition-tick-ms", partitionTickMs, 1, 1_000);
         requireRange("--zone-tick-ms", zoneTickMs, 1, 1_000);
+        requireRange("--verify-interval-ms", verifyIntervalMs, 1, 3_600_000);
         requireRange("--recompute-ticks", recomputeTickCount, 0, 1_000);
         requireRange("--samples", sampleCount, 1, 200);
         Arrays.stream(intervalSeconds).forEach(seconds -> requireRange("--intervals", seconds, 1, 3_600));
@@ -127,7 +131,9 @@ public final class EngineBenchmark {
 
     private void runSteady(Workload workload) throws IOException {
         SteadyRun run = new SteadyRun(
-                workload, new SteadyRun.Settings(partitionCount, zoneCount, reserveDepth, partitionTickMs, zoneTickMs));
+                workload,
+                new SteadyRun.Settings(
+                        partitionCount, zoneCount, reserveDepth, partitionTickMs, zoneTickMs, verifyIntervalMs));
         for (int seconds : intervalSeconds) {
             printResult(run.runTicks(seconds * 1000 / zoneTickMs));
         }

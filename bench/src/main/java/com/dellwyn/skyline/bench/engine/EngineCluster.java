@@ -8,14 +8,16 @@ import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The engines of all partitions and zones in one process. A batch or a feedback message arrives at its receiver's next
- * tick. The subscription of a stream is the index of its zone.
+ * tick. The subscription of a stream is the index of its zone, and the sequence of an entry is its virtual time in ms.
  */
 final class EngineCluster implements Zone.Upstream {
     private final TileMap zoneMap;
@@ -23,26 +25,34 @@ final class EngineCluster implements Zone.Upstream {
     private final List<Zone> zones = new ArrayList<>();
     private final List<Queue<CandidateBatch>> pendingBatches = new ArrayList<>();
     private final List<Queue<Runnable>> pendingFeedback = new ArrayList<>();
-    private long sequence;
 
-    /** Returns once each zone has published its first cut. */
-    EngineCluster(PartitionedFleet fleet, int zoneCount, int reserveDepth) {
+    /** By partition, the sequence of its last entry. */
+    private final long[] sequences;
+
+    /** By zone, the last cut that it published. */
+    private final long[][] publishedCuts;
+
+    /** Returns once each zone has published its first cut. Adds the CPU time of that load to {@code loadTimer}. */
+    EngineCluster(PartitionedFleet fleet, int zoneCount, int reserveDepth, CpuTimer loadTimer) {
+        sequences = new long[fleet.getPartitionCount()];
         zoneMap = new TileMap(fleet.getPositionSample(), zoneCount);
+        publishedCuts = new long[zoneCount][];
         List<Tile> tiles = zoneMap.getTiles();
         tiles.forEach(tile -> zones.add(new Zone(tile, fleet.getPartitionCount(), reserveDepth, this)));
         tiles.forEach(_ -> pendingBatches.add(new ConcurrentLinkedQueue<>()));
         for (int partition = 0; partition < fleet.getPartitionCount(); partition++) {
-            sources.add(
-                    new CandidateSource<>(sequence, fleet.copyRecords(partition), Map.of(), new BatchSink(partition)));
+            byte[] @Nullable [] records = fleet.copyRecords(partition);
+            sources.add(new CandidateSource<>(0, records, Map.of(), new BatchSink(partition)));
             pendingFeedback.add(new ConcurrentLinkedQueue<>());
         }
-        sources.parallelStream().forEach(source -> {
+        loadTimer.timeTasks(sources.size(), partition -> {
+            CandidateSource<Integer> source = sources.get(partition);
             for (int zone = 0; zone < zoneCount; zone++) {
                 source.subscribe(zone, tiles.get(zone), "");
             }
             source.sealBatches();
         });
-        tickZones(new CpuTimer());
+        tickZones(loadTimer);
     }
 
     List<Zone> getZones() {
@@ -51,6 +61,21 @@ final class EngineCluster implements Zone.Upstream {
 
     Zone findZone(Point pickup) {
         return zones.get(zoneMap.findIndex(FacePoint.project(pickup.toDirection())));
+    }
+
+    /** Returns the cut at which the answers of {@code zone} are exact. The caller must not modify it. */
+    long[] getPublishedCut(Zone zone) {
+        return publishedCuts[zones.indexOf(zone)];
+    }
+
+    /** Returns whether the published cut of {@code zone} includes every entry so far. */
+    boolean isCutCurrent(Zone zone) {
+        return Arrays.equals(getPublishedCut(zone), sequences);
+    }
+
+    /** Returns the lowest sequence in any zone's published cut. */
+    long findOldestPublishedSequence() {
+        return Arrays.stream(publishedCuts).flatMapToLong(Arrays::stream).min().orElseThrow();
     }
 
     long countShippedChanges() {
@@ -64,14 +89,14 @@ final class EngineCluster implements Zone.Upstream {
     }
 
     /** Applies the pending feedback and {@code entries}, one for each partition, and seals the batches. */
-    void tickPartitions(List<PartitionedFleet.Entry> entries, CpuTimer timer) {
-        sequence++;
+    void tickPartitions(long sequence, List<PartitionedFleet.Entry> entries, CpuTimer timer) {
         timer.timeTasks(sources.size(), partition -> {
             pendingFeedback.get(partition).forEach(Runnable::run);
             pendingFeedback.get(partition).clear();
             CandidateSource<Integer> source = sources.get(partition);
             PartitionedFleet.Entry entry = entries.get(partition);
             if (!entry.slots().isEmpty()) {
+                sequences[partition] = sequence;
                 source.applyEntry(
                         sequence, entry.slots().toIntArray(), entry.records().toArray(new byte[0][]), Map.of());
             }
@@ -79,12 +104,24 @@ final class EngineCluster implements Zone.Upstream {
         });
     }
 
-    /** Afterwards, the cut of each consistent zone includes every entry so far. */
+    /**
+     * Advances each zone's cut once. The cut may lag only during a refetch, or at the tick that ends one, which advances
+     * only the partitions that blocked the zone. Throws an AssertionError if it lags otherwise.
+     */
     void tickZones(CpuTimer timer) {
-        timer.timeTasks(zones.size(), zone -> {
-            pendingBatches.get(zone).forEach(zones.get(zone)::receiveBatch);
-            pendingBatches.get(zone).clear();
-            zones.get(zone).advanceCut();
+        timer.timeTasks(zones.size(), index -> {
+            Zone zone = zones.get(index);
+            boolean wasConsistent = zone.isConsistent();
+            pendingBatches.get(index).forEach(zone::receiveBatch);
+            pendingBatches.get(index).clear();
+            long[] cut = zone.advanceCut();
+            if (cut != null) {
+                publishedCuts[index] = cut;
+            }
+            if (wasConsistent && zone.isConsistent() && !isCutCurrent(zone)) {
+                throw new AssertionError("zone %d has no refetch, but its cut is %s instead of %s"
+                        .formatted(index, Arrays.toString(publishedCuts[index]), Arrays.toString(sequences)));
+            }
         });
     }
 

@@ -64,6 +64,7 @@ final class NaiveRun {
         for (int tick = 0; tick < seconds * 1000 / TICK_MS; tick++) {
             timeMs += TICK_MS;
             List<PartitionedFleet.Entry> entries = fleet.advanceClock(timeMs);
+            fleet.trimUndoLog(timeMs);
             for (int partition = 0; partition < entries.size(); partition++) {
                 applyEntry(partition, entries.get(partition), timer);
             }

@@ -10,7 +10,9 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.model.Messages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +30,12 @@ final class PartitionedFleet {
     /** The updates of one partition in one tick. A record is null if its truck was removed. */
     record Entry(IntArrayList slots, List<byte @Nullable []> records) {}
 
+    /** A truck's record before an update in the entry {@code sequence}; null if the truck was absent. */
+    @SuppressWarnings("ArrayRecordComponent") // An undo record is never compared or modified.
+    private record UndoRecord(long sequence, int truck, String truckId, byte @Nullable [] previousRecord) {}
+
     private final FleetGenerator generator;
+    private final Deque<UndoRecord> undoLog = new ArrayDeque<>();
     private final Oracle oracle = new Oracle();
     private final List<FacePoint> positionSample = new ArrayList<>();
     private final byte[] @Nullable [] records;
@@ -94,13 +101,16 @@ final class PartitionedFleet {
         return result;
     }
 
-    /** Applies the updates that are due before {@code timeMs}, and returns them by partition. */
+    /** Applies the updates that are due before {@code timeMs}, and returns them by partition. {@code timeMs} is the sequence of those entries. */
     List<Entry> advanceClock(long timeMs) {
         List<Entry> entries = IntStream.range(0, slotCounts.length)
                 .mapToObj(_ -> new Entry(new IntArrayList(), new ArrayList<>()))
                 .toList();
         while (generator.getNextUpdateSeconds() < timeMs / 1e3) {
-            int truck = applyUpdate(generator.createNextUpdate());
+            Update update = generator.createNextUpdate();
+            int truck = parseTruckIndex(update.getTruckId());
+            undoLog.add(new UndoRecord(timeMs, truck, update.getTruckId(), records[truck]));
+            applyUpdate(update);
             entries.get(partitions[truck]).slots().add(slots[truck]);
             entries.get(partitions[truck]).records().add(records[truck]);
             updateCount++;
@@ -118,11 +128,41 @@ final class PartitionedFleet {
         }
     }
 
-    private int applyUpdate(Update update) {
+    /**
+     * Like {@link #verifyAnswer}, but without the entries above {@code cut}. No sequence in {@code cut} may be below one
+     * that was passed to {@link #trimUndoLog}.
+     */
+    void verifyAnswerAtCut(Subscribe request, Map<String, Double> members, long[] cut) {
+        List<UndoRecord> excluded = undoLog.stream()
+                .filter(undo -> undo.sequence() > cut[partitions[undo.truck()]])
+                .toList();
+        excluded.reversed().forEach(undo -> setOracleTruck(undo.truckId(), undo.previousRecord()));
+        try {
+            verifyAnswer(request, members);
+        } finally {
+            excluded.forEach(undo -> setOracleTruck(undo.truckId(), records[undo.truck()]));
+        }
+    }
+
+    /** Discards the undo records of the entries up to {@code sequence}. */
+    void trimUndoLog(long sequence) {
+        while (!undoLog.isEmpty() && undoLog.getFirst().sequence() <= sequence) {
+            undoLog.removeFirst();
+        }
+    }
+
+    private void setOracleTruck(String truckId, byte @Nullable [] record) {
+        if (record == null) {
+            oracle.removeTruck(truckId);
+        } else {
+            oracle.putTruck(Messages.toTruck(record));
+        }
+    }
+
+    private void applyUpdate(Update update) {
         oracle.applyUpdate(update);
         int truck = parseTruckIndex(update.getTruckId());
         records[truck] = update.getRemove() ? null : mergeFields(records[truck], update);
-        return truck;
     }
 
     private static byte[] mergeFields(byte @Nullable [] record, Update update) {

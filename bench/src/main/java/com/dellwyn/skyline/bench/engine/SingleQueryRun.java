@@ -33,7 +33,7 @@ final class SingleQueryRun {
     private static final int TIMED_QUERY_COUNT = 200;
 
     /**
-     * @param indexSeconds the CPU time to load all partitions and zones
+     * @param indexSeconds the CPU time of all threads to load the partitions and zones
      * @param indexMb their heap, which includes their copies of the trucks
      */
     record Result(
@@ -61,16 +61,15 @@ final class SingleQueryRun {
                         .build());
         long firstHeapBytes = measureHeapBytes();
         CpuTimer indexTimer = new CpuTimer();
-        List<EngineCluster> clusters = new ArrayList<>();
-        indexTimer.timeTask(() -> clusters.add(new EngineCluster(fleet, zoneCount, 0)));
+        EngineCluster cluster = new EngineCluster(fleet, zoneCount, 0, indexTimer);
         double indexMb = (measureHeapBytes() - firstHeapBytes) / 1e6;
 
         QueryGenerator generator = new QueryGenerator(workload);
         for (int count = 0; count < WARMUP_QUERY_COUNT; count++) {
-            timeQuery(clusters.getFirst(), generator.createQuery());
+            timeQuery(cluster, generator.createQuery());
         }
         List<TimedAnswer> answers = IntStream.range(0, TIMED_QUERY_COUNT)
-                .mapToObj(_ -> timeQuery(clusters.getFirst(), generator.createQuery()))
+                .mapToObj(_ -> timeQuery(cluster, generator.createQuery()))
                 .toList();
         List<Sample> samples = new ArrayList<>();
         for (TimedAnswer answer : answers.stream().limit(sampleCount).toList()) {

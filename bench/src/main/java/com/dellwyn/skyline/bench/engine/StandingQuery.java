@@ -56,12 +56,13 @@ final class StandingQuery implements AnswerSink {
         return true;
     }
 
-    /** Verifies the answer of a sampled query. Returns false, with no check, if its zone holds an earlier cut. */
-    boolean tryVerify(PartitionedFleet fleet) {
-        if (zone.isConsistent()) {
-            fleet.verifyAnswer(request, members);
-        }
-        return zone.isConsistent();
+    /** Throws an AssertionError unless a sampled query holds the oracle's answer at the published cut of its zone. */
+    void verifyAnswer(PartitionedFleet fleet) {
+        fleet.verifyAnswerAtCut(request, members, cluster.getPublishedCut(zone));
+    }
+
+    boolean isCutCurrent() {
+        return cluster.isCutCurrent(zone);
     }
 
     @Override

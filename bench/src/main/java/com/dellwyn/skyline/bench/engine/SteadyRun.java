@@ -14,14 +14,20 @@ import java.util.stream.IntStream;
 /** Runs the updates, queries and moves of a workload through an {@link EngineCluster}, and verifies sampled answers. */
 final class SteadyRun {
     private static final int SAMPLED_QUERY_COUNT = 8;
-    private static final int VERIFY_INTERVAL_MS = 2_000;
 
-    record Settings(int partitionCount, int zoneCount, int reserveDepth, int partitionTickMs, int zoneTickMs) {}
+    record Settings(
+            int partitionCount,
+            int zoneCount,
+            int reserveDepth,
+            int partitionTickMs,
+            int zoneTickMs,
+            int verifyIntervalMs) {}
 
     /**
      * The figures of one interval. Cores are seconds of CPU time per virtual second.
      *
      * @param maxHoldMs the longest virtual time for which a zone held its cut for a refetch
+     * @param laggingVerifiedCount how many of the verified answers were at a cut that excluded some entries
      */
     record Result(
             long endTimeMs,
@@ -33,7 +39,8 @@ final class SteadyRun {
             int maxCandidateCount,
             long refetchCount,
             long maxHoldMs,
-            int verifiedCount) {}
+            int verifiedCount,
+            int laggingVerifiedCount) {}
 
     private final Workload workload;
     private final Settings settings;
@@ -54,7 +61,7 @@ final class SteadyRun {
         this.workload = workload;
         this.settings = settings;
         fleet = new PartitionedFleet(workload, settings.partitionCount(), UnaryOperator.identity());
-        cluster = new EngineCluster(fleet, settings.zoneCount(), settings.reserveDepth());
+        cluster = new EngineCluster(fleet, settings.zoneCount(), settings.reserveDepth(), new CpuTimer());
         holdsMs = new long[settings.zoneCount()];
         queryGenerator = new QueryGenerator(workload);
         List<Subscribe> requests = queryGenerator.getQueries();
@@ -76,13 +83,16 @@ final class SteadyRun {
         long firstRefetchCount = cluster.countRefetches();
         long maxHoldMs = 0;
         int verifiedCount = 0;
+        int laggingVerifiedCount = 0;
         for (int tick = 1; tick <= tickCount; tick++) {
             runTick();
             maxHoldMs = Math.max(maxHoldMs, measureHoldMs());
-            if (tick == tickCount || timeMs % VERIFY_INTERVAL_MS < settings.zoneTickMs()) {
+            if (tick == tickCount || timeMs % settings.verifyIntervalMs() < settings.zoneTickMs()) {
                 StandingQuery query = sampledQueries.remove();
                 sampledQueries.add(query);
-                verifiedCount += query.tryVerify(fleet) ? 1 : 0;
+                query.verifyAnswer(fleet);
+                verifiedCount++;
+                laggingVerifiedCount += query.isCutCurrent() ? 0 : 1;
             }
         }
         double seconds = tickCount * (settings.zoneTickMs() / 1e3);
@@ -99,17 +109,19 @@ final class SteadyRun {
                 candidateCounts.getMax(),
                 cluster.countRefetches() - firstRefetchCount,
                 maxHoldMs,
-                verifiedCount);
+                verifiedCount,
+                laggingVerifiedCount);
     }
 
     private void runTick() {
         do {
             if (++timeMs % settings.partitionTickMs() == 0) {
                 List<PartitionedFleet.Entry> entries = fleet.advanceClock(timeMs);
-                cluster.tickPartitions(entries, partitionTimer);
+                cluster.tickPartitions(timeMs, entries, partitionTimer);
             }
         } while (timeMs % settings.zoneTickMs() != 0);
         cluster.tickZones(zoneTimer);
+        fleet.trimUndoLog(cluster.findOldestPublishedSequence());
         for (; moveCount < workload.getMovesPerSecond() * timeMs / 1e3; moveCount++) {
             pendingMoves.add(queryGenerator.createNextMove());
         }

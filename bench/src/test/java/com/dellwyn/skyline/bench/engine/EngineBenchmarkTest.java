@@ -4,17 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.bench.oracle.Oracle;
 import com.dellwyn.skyline.bench.workload.QueryGenerator;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.bench.workload.WorkloadKind;
+import com.dellwyn.skyline.server.model.Messages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,8 +40,20 @@ final class EngineBenchmarkTest {
     }
 
     @Test
+    void answersAreExactAtCutsThatLagWithoutAReserve() {
+        SteadyRun run = new SteadyRun(
+                new Workload(WorkloadKind.ANTICORRELATED, 0.01, 11), new SteadyRun.Settings(16, 2, 1, 25, 50, 50));
+
+        SteadyRun.Result result = run.runTicks(100);
+
+        assertThat(result.refetchCount()).isPositive();
+        assertThat(result.verifiedCount()).isEqualTo(100);
+        assertThat(result.laggingVerifiedCount()).isBetween(10, 90);
+    }
+
+    @Test
     void answersStayExactWithoutEvents() {
-        SteadyRun run = new SteadyRun(WORKLOAD, new SteadyRun.Settings(8, 4, 0, 100, 50));
+        SteadyRun run = new SteadyRun(WORKLOAD, new SteadyRun.Settings(8, 4, 0, 100, 50, 2_000));
         run.disableEvents();
 
         assertThat(run.runTicks(10).verifiedCount()).isOne();
@@ -79,8 +96,36 @@ final class EngineBenchmarkTest {
         assertThatThrownBy(() -> fleet.verifyAnswer(request, Map.of())).hasMessageContaining("wrong answer");
     }
 
+    @Test
+    void verificationAcceptsAnAnswerOnlyAtItsOwnCut() {
+        PartitionedFleet fleet = new PartitionedFleet(WORKLOAD, 2, UnaryOperator.identity());
+        Subscribe request = new QueryGenerator(WORKLOAD).createQuery();
+        byte[] @Nullable [] initialRecords = fleet.copyRecords(0);
+        fleet.advanceClock(10_000);
+        byte[] @Nullable [] laterRecords = fleet.copyRecords(1);
+        fleet.advanceClock(20_000);
+        Map<String, Double> members = computeMembers(request, initialRecords, laterRecords);
+
+        fleet.verifyAnswerAtCut(request, members, new long[] {0, 10_000});
+        for (long[] otherCut : new long[][] {{0, 0}, {10_000, 10_000}, {0, 20_000}, {20_000, 20_000}}) {
+            assertThatThrownBy(() -> fleet.verifyAnswerAtCut(request, members, otherCut))
+                    .hasMessageContaining("wrong answer");
+        }
+        fleet.verifyAnswer(request, computeMembers(request, fleet.copyRecords(0), fleet.copyRecords(1)));
+    }
+
+    private static Map<String, Double> computeMembers(
+            Subscribe request, byte[] @Nullable [] firstRecords, byte[] @Nullable [] secondRecords) {
+        Oracle oracle = new Oracle();
+        Stream.concat(Arrays.stream(firstRecords), Arrays.stream(secondRecords))
+                .filter(Objects::nonNull)
+                .map(Messages::toTruck)
+                .forEach(oracle::putTruck);
+        return oracle.computeAnswer(request).getMembers();
+    }
+
     private static SteadyRun.Result measureSteadyRun(int reserveDepth) {
-        SteadyRun run = new SteadyRun(WORKLOAD, new SteadyRun.Settings(16, 8, reserveDepth, 25, 50));
+        SteadyRun run = new SteadyRun(WORKLOAD, new SteadyRun.Settings(16, 8, reserveDepth, 25, 50, 2_000));
         run.runTicks(20);
         return run.runTicks(100);
     }
