@@ -42,7 +42,7 @@ final class SingleQueryRun {
     /** A timed query whose answer was verified. */
     record Sample(String queryId, double cpuMs, int memberCount) {}
 
-    private record TimedAnswer(Subscribe request, double cpuMs, List<byte[]> members) {}
+    private record TimedAnswer(Subscribe request, double cpuMs, List<String> members) {}
 
     private SingleQueryRun() {}
 
@@ -74,7 +74,7 @@ final class SingleQueryRun {
         List<Sample> samples = new ArrayList<>();
         for (TimedAnswer answer : answers.stream().limit(sampleCount).toList()) {
             Map<String, Double> members = new HashMap<>();
-            answer.members().forEach(truck -> members.put(TruckRecord.getId(truck), 1.0));
+            answer.members().forEach(truckId -> members.put(truckId, 1.0));
             fleet.verifyAnswer(answer.request(), members);
             samples.add(new Sample(answer.request().getQueryId(), answer.cpuMs(), members.size()));
             if (outputDirectory != null) {
@@ -93,7 +93,7 @@ final class SingleQueryRun {
     }
 
     private static TimedAnswer timeQuery(EngineCluster cluster, Subscribe request) {
-        List<byte[]> members = new ArrayList<>();
+        List<String> members = new ArrayList<>();
         CpuTimer timer = new CpuTimer();
         timer.timeTask(() -> {
             QueryParameters parameters = SimulatedQuery.toParameters(request);
@@ -131,7 +131,7 @@ final class SingleQueryRun {
         Files.write(
                 directory.resolve(queryId + ".members.txt"),
                 answer.members().stream()
-                        .map(truck -> Integer.toString(PartitionedFleet.parseTruckIndex(TruckRecord.getId(truck))))
+                        .map(truckId -> Integer.toString(PartitionedFleet.parseTruckIndex(truckId)))
                         .toList());
     }
 
@@ -140,10 +140,10 @@ final class SingleQueryRun {
         return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 
-    private record MemberCollector(List<byte[]> members) implements AnswerSink {
+    private record MemberCollector(List<String> members) implements AnswerSink {
         @Override
         public void onUpsert(byte[] truck, double probability) {
-            members.add(truck);
+            members.add(TruckRecord.getId(truck));
         }
 
         @Override

@@ -88,6 +88,13 @@ final class EngineBenchmarkTest {
                 .containsExactlyInAnyOrderElementsOf(expectedRows);
     }
 
+    /** One query in 50 includes details, for which the engine passes every member in the same buffer. */
+    @Test
+    void firstAnswersAreExactWithAndWithoutDetails() throws IOException {
+        assertThat(SingleQueryRun.measureQueries(WORKLOAD, 8, 4, 50, null).samples())
+                .hasSize(50);
+    }
+
     @Test
     void verificationRejectsAWrongAnswer() {
         PartitionedFleet fleet = new PartitionedFleet(WORKLOAD, 8, UnaryOperator.identity());
