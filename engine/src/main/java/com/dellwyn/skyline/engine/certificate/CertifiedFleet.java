@@ -173,6 +173,10 @@ public final class CertifiedFleet {
                 changedSlots.add(slot);
             }
         }
+        replaceChanged(listeners);
+    }
+
+    private void replaceChanged(List<? extends Listener> listeners) {
         index.sortByLocality(changedSlots);
         shareWork(
                 changedSlots,
@@ -183,12 +187,7 @@ public final class CertifiedFleet {
 
     /** Two passes, so that each finds its table of the index in the cache. */
     private void applyChanges(List<? extends Listener> listeners) {
-        index.sortByLocality(changedSlots);
-        shareWork(
-                changedSlots,
-                MIN_CHANGES_PER_WORKER,
-                listeners,
-                (worker, listener, position) -> worker.replaceCertificate(changedSlots.getInt(position), listener));
+        replaceChanged(listeners);
         shareWork(changedSlots, 4 * MIN_CHANGES_PER_WORKER, listeners, (worker, _, position) -> {
             int slot = changedSlots.getInt(position);
             worker.fireEvents(slot, listedTrucks.get(slot));
