@@ -83,3 +83,13 @@ Scale 1.0 with seed 4242, on one 32-core machine with the driver, in three alter
 
 The later commit is 4.8 times worse at the median when the CPUs are saturated. The cause is not isolated. Candidates are the
 zone limit (`910d38d`), zone division (`b62d2ca`), shared batches (`22c25a7`) and gateway switching (`e7fc95f`).
+
+It was not bisected, but profiles of overloaded runs showed three causes:
+
+- Each stale connection probed other gateways with a whole one-shot query. Sorting those answers alone took 0.9 core. The probe
+  now has a distance limit of 0, which the index answers.
+- Zones were halved while the fleet loaded, which left 37 in the US instead of 27. Cold zones are now divided again.
+- Growing heaps stalled nodes and the driver; see [memory.md](memory.md). The baseline has that fault too.
+
+The same comparison with `09f1403` (seed 5101, 60 s after 30 s) is in [the manual](../docs/performance.md#against-the-baseline).
+Its candidate still had the early marking that memory.md describes.
