@@ -26,7 +26,7 @@ public final class Zone {
     public static final int DEFAULT_RESERVE_DEPTH = 2;
 
     /** After this many blocked rounds in a row, the zone retracts all filters and offers none for a while. */
-    private static final int MAX_BLOCKED_ROUND_COUNT = 6;
+    private static final int MAX_BLOCKED_ROUND_COUNT = 16;
 
     /** Carries a zone's messages to the partitions. */
     public interface Upstream {
@@ -98,8 +98,10 @@ public final class Zone {
      * answers to their sinks, and returns the cut. Otherwise returns null, and the answers are unchanged.
      */
     public long @Nullable [] advanceCut() {
-        // A blocked cut first takes only the batches that can unblock it, since others could break more filters.
-        boolean hasAdvanced = assembler.releaseBatches(filters::isBlockedBy, this::applyBatch)
+        // A blocked cut first takes only the batches that can unblock it, since others could break more filters. After
+        // a long tick those break more filters too, unless all partitions' answers to earlier retractions are applied.
+        boolean prefersBlocking = blockedRoundCount % 2 == 1;
+        boolean hasAdvanced = (prefersBlocking && assembler.releaseBatches(filters::isBlockedBy, this::applyBatch))
                 || assembler.releaseBatches(partition -> true, this::applyBatch);
         store.removeVacatedTrucks();
         if (!(hasAdvanced || (isConsistent && offers.hasBacklog())) || !assembler.isComplete()) {

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
@@ -36,7 +37,7 @@ public final class CoordinatorRole implements AutoCloseable {
     private final ZoneRegistry zones;
     private final Set<AnswerStream> streams = ConcurrentHashMap.newKeySet();
 
-    /** Apart from the engine pool, so that zones that are loading cannot delay heartbeats. */
+    /** Apart from the engine pools, so that zones that are loading cannot delay heartbeats. */
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform()
             .name("coordinator-timer")
             .daemon()
@@ -49,12 +50,12 @@ public final class CoordinatorRole implements AutoCloseable {
             PeerChannels channels,
             Supplier<ClusterView> views,
             int nodeId,
-            ScheduledExecutorService enginePool,
+            EnginePools pools,
             StandbyBudget standbyBudget,
             MeterRegistry registry) {
         this.views = views;
         links = new PartitionLinks(channels);
-        zones = new ZoneRegistry(nodeId, views, links, enginePool, timer, standbyBudget, registry);
+        zones = new ZoneRegistry(nodeId, views, links, pools, timer, standbyBudget, registry);
         Gauge.builder("skyline.standby.zones", zones::countStandbyZones).register(registry);
         registerGauge(registry, "skyline.zones", load -> 1);
         registerGauge(registry, "skyline.zone.queries", ZoneLoad::getQueryCount);

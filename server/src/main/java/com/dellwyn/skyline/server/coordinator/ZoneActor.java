@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.peer.BoundedSender;
@@ -39,7 +40,7 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one {@link Zone} on the engine pool, one task at a time. Its methods are thread-safe and do not block. */
+/** Runs one {@link Zone} on the engine pools, one task at a time. Its methods are thread-safe and do not block. */
 final class ZoneActor implements Zone.Upstream {
     private static final Logger LOG = LoggerFactory.getLogger(ZoneActor.class);
 
@@ -82,12 +83,14 @@ final class ZoneActor implements Zone.Upstream {
     private volatile boolean hasFailed;
     private volatile boolean hasSettled;
     private volatile boolean isStandby;
+    private volatile boolean isInUse;
     private volatile long tickRequestNs;
     private volatile long tickLatencyNs;
 
-    ZoneActor(ZoneKey key, int partitionCount, PartitionLinks links, Executor enginePool, MeterRegistry registry) {
+    ZoneActor(ZoneKey key, int partitionCount, PartitionLinks links, EnginePools pools, MeterRegistry registry) {
         this.key = key;
         this.links = links;
+        Executor enginePool = task -> pools.selectZonePool(hasSettled, isInUse).execute(task);
         executor = new SerialExecutor(enginePool);
         refetchCounter = registry.counter("skyline.refetches");
         eventCounter = registry.counter("skyline.zone.events");
@@ -138,6 +141,11 @@ final class ZoneActor implements Zone.Upstream {
     /** A standby zone uses one thread at most. */
     void setStandby(boolean isStandby) {
         this.isStandby = isStandby;
+    }
+
+    /** A zone for which no query waits loads at the lowest priority. */
+    void setInUse(boolean isInUse) {
+        this.isInUse = isInUse;
     }
 
     void receiveBatch(CandidateBatch batch) {
@@ -234,11 +242,11 @@ final class ZoneActor implements Zone.Upstream {
             gateways.values().forEach(queries -> queries.runCommands(this::isReached, header));
         }
         runExplanations();
-        updateLoad();
-        tickLatencyNs = System.nanoTime() - requestNs;
         if (zone.isSettled()) {
             hasSettled = true;
         }
+        updateLoad();
+        tickLatencyNs = System.nanoTime() - requestNs;
     }
 
     private void runExplanations() {
@@ -273,7 +281,7 @@ final class ZoneActor implements Zone.Upstream {
             windowStartNs += elapsedNs;
             busyNs = 0;
         }
-        load = newLoad.setReady(header.getCutCount() > 0)
+        load = newLoad.setReady(hasSettled)
                 .setQueryCount(zone.getQueryCount())
                 .setCandidateCount(zone.getCandidateCount())
                 .setFilterCount(zone.getFilterCount())

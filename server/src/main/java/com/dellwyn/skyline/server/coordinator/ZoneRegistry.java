@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -12,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -54,7 +54,7 @@ final class ZoneRegistry {
     private final int nodeId;
     private final Supplier<ClusterView> views;
     private final PartitionLinks links;
-    private final Executor enginePool;
+    private final EnginePools pools;
     private final ScheduledExecutorService timer;
     private final MeterRegistry registry;
     private final StandbyBudget standbyBudget;
@@ -96,7 +96,7 @@ final class ZoneRegistry {
             int nodeId,
             Supplier<ClusterView> views,
             PartitionLinks links,
-            Executor enginePool,
+            EnginePools pools,
             ScheduledExecutorService timer,
             StandbyBudget standbyBudget,
             MeterRegistry registry) {
@@ -104,7 +104,7 @@ final class ZoneRegistry {
         this.nodeId = nodeId;
         this.views = views;
         this.links = links;
-        this.enginePool = enginePool;
+        this.pools = pools;
         this.timer = timer;
         this.registry = registry;
     }
@@ -113,6 +113,7 @@ final class ZoneRegistry {
     synchronized ZoneActor acquireZone(ZoneKey key) {
         Entry entry = entries.computeIfAbsent(key, this::startZone);
         entry.actor.setStandby(false);
+        entry.actor.setInUse(true);
         if (entry.userCount++ == 0 && !waitingZones.isEmpty()) {
             subscribeWaitingZones();
         }
@@ -123,6 +124,7 @@ final class ZoneRegistry {
         Entry entry = entries.get(actor.getKey());
         if (entry != null && entry.actor.equals(actor)) {
             entry.userCount--;
+            entry.actor.setInUse(entry.userCount > 0);
             entry.lastUseNs = System.nanoTime();
         }
     }
@@ -141,7 +143,7 @@ final class ZoneRegistry {
 
     /** Starts the zones that control is warming, and stops those that failed or are no longer needed. */
     synchronized void reconcile(ClusterView view) {
-        view.getWarmingZones(nodeId).forEach(key -> releaseZone(acquireZone(key)));
+        view.getWarmingZones(nodeId).forEach(this::keepWarm);
         entries.values().stream()
                 .filter(entry -> entry.actor.hasFailed() || isExpired(entry, view))
                 .toList()
@@ -150,11 +152,18 @@ final class ZoneRegistry {
         reconcileStandbyZones(view);
     }
 
+    private void keepWarm(ZoneKey key) {
+        Entry entry = entries.computeIfAbsent(key, this::startZone);
+        entry.lastUseNs = System.nanoTime();
+    }
+
     private void reconcileStandbyZones(ClusterView view) {
         long nowNs = System.nanoTime();
         standbyRequestTimesNs.values().removeIf(timeNs -> nowNs - timeNs > UNASSIGNED_TIMEOUT_NS);
-        entries.forEach((key, entry) -> entry.actor.setStandby(
-                entry.userCount == 0 && standbyRequestTimesNs.containsKey(key) && !view.isZoneAssigned(key, nodeId)));
+        entries.forEach((key, entry) -> entry.actor.setStandby(entry.userCount == 0
+                && standbyRequestTimesNs.containsKey(key)
+                && !view.isZoneAssigned(key, nodeId)
+                && !view.getWarmingZones(nodeId).contains(key)));
         StandbyBudget.Decision decision = standbyBudget.makeDecision(
                 entries.values().stream().anyMatch(entry -> entry.userCount > 0 && entry.actor.isLagging()), nowNs);
         if (decision == StandbyBudget.Decision.DROP) {
@@ -270,7 +279,7 @@ final class ZoneRegistry {
     }
 
     private Entry startZone(ZoneKey key) {
-        ZoneActor actor = new ZoneActor(key, views.get().getPartitionCount(), links, enginePool, registry);
+        ZoneActor actor = new ZoneActor(key, views.get().getPartitionCount(), links, pools, registry);
 
         Entry entry = new Entry(actor);
         waitingZones.add(entry);

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.launch;
 
+import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.sun.management.OperatingSystemMXBean;
@@ -23,6 +24,7 @@ public final class JvmOptions {
     /** Little survives a collection, so a larger young generation would only add resident memory. */
     private static final long MAX_YOUNG_MB = 384;
 
+    private static final long INITIAL_HEAP_MB = 1024;
     private static final long MAX_HEAP_MB = 24 * 1024;
 
     /**
@@ -33,11 +35,27 @@ public final class JvmOptions {
             "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=25", "-XX:MaxTenuringThreshold=1", "-XX:+UseCompactObjectHeaders");
 
     /**
+     * The heap grows only when it must, and shrinks at the collections that the node's heap trimmer starts. Small regions
+     * waste less at the ends of large arrays. See journal/memory.md.
+     */
+    private static final List<String> ELASTIC_HEAP_FLAGS = List.of(
+            "-XX:+ExplicitGCInvokesConcurrent",
+            "-XX:-G1UseAdaptiveIHOP",
+            "-XX:InitiatingHeapOccupancyPercent=95",
+            "-XX:GCTimeRatio=3",
+            "-XX:MinHeapFreeRatio=5",
+            "-XX:MaxHeapFreeRatio=13",
+            "-XX:G1HeapRegionSize=2m");
+
+    /**
      * Threads of normal priority run at nice 5, so that Raft, the collector and the compilers get three times their
-     * share of a saturated machine. This needs no privilege. See journal/overload-and-cold-start.md.
+     * share of a saturated machine. Zones load below that. This needs no privilege. See
+     * journal/overload-and-cold-start.md and journal/engine-pools.md.
      */
     private static final List<String> PRIORITY_FLAGS = List.of(
             "-XX:ThreadPriorityPolicy=1",
+            "-XX:JavaPriority%d_To_OSPriority=15".formatted(EnginePools.BACKGROUND_PRIORITY),
+            "-XX:JavaPriority%d_To_OSPriority=8".formatted(EnginePools.LOADING_PRIORITY),
             "-XX:JavaPriority5_To_OSPriority=5",
             "-XX:JavaPriority9_To_OSPriority=0",
             "-XX:JavaPriority10_To_OSPriority=0");
@@ -91,13 +109,14 @@ public final class JvmOptions {
             flags.addAll(COLLECTOR_FLAGS);
             flags.add("-XX:ParallelGCThreads=" + coreCount / settings.getNodesPerMachine());
             if (!hasHeapSize) {
-                // The young generation lies at the end of the heap, so a growing heap would move it to untouched pages.
-                flags.add("-Xms" + heapMb + "m");
-                flags.add("-XX:MaxNewSize=" + Math.min(MAX_YOUNG_MB, heapMb / 4) + "m");
+                flags.addAll(ELASTIC_HEAP_FLAGS);
+                flags.add("-Xms" + Math.min(heapMb, INITIAL_HEAP_MB) + "m");
+                flags.add("-Xmn" + Math.min(MAX_YOUNG_MB, heapMb / 4) + "m");
             }
         }
         if (System.getProperty("os.name").equals("Linux")) {
             flags.add("-XX:+UseTransparentHugePages");
+            flags.add("-XX:TrimNativeHeapInterval=10000");
             flags.addAll(PRIORITY_FLAGS);
         }
         flags.addAll(extraFlags);

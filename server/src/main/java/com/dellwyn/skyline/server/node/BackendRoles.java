@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.control.LocalRoles;
 import com.dellwyn.skyline.server.control.ViewStore;
 import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
 import com.dellwyn.skyline.server.coordinator.StandbyBudget;
+import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.partition.PartitionRole;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.NodeSettings;
@@ -25,13 +26,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a node serves on its peer port for the data path: replication, partitions and zones. */
 final class BackendRoles implements LocalRoles {
-    private static final int MAX_ENGINE_THREAD_COUNT = 16;
-
     private final NodeMetrics metrics;
     private final List<BindableService> services = new ArrayList<>();
     private final RaftHost raftHost;
@@ -46,16 +44,8 @@ final class BackendRoles implements LocalRoles {
         this.metrics = metrics;
         MeterRegistry registry = metrics.getRegistry();
         int nodeId = config.getNodeId();
-        ScheduledThreadPoolExecutor enginePool = new ScheduledThreadPoolExecutor(
-                Math.min(Runtime.getRuntime().availableProcessors(), MAX_ENGINE_THREAD_COUNT),
-                Thread.ofPlatform()
-                        .name("engine-", 0)
-                        .daemon()
-                        .priority(Thread.NORM_PRIORITY)
-                        .factory());
-        enginePool.setRemoveOnCancelPolicy(true);
-        resources.addResource(enginePool::shutdownNow);
-        CandidateRole candidateRole = resources.addResource(new CandidateRole(enginePool, registry));
+        EnginePools pools = resources.addResource(new EnginePools());
+        CandidateRole candidateRole = resources.addResource(new CandidateRole(pools.getPartitionPool(), registry));
         raftHost = new RaftHost(nodeId, config.getDataDirectory(), channels, registry);
         raftHost.setPlacementHint(
                 groupId -> StateView.getHostNodeIds(views.get().getPlacement(groupId)));
@@ -68,7 +58,7 @@ final class BackendRoles implements LocalRoles {
         services.addAll(partitionRole.getServices());
         if (config.hasRole(Roles.COORDINATOR)) {
             coordinatorRole = resources.addResource(new CoordinatorRole(
-                    channels, views, nodeId, enginePool, createStandbyBudget(config.getSettings()), registry));
+                    channels, views, nodeId, pools, createStandbyBudget(config.getSettings()), registry));
             services.addAll(coordinatorRole.getServices());
         } else {
             coordinatorRole = null;

@@ -1,0 +1,69 @@
+package com.dellwyn.skyline.server.model;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * The threads that run a node's engines, in one pool per urgency. Loading a zone takes tasks of seconds. In a shared
+ * pool they would hold every thread, and a partition that waits for one delays the cuts of all zones in the cluster.
+ * With separate pools the operating system preempts them, by priority. See journal/engine-pools.md.
+ */
+public final class EnginePools implements AutoCloseable {
+    /** The Java priority of the threads that load zones for which queries wait. */
+    public static final int LOADING_PRIORITY = 4;
+
+    /** The Java priority of the threads that load zones for which no query waits. */
+    public static final int BACKGROUND_PRIORITY = 3;
+
+    private static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 16);
+
+    private final ScheduledExecutorService partitionPool =
+            Executors.newScheduledThreadPool(THREAD_COUNT, createFactory("engine-partition-", Thread.NORM_PRIORITY));
+    private final ExecutorService zonePool = createPool("engine-zone-", Thread.NORM_PRIORITY);
+    private final ExecutorService loadingPool = createPool("engine-loading-", LOADING_PRIORITY);
+    private final ExecutorService backgroundPool = createPool("engine-background-", BACKGROUND_PRIORITY);
+
+    public ScheduledExecutorService getPartitionPool() {
+        return partitionPool;
+    }
+
+    /** Returns the pool for a zone's next task. */
+    public Executor selectZonePool(boolean isLoaded, boolean isInUse) {
+        if (isLoaded) {
+            return zonePool;
+        }
+        return isInUse ? loadingPool : backgroundPool;
+    }
+
+    @Override
+    public void close() {
+        Stream.of(partitionPool, zonePool, loadingPool, backgroundPool).forEach(ExecutorService::shutdownNow);
+    }
+
+    /** Drops the tasks that arrive after the shutdown, from zones that are still running. */
+    private static ExecutorService createPool(String namePrefix, int priority) {
+        return new ThreadPoolExecutor(
+                THREAD_COUNT,
+                THREAD_COUNT,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                createFactory(namePrefix, priority),
+                new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    private static ThreadFactory createFactory(String namePrefix, int priority) {
+        return Thread.ofPlatform()
+                .name(namePrefix, 0)
+                .daemon()
+                .priority(priority)
+                .factory();
+    }
+}
