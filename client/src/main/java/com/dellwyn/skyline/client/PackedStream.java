@@ -162,6 +162,10 @@ public final class PackedStream implements AutoCloseable {
                         .findAny()
                         .flatMap(query -> FreshGatewaySearch.findFreshGateway(
                                 gateways, gateway, query.createProbe(), silenceNanos));
+                if (found.isPresent()) {
+                    // When a whole cluster recovers, the probe's answer arrives before this stream's next frame.
+                    TimeUnit.NANOSECONDS.sleep(silenceNanos / 2);
+                }
                 if (found.isPresent() && current.getStaleNanos() >= silenceNanos) {
                     freshGateway.set(found.get());
                     current.endCall(Status.UNAVAILABLE.withDescription(

@@ -105,6 +105,12 @@ public final class CertifiedFleet {
         return index;
     }
 
+    /** Returns the index, in which searches may miss changed trucks and may find removed ones. */
+    public TruckIndex getLaggingIndex() {
+        index.refreshIfMostlyChanged();
+        return index;
+    }
+
     /** Sets the truck in {@code slot}, whose fixes lie in {@code ball}. */
     public void put(int slot, long criteria, Ball ball) {
         markChanged(slot);

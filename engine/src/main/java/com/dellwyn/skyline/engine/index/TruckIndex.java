@@ -69,6 +69,13 @@ public final class TruckIndex {
         isUnindexed.clear();
     }
 
+    /** Refreshes so rarely that loading a fleet builds its layout only a few times. */
+    public void refreshIfMostlyChanged() {
+        if (2 * unindexedSlots.size() > trucks.getTruckCount()) {
+            refresh();
+        }
+    }
+
     /** Sorts {@code slots} so that neighbours have similar searches, which then find their blocks in the cache. */
     public void sortByLocality(IntArrayList slots) {
         long[] keys = new long[slots.size()];

@@ -62,9 +62,7 @@ final class CandidateStore {
 
     /** Adds the copy of an origin that holds none, and returns the truck's slot. */
     int addCopy(long origin, byte[] truck) {
-        probe = truck;
-        probeHash = hashId(truck);
-        int slot = slotsById.get(PROBE_KEY);
+        int slot = findSlot(truck);
         boolean isNew = slot < 0;
         if (isNew) {
             slot = allocateSlot();
@@ -77,6 +75,11 @@ final class CandidateStore {
             slotsById.put(slot + 1, slot);
         }
         return slot;
+    }
+
+    /** Returns whether a truck with the id of {@code truck} has a slot. */
+    boolean containsId(byte[] truck) {
+        return findSlot(truck) >= 0;
     }
 
     int getIdHash(int slot) {
@@ -142,6 +145,12 @@ final class CandidateStore {
         }
         removedIds.clear();
         removedIds.trim(256);
+    }
+
+    private int findSlot(byte[] truck) {
+        probe = truck;
+        probeHash = hashId(truck);
+        return slotsById.get(PROBE_KEY);
     }
 
     private void setTruck(int slot, byte @Nullable [] truck) {

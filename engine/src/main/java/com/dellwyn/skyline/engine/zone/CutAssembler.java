@@ -1,4 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
@@ -91,7 +93,7 @@ final class CutAssembler {
             }
         } while (isShortened);
         boolean hasReleased = false;
-        for (int partition = 0; partition < counts.length; partition++) {
+        for (int partition : orderPartitions()) {
             List<CandidateBatch> released = queues.get(partition).subList(0, counts[partition]);
             for (CandidateBatch batch : released) {
                 consumer.accept(batch);
@@ -103,6 +105,16 @@ final class CutAssembler {
             released.clear();
         }
         return hasReleased;
+    }
+
+    /** While a zone loads, the largest snapshots go first: they are from nearby regions, which hide most of the others. */
+    private int[] orderPartitions() {
+        int[] partitions = IntStream.range(0, cut.length).toArray();
+        if (!isComplete()) {
+            IntArrays.stableSort(partitions, IntComparator.comparingInt(partition ->
+                    queues.get(partition).isEmpty() ? 0 : -queues.get(partition).getFirst().changes().length));
+        }
+        return partitions;
     }
 
     private int countSatisfied(int partition, int[] counts) {

@@ -30,6 +30,10 @@ final class OfferQueue {
         return slots.size() >= BASE_OFFERS_PER_CUT && suspendedCutCount == 0;
     }
 
+    boolean isOffering() {
+        return isEnabled && suspendedCutCount == 0;
+    }
+
     /** Offers nothing for a while. */
     void suspendOffers() {
         suspendedCutCount = SUSPENDED_CUT_COUNT;

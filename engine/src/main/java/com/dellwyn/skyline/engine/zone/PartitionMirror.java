@@ -18,11 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class PartitionMirror implements SlotChanges.Visitor {
     private static final int EMPTY = Integer.MIN_VALUE;
 
+    /** Hides a new truck before it takes a slot, so that a zone never holds most of a snapshot. */
+    interface Screen {
+        SupportFinder.@Nullable Design designFilter(byte[] truck);
+    }
+
     final SlotChanges feedback = new SlotChanges();
     private final int partition;
     private final CandidateStore store;
     private final FilterTable filters;
-    private final IntConsumer onArrival;
+    private final Screen screen;
 
     /** By the partition's slot, the zone's slot of its candidate, or the complement of its filter's index. */
     private final Int2IntOpenHashMap contents = new Int2IntOpenHashMap();
@@ -31,14 +36,12 @@ final class PartitionMirror implements SlotChanges.Visitor {
     private final Int2IntOpenHashMap previousFilters = new Int2IntOpenHashMap();
 
     private @Nullable StreamId stream;
-    private boolean isInSnapshot;
 
     /** The number of changes received on the stream, modulo 2^32. */
     private int changeCount;
 
-    /** {@code onArrival} receives the slot of each truck that becomes a candidate after a snapshot. */
-    PartitionMirror(int partition, CandidateStore store, FilterTable filters, IntConsumer onArrival) {
-        this.onArrival = onArrival;
+    PartitionMirror(int partition, CandidateStore store, FilterTable filters, Screen screen) {
+        this.screen = screen;
         this.partition = partition;
         this.store = store;
         this.filters = filters;
@@ -52,7 +55,6 @@ final class PartitionMirror implements SlotChanges.Visitor {
     }
 
     void applyBatch(CandidateBatch batch) {
-        isInSnapshot = batch.isSnapshot();
         if (batch.isSnapshot()) {
             stream = batch.stream();
             changeCount = 0;
@@ -77,9 +79,8 @@ final class PartitionMirror implements SlotChanges.Visitor {
     void hideCandidate(int slot, SupportFinder.Design design) {
         long origin = CandidateStore.packOrigin(partition, slot);
         int content = contents.get(slot);
-        contents.put(slot, ~filters.addFilter(origin, design, store.getIdHash(content)));
+        contents.put(slot, ~offerFilter(origin, design, store.getIdHash(content)));
         release(origin, content);
-        feedback.addFilter(slot, design.filter(), changeCount);
     }
 
     @Override
@@ -91,12 +92,7 @@ final class PartitionMirror implements SlotChanges.Visitor {
             store.replaceCopy(content, origin, truck);
         } else {
             release(origin, content);
-            int filterIndex = reuseFilter(origin, truck);
-            int newContent = filterIndex == EMPTY ? store.addCopy(origin, truck) : ~filterIndex;
-            contents.put(slot, newContent);
-            if (!isInSnapshot) {
-                onArrival.accept(newContent);
-            }
+            contents.put(slot, admitTruck(origin, truck));
         }
     }
 
@@ -109,6 +105,23 @@ final class PartitionMirror implements SlotChanges.Visitor {
     public void onEmpty(int slot) {
         changeCount++;
         release(CandidateStore.packOrigin(partition, slot), contents.remove(slot));
+    }
+
+    /** Returns the content of an origin that receives a new truck. */
+    private int admitTruck(long origin, byte[] truck) {
+        int filterIndex = reuseFilter(origin, truck);
+        if (filterIndex != EMPTY) {
+            return ~filterIndex;
+        }
+        SupportFinder.Design design = store.containsId(truck) ? null : screen.designFilter(truck);
+        return design == null
+                ? store.addCopy(origin, truck)
+                : ~offerFilter(origin, design, CandidateStore.hashId(truck));
+    }
+
+    private int offerFilter(long origin, SupportFinder.Design design, int idHash) {
+        feedback.addFilter((int) origin, design.filter(), changeCount);
+        return filters.addFilter(origin, design, idHash);
     }
 
     /** Returns the index of the previous stream's filter that now hides {@code truck}, or {@link #EMPTY}. */

@@ -1,4 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.model.Candidate;
 
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.geometry.Area;
@@ -47,9 +49,8 @@ final class SupportFinder implements TruckIndex.Visitor {
     }
 
     /** Returns a few supporters, the cheapest first, or all if there are fewer. The list is reused. */
-    private List<Supporter> findSupporters(Filter newFilter) {
+    private List<Supporter> findSupporters(TruckIndex index, Filter newFilter) {
         filter = newFilter;
-        TruckIndex index = fleet.getIndex();
         Box box = encloseCorner(index.getPlane(), 0);
         for (int corner = 1; corner < Area.CORNER_COUNT; corner++) {
             box = box.intersect(encloseCorner(index.getPlane(), corner));
@@ -63,7 +64,7 @@ final class SupportFinder implements TruckIndex.Visitor {
 
     /** Returns {@code supporterCount} supporters of a filter, or all if there are fewer. */
     int[] selectSupporters(Filter newFilter, int supporterCount) {
-        return copySlots(findSupporters(newFilter), supporterCount);
+        return copySlots(findSupporters(fleet.getIndex(), newFilter), supporterCount);
     }
 
     boolean isSupporter(int slot, Filter newFilter) {
@@ -84,12 +85,22 @@ final class SupportFinder implements TruckIndex.Visitor {
     /** Returns a filter between a present truck and {@code supporterCount} witnesses against it, if it has that many. */
     @Nullable
     Design designFilter(int slot, int supporterCount) {
-        Ball ball = trucks.getBall(slot);
+        return designFilter(fleet.getIndex(), trucks.getCriteria(slot), trucks.getBall(slot), supporterCount);
+    }
+
+    /** The same for a truck that is not present. It may miss witnesses that changed in the current batch. */
+    @Nullable
+    Design designFilter(byte[] truck, int supporterCount) {
+        return designFilter(
+                fleet.getLaggingIndex(), TruckRecord.getCriteria(truck), Candidate.getBall(truck), supporterCount);
+    }
+
+    private @Nullable Design designFilter(TruckIndex index, long truckCriteria, Ball ball, int supporterCount) {
         if (area.measureDepth(ball.x(), ball.y(), ball.z()) >= 0) {
             return null;
         }
-        Filter weakest = Filter.createWeakest(area, trucks.getCriteria(slot), ball);
-        List<Supporter> found = findSupporters(weakest);
+        Filter weakest = Filter.createWeakest(area, truckCriteria, ball);
+        List<Supporter> found = findSupporters(index, weakest);
         if (found.size() < supporterCount) {
             return null;
         }

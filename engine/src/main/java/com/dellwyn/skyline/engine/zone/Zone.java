@@ -77,7 +77,7 @@ public final class Zone {
         filters = new FilterTable(
                 area, finder, reserveDepth, origin -> getMirror(origin).feedback.addEmpty((int) origin));
         store = new CandidateStore(fleet, trucks, filters::onTruckChanged);
-        Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters, offers::addSlot));
+        Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters, this::screenTruck));
         evaluator = new Evaluator(trucks);
         verdictMap = new VerdictMap(tile, fleet.getTrucks());
         observers = Stream.generate(() -> new BatchObserver(trucks, queries, verdictMap))
@@ -208,12 +208,16 @@ public final class Zone {
         }
     }
 
+    private SupportFinder.@Nullable Design screenTruck(byte[] truck) {
+        return offers.isOffering() ? finder.designFilter(truck, reserveDepth) : null;
+    }
+
     private PartitionMirror getMirror(long origin) {
         return mirrors[CandidateStore.getPartition(origin)];
     }
 
     /**
-     * Replaces new and pruned candidates that have enough witnesses with filters, before their certificates are built.
+     * Replaces pruned candidates that have enough witnesses with filters.
      * Returns whether every filter has support. A hidden truck's witnesses support whatever it supported.
      */
     private boolean hideCandidates() {
