@@ -128,7 +128,7 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     public boolean visitDominator(int slot) {
         visitedCount++;
         if (slot != ownSlot) {
-            addDominator(slot, trucks.getBall(slot));
+            addDominator(slot);
         }
         return openSectors != 0;
     }
@@ -182,7 +182,9 @@ final class CertificateBuilder implements TruckIndex.Visitor {
         return false;
     }
 
-    private void addDominator(int slot, Ball ball) {
+    private void addDominator(int slot) {
+        // As an argument, the ball would be allocated wherever the JIT does not inline this method.
+        Ball ball = trucks.getBall(slot);
         curve.fit(frame, ball.x(), ball.y(), ball.z(), ball.radius() + ownRadius);
         float slack = Math.min(SLACK_SHARE, MAX_SLACK / curve.chord)
                         * (float) Math.sqrt(curve.a * curve.a + curve.b * curve.b)

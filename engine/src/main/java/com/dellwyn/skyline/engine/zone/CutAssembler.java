@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.engine.zone;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntComparator;
 
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -111,8 +111,12 @@ final class CutAssembler {
     private int[] orderPartitions() {
         int[] partitions = IntStream.range(0, cut.length).toArray();
         if (!isComplete()) {
-            IntArrays.stableSort(partitions, IntComparator.comparingInt(partition ->
-                    queues.get(partition).isEmpty() ? 0 : -queues.get(partition).getFirst().changes().length));
+            IntArrays.stableSort(
+                    partitions,
+                    IntComparator.comparingInt(
+                            partition -> queues.get(partition).isEmpty()
+                                    ? 0
+                                    : -queues.get(partition).getFirst().changes().length));
         }
         return partitions;
     }

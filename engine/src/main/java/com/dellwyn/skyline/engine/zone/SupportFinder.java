@@ -1,6 +1,4 @@
 package com.dellwyn.skyline.engine.zone;
-import com.dellwyn.skyline.engine.model.TruckRecord;
-import com.dellwyn.skyline.engine.model.Candidate;
 
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.geometry.Area;
@@ -11,7 +9,9 @@ import com.dellwyn.skyline.engine.geometry.Plane;
 import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.index.TruckTable;
+import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.stream.Filter;
 import java.util.ArrayList;
 import java.util.Arrays;

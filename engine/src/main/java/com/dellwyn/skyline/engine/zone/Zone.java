@@ -59,6 +59,7 @@ public final class Zone {
     private boolean usesEvents = true;
     private int blockedRoundCount;
     private long refetchCount;
+    private long fullRetractionCount;
 
     /** A {@code reserveDepth} of 0 turns feedback off. */
     public Zone(Tile tile, int partitionCount, int reserveDepth, Upstream upstream) {
@@ -118,6 +119,7 @@ public final class Zone {
             refetchCount += wasConsistent ? 1 : 0;
             // Waiting for a slow partition is not a round: retracting the other filters would not end the wait.
             if (filters.hasNewlyUnsupported() && ++blockedRoundCount >= MAX_BLOCKED_ROUND_COUNT) {
+                fullRetractionCount++;
                 filters.retractAll();
                 offers.suspendOffers();
             }
@@ -196,6 +198,11 @@ public final class Zone {
     /** Returns how often a cut had to wait for the retraction of a filter. */
     public long getRefetchCount() {
         return refetchCount;
+    }
+
+    /** Returns how often refetches followed each other for so long that all filters were retracted. */
+    public long getFullRetractionCount() {
+        return fullRetractionCount;
     }
 
     private void applyBatch(CandidateBatch batch) {

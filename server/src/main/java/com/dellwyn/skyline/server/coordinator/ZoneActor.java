@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.model.PoolParallelism;
@@ -75,7 +76,8 @@ final class ZoneActor implements Zone.Upstream {
             .setZoneInstance(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
             .build();
 
-    private long windowStartNs = System.nanoTime();
+    private final long creationNs = System.nanoTime();
+    private long windowStartNs = creationNs;
     private final AtomicLong loadCpuNs = new AtomicLong();
     private long busyNs;
 
@@ -83,14 +85,14 @@ final class ZoneActor implements Zone.Upstream {
     private volatile boolean hasFailed;
     private volatile boolean hasSettled;
     private volatile boolean isStandby;
-    private volatile boolean isInUse;
     private volatile long tickRequestNs;
     private volatile long tickLatencyNs;
 
     ZoneActor(ZoneKey key, int partitionCount, PartitionLinks links, EnginePools pools, MeterRegistry registry) {
         this.key = key;
         this.links = links;
-        Executor enginePool = task -> pools.selectZonePool(hasSettled, isInUse).execute(task);
+        Executor enginePool =
+                task -> pools.selectZonePool(hasSettled, isStandby).execute(task);
         executor = new SerialExecutor(enginePool);
         refetchCounter = registry.counter("skyline.refetches");
         eventCounter = registry.counter("skyline.zone.events");
@@ -108,6 +110,10 @@ final class ZoneActor implements Zone.Upstream {
 
     ZoneKey getKey() {
         return key;
+    }
+
+    long getCreationNs() {
+        return creationNs;
     }
 
     ZoneLoad getLoad() {
@@ -141,11 +147,6 @@ final class ZoneActor implements Zone.Upstream {
     /** A standby zone uses one thread at most. */
     void setStandby(boolean isStandby) {
         this.isStandby = isStandby;
-    }
-
-    /** A zone for which no query waits loads at the lowest priority. */
-    void setInUse(boolean isInUse) {
-        this.isInUse = isInUse;
     }
 
     void receiveBatch(CandidateBatch batch) {
@@ -208,7 +209,7 @@ final class ZoneActor implements Zone.Upstream {
                 }
             } catch (RuntimeException | Error e) {
                 hasFailed = true;
-                LOG.error("Zone {} failed and will be rebuilt", key, e);
+                LOG.error("Zone {} failed and will be rebuilt", ZoneKeys.formatName(key), e);
             }
             long elapsedNs = THREADS.getCurrentThreadCpuTime() - startNs;
             if (hasSettled) {
@@ -228,7 +229,13 @@ final class ZoneActor implements Zone.Upstream {
         }
         long refetchCount = zone.getRefetchCount();
         long eventCount = zone.countEvents();
+        long fullRetractionCount = zone.getFullRetractionCount();
         long[] cut = zone.advanceCut();
+        if (zone.getFullRetractionCount() > fullRetractionCount) {
+            LOG.warn(
+                    "Zone {} retracts all filters, because refetches keep following each other",
+                    ZoneKeys.formatName(key));
+        }
         eventCounter.increment((double) (zone.countEvents() - eventCount));
         refetchCounter.increment((double) (zone.getRefetchCount() - refetchCount));
         links.sendFeedback(feedback);
@@ -242,8 +249,14 @@ final class ZoneActor implements Zone.Upstream {
             gateways.values().forEach(queries -> queries.runCommands(this::isReached, header));
         }
         runExplanations();
-        if (zone.isSettled()) {
+        if (!hasSettled && zone.isSettled()) {
             hasSettled = true;
+            LOG.info(
+                    "Zone {} has loaded {} candidates and {} filters, {} ms after its first use",
+                    ZoneKeys.formatName(key),
+                    zone.getCandidateCount(),
+                    zone.getFilterCount(),
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - creationNs));
         }
         updateLoad();
         tickLatencyNs = System.nanoTime() - requestNs;

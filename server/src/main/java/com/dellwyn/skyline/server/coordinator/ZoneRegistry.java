@@ -37,11 +37,8 @@ final class ZoneRegistry {
     /** Equipment names are free text, so their zones cannot stay warm for ever. */
     private static final long EQUIPMENT_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(10);
 
-    /**
-     * A loading zone holds every partition's snapshot without filters, which takes about 8 MB more per partition of
-     * 50,000 trucks than afterwards.
-     */
-    private static final long HEAP_BYTES_PER_LOADING_SNAPSHOT = 25 << 20;
+    /** A loading zone holds every partition's snapshot, about 2 MB for one of 50,000 trucks, in several copies. */
+    private static final long HEAP_BYTES_PER_LOADING_SNAPSHOT = 12 << 20;
 
     private static final long MIN_HEAP_BYTES_PER_LOADING_ZONE = 1L << 30;
 
@@ -71,7 +68,6 @@ final class ZoneRegistry {
 
     private final class Entry {
         final ZoneActor actor;
-        final long creationNs = System.nanoTime();
         int userCount;
         long lastUseNs = System.nanoTime();
 
@@ -113,7 +109,6 @@ final class ZoneRegistry {
     synchronized ZoneActor acquireZone(ZoneKey key) {
         Entry entry = entries.computeIfAbsent(key, this::startZone);
         entry.actor.setStandby(false);
-        entry.actor.setInUse(true);
         if (entry.userCount++ == 0 && !waitingZones.isEmpty()) {
             subscribeWaitingZones();
         }
@@ -124,7 +119,6 @@ final class ZoneRegistry {
         Entry entry = entries.get(actor.getKey());
         if (entry != null && entry.actor.equals(actor)) {
             entry.userCount--;
-            entry.actor.setInUse(entry.userCount > 0);
             entry.lastUseNs = System.nanoTime();
         }
     }
@@ -143,7 +137,7 @@ final class ZoneRegistry {
 
     /** Starts the zones that control is warming, and stops those that failed or are no longer needed. */
     synchronized void reconcile(ClusterView view) {
-        view.getWarmingZones(nodeId).forEach(this::keepWarm);
+        view.getWarmingZones(nodeId).forEach(key -> releaseZone(acquireZone(key)));
         entries.values().stream()
                 .filter(entry -> entry.actor.hasFailed() || isExpired(entry, view))
                 .toList()
@@ -152,18 +146,11 @@ final class ZoneRegistry {
         reconcileStandbyZones(view);
     }
 
-    private void keepWarm(ZoneKey key) {
-        Entry entry = entries.computeIfAbsent(key, this::startZone);
-        entry.lastUseNs = System.nanoTime();
-    }
-
     private void reconcileStandbyZones(ClusterView view) {
         long nowNs = System.nanoTime();
         standbyRequestTimesNs.values().removeIf(timeNs -> nowNs - timeNs > UNASSIGNED_TIMEOUT_NS);
-        entries.forEach((key, entry) -> entry.actor.setStandby(entry.userCount == 0
-                && standbyRequestTimesNs.containsKey(key)
-                && !view.isZoneAssigned(key, nodeId)
-                && !view.getWarmingZones(nodeId).contains(key)));
+        entries.forEach((key, entry) -> entry.actor.setStandby(
+                entry.userCount == 0 && standbyRequestTimesNs.containsKey(key) && !view.isZoneAssigned(key, nodeId)));
         StandbyBudget.Decision decision = standbyBudget.makeDecision(
                 entries.values().stream().anyMatch(entry -> entry.userCount > 0 && entry.actor.isLagging()), nowNs);
         if (decision == StandbyBudget.Decision.DROP) {
@@ -235,7 +222,8 @@ final class ZoneRegistry {
     private boolean isWorthLoading(Entry entry, long nowNs) {
         return views.get().isZoneAssigned(entry.actor.getKey(), nodeId)
                 || views.get().getWarmingZones(nodeId).contains(entry.actor.getKey())
-                || (entry.userCount > 0 && (links.hasBrokenLink() || nowNs - entry.creationNs >= loadDurationNs));
+                || (entry.userCount > 0
+                        && (links.hasBrokenLink() || nowNs - entry.actor.getCreationNs() >= loadDurationNs));
     }
 
     /**

@@ -16,10 +16,10 @@ import java.util.stream.Stream;
  * With separate pools the operating system preempts them, by priority. See journal/engine-pools.md.
  */
 public final class EnginePools implements AutoCloseable {
-    /** The Java priority of the threads that load zones for which queries wait. */
+    /** The Java priority of the threads that load zones. */
     public static final int LOADING_PRIORITY = 4;
 
-    /** The Java priority of the threads that load zones for which no query waits. */
+    /** The Java priority of the threads that load standby zones and warm up the engines. */
     public static final int BACKGROUND_PRIORITY = 3;
 
     private static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 16);
@@ -34,12 +34,16 @@ public final class EnginePools implements AutoCloseable {
         return partitionPool;
     }
 
+    public Executor getBackgroundPool() {
+        return backgroundPool;
+    }
+
     /** Returns the pool for a zone's next task. */
-    public Executor selectZonePool(boolean isLoaded, boolean isInUse) {
+    public Executor selectZonePool(boolean isLoaded, boolean isStandby) {
         if (isLoaded) {
             return zonePool;
         }
-        return isInUse ? loadingPool : backgroundPool;
+        return isStandby ? backgroundPool : loadingPool;
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.LocalRoles;
 import com.dellwyn.skyline.server.control.ViewStore;
 import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
+import com.dellwyn.skyline.server.coordinator.EngineWarmup;
 import com.dellwyn.skyline.server.coordinator.StandbyBudget;
 import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.partition.PartitionRole;
@@ -26,10 +27,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Everything that a node serves on its peer port for the data path: replication, partitions and zones. */
 final class BackendRoles implements LocalRoles {
+    private static final Logger LOG = LoggerFactory.getLogger(BackendRoles.class);
+
     private final NodeMetrics metrics;
     private final List<BindableService> services = new ArrayList<>();
     private final RaftHost raftHost;
@@ -45,6 +51,10 @@ final class BackendRoles implements LocalRoles {
         MeterRegistry registry = metrics.getRegistry();
         int nodeId = config.getNodeId();
         EnginePools pools = resources.addResource(new EnginePools());
+        boolean runsEngines = config.hasRole(Roles.PARTITION) || config.hasRole(Roles.COORDINATOR);
+        if (runsEngines && !CompilerDirectives.hasFewCores(config.getSettings().getNodesPerMachine())) {
+            pools.getBackgroundPool().execute(BackendRoles::warmUpEngines);
+        }
         CandidateRole candidateRole = resources.addResource(new CandidateRole(pools.getPartitionPool(), registry));
         raftHost = new RaftHost(nodeId, config.getDataDirectory(), channels, registry);
         raftHost.setPlacementHint(
@@ -105,6 +115,15 @@ final class BackendRoles implements LocalRoles {
     @Override
     public Map<String, Double> getMetrics() {
         return metrics.summarizeMeters();
+    }
+
+    private static void warmUpEngines() {
+        long startNs = System.nanoTime();
+        long deltaCount = EngineWarmup.runEngines();
+        LOG.info(
+                "The engines are warmed up, with {} deltas in {} ms",
+                deltaCount,
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
     }
 
     /** Counts Java threads only: the compilers are busy just after a start, when standby zones must load again. */

@@ -30,9 +30,7 @@ final class CompilerDirectives {
 
     static void applyIfFewCores(int nodesPerMachine, Path dataDirectory) {
         String override = System.getProperty("skyline.optimizeEngineOnly");
-        if (override == null
-                ? hasFewCores(Runtime.getRuntime().availableProcessors(), nodesPerMachine)
-                : Boolean.parseBoolean(override)) {
+        if (override == null ? hasFewCores(nodesPerMachine) : Boolean.parseBoolean(override)) {
             try {
                 addDirectives(dataDirectory.resolve("compiler-directives.json"));
                 LOG.info("Only the engine is compiled with full optimization, for a faster start");
@@ -43,8 +41,8 @@ final class CompilerDirectives {
     }
 
     /** Nodes that share a machine also start together, and usually share it with their clients. */
-    private static boolean hasFewCores(int coreCount, int nodesPerMachine) {
-        return coreCount <= (nodesPerMachine == 1 ? 1 : 2 * nodesPerMachine);
+    static boolean hasFewCores(int nodesPerMachine) {
+        return Runtime.getRuntime().availableProcessors() <= (nodesPerMachine == 1 ? 1 : 2 * nodesPerMachine);
     }
 
     private static void addDirectives(Path file) throws IOException, JMException {

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 /**
  * Evens out the number of partitions that each node leads. A new leader rebuilds its candidate index, so a node takes
  * part in one transfer at a time, except for nearly empty partitions. Nothing moves soon after an election
- * that no transfer caused, because the cluster may be overloaded.
+ * that no transfer caused, or while zones load, because the cluster may be overloaded.
  */
 final class LeaderBalancer {
     private record TransferKey(int nodeId) {}
@@ -91,7 +91,7 @@ final class LeaderBalancer {
                         .map(PartitionLoad::getTruckCount)
                         .orElse(Long.MAX_VALUE)
                 >= MIN_COSTLY_TRUCK_COUNT;
-        if (!isAvailable(leaderId, isCostly)) {
+        if (!isAvailable(leaderId, isCostly) || (isCostly && observation.isLoadingZones())) {
             return Optional.empty();
         }
         Optional<Integer> targetId = group.getTargetNodeIdsList().stream()

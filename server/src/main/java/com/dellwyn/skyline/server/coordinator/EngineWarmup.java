@@ -1,0 +1,162 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.api.PackedChanges;
+import com.dellwyn.skyline.engine.candidate.CandidateSource;
+import com.dellwyn.skyline.engine.geometry.Point;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.zone.Query;
+import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.engine.zone.Zone;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Runs the engines on a small synthetic fleet, so that the JVM has compiled them when the node gets real work. Vector
+ * code that is not compiled is so slow that one such node delays all cuts by seconds. See journal/rebalancing.md.
+ */
+public final class EngineWarmup implements Zone.Upstream {
+    private static final int PARTITION_COUNT = 3;
+    private static final int TRUCKS_PER_PARTITION = 6_000;
+    private static final int QUERY_COUNT = 300;
+    private static final int ROUND_COUNT = 150;
+    private static final int UPDATES_PER_ROUND = 100;
+    private static final int MOVES_PER_ROUND = 6;
+
+    /** Contains the trucks of partition 0. Each further partition lies farther east. */
+    private static final Tile TILE = new Tile(0, -0.04, 0.04, -0.04, 0.04);
+
+    private static final int LAT_E7 = 390_000_000;
+    private static final int LON_E7 = -960_000_000;
+    private static final int REGION_RADIUS_E7 = 20_000_000;
+    private static final int STEP_E7 = 100_000;
+    private static final int CLOUD_RADIUS_E7 = 20_000;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Zone zone = new Zone(TILE, PARTITION_COUNT, Zone.DEFAULT_RESERVE_DEPTH, this);
+    private final byte[][][] records = new byte[PARTITION_COUNT][TRUCKS_PER_PARTITION][];
+    private final List<CandidateSource<StreamId>> sources = new ArrayList<>();
+    private final List<Query> queries = new ArrayList<>();
+    private final PackedChanges changes = new PackedChanges();
+    private long deltaCount;
+
+    private EngineWarmup() {}
+
+    /** Returns the number of answer deltas that the engines produced. */
+    public static long runEngines() {
+        return new EngineWarmup().runRounds();
+    }
+
+    @Override
+    public void sendFeedback(StreamId stream, byte[] feedback) {
+        sources.get(stream.partition()).applyFeedback(stream, feedback);
+    }
+
+    @Override
+    public void resubscribe(StreamId stream) {
+        throw new IllegalStateException("stream " + stream + " of the warm-up is blocked");
+    }
+
+    private long runRounds() {
+        IntStream.range(0, PARTITION_COUNT).forEach(this::startPartition);
+        for (int round = 1; round <= ROUND_COUNT; round++) {
+            for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+                updateTrucks(partition, round);
+            }
+            zone.advanceCut();
+            for (int count = 0; count < MOVES_PER_ROUND && zone.isConsistent(); count++) {
+                openOrMoveQuery();
+            }
+        }
+        return deltaCount;
+    }
+
+    private void startPartition(int partition) {
+        Arrays.setAll(
+                records[partition],
+                slot -> createRecord(
+                        partition,
+                        slot,
+                        createCriteria(),
+                        shiftRandomly(LAT_E7, REGION_RADIUS_E7),
+                        shiftRandomly(LON_E7 + 2 * partition * REGION_RADIUS_E7, REGION_RADIUS_E7)));
+        CandidateSource<StreamId> source =
+                new CandidateSource<>(0, records[partition].clone(), Map.of(), new ZoneSink());
+        source.subscribe(new StreamId(partition, 1, 1), TILE, "");
+        sources.add(source);
+    }
+
+    private void updateTrucks(int partition, long sequence) {
+        int[] slots = random.ints(UPDATES_PER_ROUND, 0, TRUCKS_PER_PARTITION).toArray();
+        byte[][] updated = new byte[slots.length][];
+        for (int index = 0; index < slots.length; index++) {
+            byte[] record = records[partition][slots[index]];
+            updated[index] = createRecord(
+                    partition,
+                    slots[index],
+                    random.nextInt(5) == 0 ? createCriteria() : TruckRecord.getCriteria(record),
+                    shiftRandomly(TruckRecord.getLatE7(record, 0), STEP_E7),
+                    shiftRandomly(TruckRecord.getLonE7(record, 0), STEP_E7));
+            records[partition][slots[index]] = updated[index];
+        }
+        sources.get(partition).applyEntry(sequence, slots, updated, Map.of());
+        sources.get(partition).sealBatches();
+    }
+
+    private void openOrMoveQuery() {
+        int index = queries.size() < QUERY_COUNT ? queries.size() : random.nextInt(QUERY_COUNT);
+        QueryParameters parameters = new QueryParameters(
+                Point.fromE7(shiftRandomly(LAT_E7, REGION_RADIUS_E7), shiftRandomly(LON_E7, REGION_RADIUS_E7)),
+                random.nextDouble(0.05, 0.9),
+                Criteria.WORST,
+                Long.MAX_VALUE,
+                index % 50 == 0);
+        if (index == queries.size()) {
+            queries.add(zone.openQuery(parameters, new DeltaBuffer(index, parameters, 1, changes, _ -> deltaCount++)));
+        } else {
+            zone.moveQuery(queries.get(index), parameters);
+        }
+    }
+
+    /** A higher rating and more hours cost more, so that many trucks are unbeaten. */
+    private long createCriteria() {
+        int rating = random.nextInt(100, Criteria.MAX_RATING);
+        int hours = random.nextInt(1_100);
+        return Criteria.pack(2 * rating + hours + random.nextInt(1_000, 1_600), rating, hours);
+    }
+
+    private byte[] createRecord(int partition, int slot, long criteria, int latE7, int lonE7) {
+        byte[] id = (partition + "-" + slot).getBytes(StandardCharsets.UTF_8);
+        int fixCount = random.nextInt(1, 12);
+        byte[] record = TruckRecord.allocate(id, new byte[0], criteria, 0, fixCount);
+        for (int fix = 0; fix < fixCount; fix++) {
+            TruckRecord.setFix(
+                    record, fix, shiftRandomly(latE7, CLOUD_RADIUS_E7), shiftRandomly(lonE7, CLOUD_RADIUS_E7), 1 + fix);
+        }
+        return record;
+    }
+
+    /** Small shifts are the most likely, which gives dense and sparse areas. */
+    private int shiftRandomly(int valueE7, int maxShiftE7) {
+        return valueE7 + (int) (maxShiftE7 * Math.pow(random.nextDouble(-1, 1), 3));
+    }
+
+    private final class ZoneSink implements CandidateSource.Sink<StreamId> {
+        @Override
+        public void onBatch(
+                StreamId stream, boolean isSnapshot, long sequence, Map<Integer, Long> dependencies, byte[] batch) {
+            zone.receiveBatch(new CandidateBatch(stream, isSnapshot, sequence, dependencies, batch));
+        }
+
+        @Override
+        public void onSealed() {}
+    }
+}
