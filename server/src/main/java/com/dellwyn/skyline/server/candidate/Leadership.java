@@ -129,11 +129,14 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
             }
             source.sealBatches();
         } catch (RuntimeException e) {
-            isStopped = true;
-            LOG.error(
-                    "The candidate streams of partition {} stopped, so answers are stale until its leader changes",
-                    partition,
-                    e);
+            // A node that shuts down stops its pool under a running tick.
+            if (!isStopped) {
+                isStopped = true;
+                LOG.error(
+                        "The candidate streams of partition {} stopped, so answers are stale until its leader changes",
+                        partition,
+                        e);
+            }
         }
         ShippingCounters counters = source.getCounters();
         shippedCounter.increment((double) (counters.getShippedCount() - reportedShippedCount));

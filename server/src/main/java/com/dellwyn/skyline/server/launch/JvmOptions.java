@@ -44,7 +44,7 @@ public final class JvmOptions {
             "-XX:InitiatingHeapOccupancyPercent=95",
             "-XX:GCTimeRatio=3",
             "-XX:MinHeapFreeRatio=5",
-            "-XX:MaxHeapFreeRatio=13",
+            "-XX:MaxHeapFreeRatio=100",
             "-XX:G1HeapRegionSize=2m");
 
     /**

@@ -7,38 +7,54 @@ import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 
 /**
- * Starts a concurrent collection whenever the old generation has changed in size, after which G1 returns the free heap
- * to the operating system. Loading zones takes twice the memory of serving them. G1's own trigger is a share of the
- * current heap, so in a heap with little free space it would mark without pause. See journal/memory.md.
+ * Starts G1's concurrent collections, and returns free heap to the operating system once a burst of allocation, such as
+ * the loading of zones, is over. G1's own trigger is a share of the current heap, so in a heap with little free space it
+ * would mark without pause. See journal/memory.md. Not thread-safe.
  */
-final class HeapTrimmer implements Runnable {
-    private static final long MIN_CHANGE_BYTES = 128 << 20;
+final class HeapTrimmer {
+    enum Action {
+        NONE,
+        COLLECT,
+        SHRINK
+    }
+
     private static final Duration INTERVAL = Duration.ofSeconds(2);
+    private static final long MIN_GROWTH_BYTES = 128 << 20;
 
-    private final LongSupplier oldByteCount;
-    private final Runnable collection;
-    private long collectedByteCount;
+    /** Returned pages are slow to touch again, so the heap shrinks only after this many samples without growth. */
+    private static final int QUIET_SAMPLE_COUNT = 5;
 
-    HeapTrimmer(LongSupplier oldByteCount, Runnable collection) {
-        this.oldByteCount = oldByteCount;
-        this.collection = collection;
+    /** The free share of the heap after it has shrunk, which includes the young generation. */
+    private static final int FREE_PERCENT = 11;
+
+    private static final String FREE_PERCENT_FLAG = "MaxHeapFreeRatio";
+
+    private long minOldByteCount;
+    private long lastHeapByteCount;
+    private int quietSampleCount;
+
+    /** The size of the old generation at the last shrinking, or the maximum if the heap has grown since. */
+    private long shrunkOldByteCount;
+
+    HeapTrimmer(long heapByteCount) {
+        lastHeapByteCount = heapByteCount;
     }
 
     /** Does nothing with a collector or flags for which {@link System#gc} would pause the node. */
     static void startIfConcurrent(Resources resources) {
-        String isConcurrent = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("ExplicitGCInvokesConcurrent")
-                .getValue();
+        HotSpotDiagnosticMXBean flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        boolean isConcurrent = Boolean.parseBoolean(
+                flags.getVMOption("ExplicitGCInvokesConcurrent").getValue());
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
-            if (Boolean.parseBoolean(isConcurrent) && pool.getName().equals("G1 Old Gen")) {
+            if (isConcurrent && pool.getName().equals("G1 Old Gen")) {
+                HeapTrimmer trimmer = new HeapTrimmer(Runtime.getRuntime().totalMemory());
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().name("heap-trimmer").daemon().factory());
                 resources.addResource(timer::shutdownNow);
                 var _ = timer.scheduleWithFixedDelay(
-                        new HeapTrimmer(() -> pool.getUsage().getUsed(), System::gc),
+                        () -> trimmer.trimHeap(pool, flags),
                         INTERVAL.toMillis(),
                         INTERVAL.toMillis(),
                         TimeUnit.MILLISECONDS);
@@ -46,13 +62,32 @@ final class HeapTrimmer implements Runnable {
         }
     }
 
-    /** A decrease counts too: the heap shrinks only at a collection, and most garbage is freed after one. */
-    @Override
-    public void run() {
-        long byteCount = oldByteCount.getAsLong();
-        if (Math.abs(byteCount - collectedByteCount) >= MIN_CHANGE_BYTES) {
-            collectedByteCount = byteCount;
-            collection.run();
+    /** Takes one sample of the sizes of the old generation and of the heap. */
+    Action selectAction(long oldByteCount, long heapByteCount) {
+        boolean hasGrown = heapByteCount - lastHeapByteCount >= MIN_GROWTH_BYTES;
+        lastHeapByteCount = hasGrown ? heapByteCount : Math.min(lastHeapByteCount, heapByteCount);
+        quietSampleCount = hasGrown ? 0 : quietSampleCount + 1;
+        shrunkOldByteCount = hasGrown ? Long.MAX_VALUE : shrunkOldByteCount;
+        minOldByteCount = Math.min(minOldByteCount, oldByteCount);
+        if (quietSampleCount >= QUIET_SAMPLE_COUNT && shrunkOldByteCount - oldByteCount >= 2 * MIN_GROWTH_BYTES) {
+            shrunkOldByteCount = oldByteCount;
+            minOldByteCount = oldByteCount;
+            return Action.SHRINK;
+        }
+        if (oldByteCount - minOldByteCount >= MIN_GROWTH_BYTES) {
+            minOldByteCount = oldByteCount;
+            return Action.COLLECT;
+        }
+        return Action.NONE;
+    }
+
+    private void trimHeap(MemoryPoolMXBean oldGeneration, HotSpotDiagnosticMXBean flags) {
+        Action action = selectAction(
+                oldGeneration.getUsage().getUsed(), Runtime.getRuntime().totalMemory());
+        if (action != Action.NONE) {
+            flags.setVMOption(FREE_PERCENT_FLAG, String.valueOf(action == Action.SHRINK ? FREE_PERCENT : 100));
+            System.gc();
+            flags.setVMOption(FREE_PERCENT_FLAG, "100");
         }
     }
 }

@@ -1,24 +1,41 @@
 package com.dellwyn.skyline.server.node;
 
+import static com.dellwyn.skyline.server.node.HeapTrimmer.Action.COLLECT;
+import static com.dellwyn.skyline.server.node.HeapTrimmer.Action.NONE;
+import static com.dellwyn.skyline.server.node.HeapTrimmer.Action.SHRINK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class HeapTrimmerTest {
+    private final HeapTrimmer trimmer = new HeapTrimmer(1024L << 20);
+
     @Test
-    void collectsAfterGrowthAndAfterShrinkageButNotInBetween() {
-        AtomicLong oldMb = new AtomicLong();
-        List<Long> collectedSizesMb = new ArrayList<>();
-        HeapTrimmer trimmer = new HeapTrimmer(() -> oldMb.get() << 20, () -> collectedSizesMb.add(oldMb.get()));
+    void collectsAfterEach128MbOfPromotionAndKeepsTheInitialHeap() {
+        assertThat(selectActions(1024, 100, 130, 60, 150, 190, 200, 200))
+                .containsExactly(NONE, COLLECT, NONE, NONE, COLLECT, NONE, NONE);
+    }
 
-        for (long sizeMb : List.of(100, 7000, 4000, 3950, 4050, 4100, 4150)) {
-            oldMb.set(sizeMb);
-            trimmer.run();
-        }
+    @Test
+    void shrinksOnlyOnceTheHeapHasStoppedGrowing() {
+        assertThat(selectActions(5000, 4500, 4000, 4000)).containsExactly(COLLECT, NONE, NONE);
+        assertThat(selectActions(7000, 6500, 4000, 4000, 4000, 4000, 4000))
+                .containsExactly(COLLECT, NONE, NONE, NONE, NONE, SHRINK);
+        assertThat(selectActions(4500, 3900, 3900, 3900, 3900, 3900, 3900)).containsOnly(NONE);
+    }
 
-        assertThat(collectedSizesMb).containsExactly(7000L, 4000L, 4150L);
+    @Test
+    void shrinksAgainWhenZonesAreDropped() {
+        selectActions(7000, 4000, 4000, 4000, 4000, 4000, 4000);
+
+        assertThat(selectActions(4500, 4000, 3000, 3000)).containsExactly(NONE, SHRINK, NONE);
+    }
+
+    private List<HeapTrimmer.Action> selectActions(long heapMb, long... oldSizesMb) {
+        return LongStream.of(oldSizesMb)
+                .mapToObj(oldMb -> trimmer.selectAction(oldMb << 20, heapMb << 20))
+                .toList();
     }
 }
