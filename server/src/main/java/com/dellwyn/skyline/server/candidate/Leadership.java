@@ -30,10 +30,10 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
     /** The property trades freshness for CPU time; see journal/comparisons.md. */
-    private static final long TICK_MS = Long.getLong("skyline.sealIntervalMs", 25);
+    private static final long TICK_MS = Long.getLong("skyline.sealIntervalMs", 25L * Ticks.FACTOR);
 
     /** All partitions seal together, so that their batches share network writes, and just after their commits. */
-    private static final Duration TICK_PHASE = Duration.ofMillis(15);
+    private static final Duration TICK_PHASE = Duration.ofMillis(15L * Ticks.FACTOR);
 
     private final int partition;
     private final long term;

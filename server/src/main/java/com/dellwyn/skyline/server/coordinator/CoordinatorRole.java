@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.QueryCommands;
@@ -32,6 +33,9 @@ public final class CoordinatorRole implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorRole.class);
     private static final long MAINTENANCE_INTERVAL_MS = 80;
 
+    /** A gateway must get several heartbeats within its timeout. */
+    private static final int MAX_HEARTBEAT_FACTOR = 2;
+
     private final Supplier<ClusterView> views;
     private final PartitionLinks links;
     private final ZoneRegistry zones;
@@ -45,6 +49,7 @@ public final class CoordinatorRole implements AutoCloseable {
             .factory());
 
     private final Future<?> maintenance;
+    private long maintenanceCount;
 
     public CoordinatorRole(
             PeerChannels channels,
@@ -88,7 +93,9 @@ public final class CoordinatorRole implements AutoCloseable {
 
     private void runMaintenance() {
         try {
-            streams.removeIf(stream -> !stream.sendHeartbeat(links.isCutOff()));
+            if (++maintenanceCount % Math.min(Ticks.FACTOR, MAX_HEARTBEAT_FACTOR) == 0) {
+                streams.removeIf(stream -> !stream.sendHeartbeat(links.isCutOff()));
+            }
             ClusterView view = views.get();
             zones.reconcile(view);
             links.reconcile(view);

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.coordinator;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.model.EnginePools;
+import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ZoneRegistry {
     /** The property trades freshness for CPU time; see journal/comparisons.md. */
-    private static final long TICK_MS = Long.getLong("skyline.publishIntervalMs", 50);
+    private static final long TICK_MS = Long.getLong("skyline.publishIntervalMs", Math.max(50, 25L * Ticks.FACTOR));
 
     private static final int TICKS_PER_STANDBY_TICK = 5;
     private static final long UNASSIGNED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);

@@ -51,8 +51,8 @@ public final class GatewayRole implements AutoCloseable {
             + "img-src 'self' data:; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
     /** Each event loop has its own coordinator streams, so each costs CPU time: see journal/gateway-fan-out.md. */
-    private static final int EVENT_LOOP_COUNT = Integer.getInteger(
-            "skyline.gatewayThreads", Math.min(2, Runtime.getRuntime().availableProcessors()));
+    private static final int EVENT_LOOP_COUNT =
+            Integer.getInteger("skyline.gatewayThreads", Runtime.getRuntime().availableProcessors() > 2 ? 2 : 1);
 
     private final EventLoopGroup eventLoops = EventLoopGroups.newEventLoopGroup(EVENT_LOOP_COUNT, "gateway", true);
 

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.launch;
 
 import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.node.NodeConfig;
+import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
@@ -23,6 +24,8 @@ public final class JvmOptions {
 
     /** Little survives a collection, so a larger young generation would only add resident memory. */
     private static final long MAX_YOUNG_MB = 384;
+
+    private static final int MAX_SMALL_CLUSTER_NODE_COUNT = 8;
 
     private static final long INITIAL_HEAP_MB = 1024;
     private static final long MAX_HEAP_MB = 24 * 1024;
@@ -100,6 +103,8 @@ public final class JvmOptions {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+ExitOnOutOfMemoryError"));
+        flags.add("-D%s=%d"
+                .formatted(Ticks.FACTOR_PROPERTY, computeTickFactor(settings.getInitialNodeCount(), coreCount)));
         if (!hasHeapSize) {
             flags.add("-Xmx" + heapMb + "m");
         }
@@ -121,6 +126,14 @@ public final class JvmOptions {
         }
         flags.addAll(extraFlags);
         return flags;
+    }
+
+    /** A node's messages grow with the number of its peers, and the time that it has for them with its cores. */
+    static int computeTickFactor(int nodeCount, int coreCount) {
+        if (nodeCount <= MAX_SMALL_CLUSTER_NODE_COUNT) {
+            return 1;
+        }
+        return nodeCount <= 4 * coreCount ? 2 : 4;
     }
 
     private static long computeHeapMb(int nodesPerMachine, long memoryMb) {

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition;
 import com.dellwyn.skyline.server.partition.routing.Pacer;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
+import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Command;
@@ -31,7 +32,7 @@ final class ProposalBatcher {
     private static final Duration FLUSH_PERIOD = UpdateRouter.FLUSH_PERIOD.multipliedBy(2);
 
     /** Leaves time for the batches that gateways sent at the same tick to arrive. */
-    private static final Duration FLUSH_PHASE = Duration.ofMillis(5);
+    private static final Duration FLUSH_PHASE = Duration.ofMillis(5L * Ticks.FACTOR);
 
     private static final int MAX_ENTRY_BYTES = 256 << 10;
 

@@ -10,6 +10,14 @@ import java.time.temporal.ChronoUnit;
  * because no delay exceeds its period. See journal/write-path.md.
  */
 public final class Ticks {
+    public static final String FACTOR_PROPERTY = "skyline.tickFactor";
+
+    /**
+     * Lengthens the periods of the messages that a node sends to every other node, so that it sends about as many in a
+     * large cluster as in a small one. The launcher sets it. See journal/scale-out.md.
+     */
+    public static final int FACTOR = Math.clamp(Integer.getInteger(FACTOR_PROPERTY, 1), 1, 4);
+
     private Ticks() {}
 
     /** Returns the time until {@code phase} after a multiple of {@code period}, in (0, period]. */

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * node and flush. Partitions execute a batch at most once, so every batch can be resent after a failure.
  */
 public final class UpdateRouter implements AutoCloseable {
-    public static final Duration FLUSH_PERIOD = Duration.ofNanos(12_500_000);
+    public static final Duration FLUSH_PERIOD = Duration.ofNanos(12_500_000L * Ticks.FACTOR);
 
     private static final int MAX_REQUEST_UPDATE_COUNT = 10_000;
     private static final Duration TIMER_PERIOD = FLUSH_PERIOD.multipliedBy(2);
