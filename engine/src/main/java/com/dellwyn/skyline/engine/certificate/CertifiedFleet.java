@@ -31,6 +31,8 @@ public final class CertifiedFleet {
 
     private static final int MIN_AFFECTED_PER_WORKER = 64 * Prefetcher.GROUP_SIZE;
 
+    private static final int SMALL_BATCH_DIVISOR = 16;
+
     /** Bounds what workers hold back until they are flushed. */
     private static final int MAX_WAVE_SIZE = 512 * Prefetcher.GROUP_SIZE;
 
@@ -233,23 +235,26 @@ public final class CertifiedFleet {
         void run(Recertifier worker, Listener listener, int position);
     }
 
-    /** Runs {@code step} for each position of {@code slots}, in waves of one contiguous range per worker. */
+    /** Runs {@code step} for each position of {@code slots}, in waves. Workers take turns, since costly trucks cluster. */
     private void shareWork(IntArrayList slots, int minShare, List<? extends Listener> listeners, Step step) {
+        int share = parallelism.sharesSmallBatches() ? minShare / SMALL_BATCH_DIVISOR : minShare;
         for (int waveStart = 0; waveStart < slots.size(); waveStart += MAX_WAVE_SIZE) {
             int first = waveStart;
             int end = Math.min(slots.size(), first + MAX_WAVE_SIZE);
-            int workerCount = Math.clamp((end - first) / minShare, 1, listeners.size());
-            int share = Math.ceilDiv(end - first, workerCount * Prefetcher.GROUP_SIZE) * Prefetcher.GROUP_SIZE;
+            int workerCount = Math.clamp((end - first) / Math.max(share, Prefetcher.GROUP_SIZE), 1, listeners.size());
             while (workers.size() < workerCount) {
                 workers.add(new Recertifier(this, scope, index, certificates));
             }
             parallelism.runAll(workerCount, task -> {
                 Recertifier worker = workers.get(task);
                 Listener listener = listeners.get(task);
-                int shareEnd = Math.min(end, first + (task + 1) * share);
-                for (int position = first + task * share; position < shareEnd; position++) {
-                    certificates.prefetch(worker.prefetcher, slots, position);
-                    step.run(worker, listener, position);
+                for (int group = first + task * Prefetcher.GROUP_SIZE;
+                        group < end;
+                        group += workerCount * Prefetcher.GROUP_SIZE) {
+                    certificates.prefetch(worker.prefetcher, slots, group);
+                    for (int position = group; position < Math.min(end, group + Prefetcher.GROUP_SIZE); position++) {
+                        step.run(worker, listener, position);
+                    }
                 }
             });
             flushWorkers();

@@ -9,4 +9,9 @@ public interface Parallelism {
 
     /** Runs {@code task} for each index below {@code taskCount}, and returns when all have ended. */
     void runAll(int taskCount, IntConsumer task);
+
+    /** Returns whether small batches should be shared too, because their trucks cost more than one thread can do. */
+    default boolean sharesSmallBatches() {
+        return false;
+    }
 }

@@ -37,6 +37,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,9 @@ final class ZoneActor implements Zone.Upstream {
     private static final long LOAD_WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long MAX_TICK_LATENCY_NS = TimeUnit.MILLISECONDS.toNanos(300);
+    /** Above this, one thread would fall behind whenever the machine is busy. See journal/hot-zones.md. */
+    private static final double MAX_SINGLE_THREAD_UTILIZATION = 0.6;
+
     private static final int PICKUP_SAMPLE_COUNT = 32;
 
     private final ZoneKey key;
@@ -79,7 +83,7 @@ final class ZoneActor implements Zone.Upstream {
     private final long creationNs = System.nanoTime();
     private long windowStartNs = creationNs;
     private final AtomicLong loadCpuNs = new AtomicLong();
-    private long busyNs;
+    private final AtomicLong busyNs = new AtomicLong();
 
     private volatile ZoneLoad load;
     private volatile boolean hasFailed;
@@ -92,20 +96,15 @@ final class ZoneActor implements Zone.Upstream {
         this.key = key;
         this.links = links;
         Executor enginePool =
-                task -> pools.selectZonePool(hasSettled, isStandby).execute(task);
+                task -> pools.selectZonePool(hasSettled, isStandby).execute(() -> runMetered(task));
         executor = new SerialExecutor(enginePool);
         refetchCounter = registry.counter("skyline.refetches");
         eventCounter = registry.counter("skyline.zone.events");
         tickTimer = registry.timer("skyline.zone.ticks");
         commandTimer = registry.timer("skyline.zone.commands");
         load = ZoneLoad.newBuilder().setZone(key).build();
-        Parallelism pool = new PoolParallelism(enginePool);
         zone = new Zone(
-                Messages.toTile(key.getTile()),
-                partitionCount,
-                RESERVE_DEPTH,
-                this,
-                (taskCount, task) -> (isStandby ? Parallelism.NONE : pool).runAll(taskCount, task));
+                Messages.toTile(key.getTile()), partitionCount, RESERVE_DEPTH, this, new ZoneParallelism(enginePool));
     }
 
     ZoneKey getKey() {
@@ -130,7 +129,7 @@ final class ZoneActor implements Zone.Upstream {
         return hasSettled;
     }
 
-    /** Returns the CPU time that the zone took to settle, its last task aside. */
+    /** Returns the CPU time that the zone took to settle, on all threads. */
     long getLoadCpuNs() {
         return loadCpuNs.get();
     }
@@ -201,7 +200,6 @@ final class ZoneActor implements Zone.Upstream {
 
     private void submit(Timer timer, Runnable task) {
         executor.execute(() -> {
-            // CPU time, because on an overloaded machine wall time would make every zone look hot.
             long startNs = THREADS.getCurrentThreadCpuTime();
             try {
                 if (!hasFailed) {
@@ -211,14 +209,16 @@ final class ZoneActor implements Zone.Upstream {
                 hasFailed = true;
                 LOG.error("Zone {} failed and will be rebuilt", ZoneKeys.formatName(key), e);
             }
-            long elapsedNs = THREADS.getCurrentThreadCpuTime() - startNs;
-            if (hasSettled) {
-                busyNs += elapsedNs;
-            } else {
-                loadCpuNs.addAndGet(elapsedNs);
-            }
-            timer.record(elapsedNs, TimeUnit.NANOSECONDS);
+            timer.record(THREADS.getCurrentThreadCpuTime() - startNs, TimeUnit.NANOSECONDS);
         });
+    }
+
+    /** Counts CPU time, because on an overloaded machine wall time would make every zone look hot. */
+    private void runMetered(Runnable task) {
+        AtomicLong cpuNs = hasSettled ? busyNs : loadCpuNs;
+        long startNs = THREADS.getCurrentThreadCpuTime();
+        task.run();
+        cpuNs.addAndGet(THREADS.getCurrentThreadCpuTime() - startNs);
     }
 
     private void runTick() {
@@ -281,7 +281,7 @@ final class ZoneActor implements Zone.Upstream {
         long elapsedNs = System.nanoTime() - windowStartNs;
         ZoneLoad.Builder newLoad = load.toBuilder();
         if (elapsedNs >= LOAD_WINDOW_NS) {
-            newLoad.setUtilization(Math.min(1, (double) busyNs / elapsedNs))
+            newLoad.setUtilization(Math.min(1, (double) busyNs.getAndSet(0) / elapsedNs))
                     .clearPickupLatE7()
                     .clearPickupLonE7();
             List<QuerySpec> specs = gateways.values().stream()
@@ -292,12 +292,29 @@ final class ZoneActor implements Zone.Upstream {
                 newLoad.addPickupLatE7(spec.getLatE7()).addPickupLonE7(spec.getLonE7());
             }
             windowStartNs += elapsedNs;
-            busyNs = 0;
         }
         load = newLoad.setReady(hasSettled)
                 .setQueryCount(zone.getQueryCount())
                 .setCandidateCount(zone.getCandidateCount())
                 .setFilterCount(zone.getFilterCount())
                 .build();
+    }
+
+    private final class ZoneParallelism implements Parallelism {
+        private final Parallelism pool;
+
+        ZoneParallelism(Executor enginePool) {
+            pool = new PoolParallelism(enginePool);
+        }
+
+        @Override
+        public void runAll(int taskCount, IntConsumer task) {
+            (isStandby ? NONE : pool).runAll(taskCount, task);
+        }
+
+        @Override
+        public boolean sharesSmallBatches() {
+            return load.getUtilization() > MAX_SINGLE_THREAD_UTILIZATION;
+        }
     }
 }
