@@ -51,3 +51,22 @@ over 500 changes is shared among up to 8 threads, and so is a build from scratch
 
 Splitting hot zones on an overloaded cluster of 2-core machines produced 224 zones and 13 shipped changes per update. A zone now
 splits for load only if it is 1.75 times as busy as the others.
+
+## An elastic heap
+
+Live data is 3.6 GB per node, but a heap of fixed size stays resident up to the peak of the zones' loading. One run each at
+scale 1.0, as the sum of three nodes.
+
+| change | resident |
+| --- | --- |
+| Fixed heap | 25.4 GB |
+| A heap that starts at 1 GB, regions of 2 MB, marking started by the node after each 128 MB of promotion, and trimming of the C heap | 17.8 GB |
+| Also [hiding trucks on arrival](rebalancing.md#hiding-trucks-on-arrival), and a free share of 11% instead of 13% | 15.7 GB |
+
+Freshness p99 was 243, 243 and 255 ms. The C heap held 0.8 GB per node that no one used.
+
+**Failure:** at first the heap shrank at every marking. While zones loaded it shrank and grew several times a second, and the
+fresh pages caused pauses of 150 to 560 ms. It now shrinks only after 10 s without growth. A takeover still touches new pages,
+which the fixed heap had touched at the first load. `SKYLINE_JAVA_OPTS` with `-Xmx`, `-Xms` and `-XX:+AlwaysPreTouch` buys that back.
+
+Generational Shenandoah in the driver cut its lag from 80 to 20 ms, but took up to a core more on a saturated machine. Not kept.

@@ -53,7 +53,7 @@ public final class JvmOptions {
     /**
      * Threads of normal priority run at nice 5, so that Raft, the collector and the compilers get three times their
      * share of a saturated machine. Zones load below that. This needs no privilege. See
-     * journal/overload-and-cold-start.md and journal/engine-pools.md.
+     * journal/overload-and-cold-start.md and journal/rebalancing.md.
      */
     private static final List<String> PRIORITY_FLAGS = List.of(
             "-XX:ThreadPriorityPolicy=1",

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /**
  * The threads that run a node's engines, in one pool per urgency. Loading a zone takes tasks of seconds. In a shared
  * pool they would hold every thread, and a partition that waits for one delays the cuts of all zones in the cluster.
- * With separate pools the operating system preempts them, by priority. See journal/engine-pools.md.
+ * With separate pools the operating system preempts them, by priority. See journal/rebalancing.md.
  */
 public final class EnginePools implements AutoCloseable {
     /** The Java priority of the threads that load zones. */

@@ -36,7 +36,7 @@ public final class NodeConfig {
             .setStandbyLimitMb(800)
             .setPolicy(ControlPolicy.newBuilder()
                     .setZoneTruckLimit(90_000)
-                    .setZoneUtilizationLimit(0.6)
+                    .setZoneUtilizationLimit(0.85)
                     .setRegionSkewLimit(2)
                     .setReplacementDelaySeconds(120))
             .build();
