@@ -39,8 +39,11 @@ final class FilterTable {
     private final IntArrayList nextLinks = new IntArrayList();
     private final IntArrayList previousLinks = new IntArrayList();
     private final IntArrayList firstLinksBySlot = new IntArrayList();
-    private IntSet unsupportedIndices = new IntOpenHashSet();
-    private boolean hasNewlyUnsupported;
+
+    /** The filters that were without support at the start of the current round, and still are. */
+    private IntSet awaitedIndices = new IntOpenHashSet();
+
+    private boolean isNewRound;
 
     /** {@code onRetraction} receives the origin of each filter that its partition must stop using. */
     FilterTable(Area area, SupportFinder finder, int reserveDepth, LongConsumer onRetraction) {
@@ -114,10 +117,8 @@ final class FilterTable {
 
     /** Replaces lost supporters, retracts the filters with too few, and returns whether every filter has support. */
     boolean checkSupport() {
-        IntSet previouslyUnsupported = unsupportedIndices;
-        unsupportedIndices = new IntOpenHashSet();
+        IntSet unsupportedIndices = new IntOpenHashSet();
         blockingPartitions.clear();
-        hasNewlyUnsupported = false;
         while (!uncheckedIndices.isEmpty()) {
             int index = uncheckedIndices.removeFirstInt();
             int[] supporters = finder.selectSupporters(filters.getFilter(index), reserveDepth);
@@ -129,10 +130,14 @@ final class FilterTable {
             if (supporters.length == 0) {
                 unsupportedIndices.add(index);
                 blockingPartitions.set(CandidateStore.getPartition(origins.getLong(index)));
-                hasNewlyUnsupported |= !previouslyUnsupported.contains(index);
             }
         }
         uncheckedIndices.addAll(unsupportedIndices);
+        awaitedIndices.retainAll(unsupportedIndices);
+        isNewRound = awaitedIndices.isEmpty() && !unsupportedIndices.isEmpty();
+        if (isNewRound) {
+            awaitedIndices = unsupportedIndices;
+        }
         return unsupportedIndices.isEmpty();
     }
 
@@ -148,9 +153,12 @@ final class FilterTable {
         return blockingPartitions.get(partition);
     }
 
-    /** Returns whether the last check found a filter without support that had some at the check before. */
-    boolean hasNewlyUnsupported() {
-        return hasNewlyUnsupported;
+    /**
+     * Returns whether the last check found filters without support, although all that started the previous round are
+     * resolved. A round therefore lasts while a partition is silent, however many more of its filters lose support.
+     */
+    boolean isNewRound() {
+        return isNewRound;
     }
 
     private void retractFilter(int index) {

@@ -118,7 +118,7 @@ public final class Zone {
         } else {
             refetchCount += wasConsistent ? 1 : 0;
             // Waiting for a slow partition is not a round: retracting the other filters would not end the wait.
-            if (filters.hasNewlyUnsupported() && ++blockedRoundCount >= MAX_BLOCKED_ROUND_COUNT) {
+            if (filters.isNewRound() && ++blockedRoundCount % MAX_BLOCKED_ROUND_COUNT == 0) {
                 fullRetractionCount++;
                 filters.retractAll();
                 offers.suspendOffers();

@@ -1,0 +1,104 @@
+package com.dellwyn.skyline.engine.zone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.SlotChanges;
+import com.dellwyn.skyline.engine.stream.StreamId;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each distant truck is hidden by a filter that has its own two supporters in the near partition. */
+class RefetchTest implements Zone.Upstream {
+    private static final int NEAR = 0;
+    private static final int DISTANT = 1;
+    private static final int FILTER_COUNT = 20;
+
+    private final Zone zone = new Zone(new Tile(0, -0.01, 0.01, -0.01, 0.01), 2, Zone.DEFAULT_RESERVE_DEPTH, this);
+    private final SlotChanges changes = new SlotChanges();
+    private long sequence;
+    private int firstFilterCount;
+
+    @BeforeEach
+    void loadZone() {
+        for (int index = 0; index < FILTER_COUNT; index++) {
+            changes.addCandidate(2 * index, createTruck("first", index, 390_000_000));
+            changes.addCandidate(2 * index + 1, createTruck("second", index, 390_100_000));
+        }
+        sendBatch(NEAR, true);
+        for (int index = 0; index < FILTER_COUNT; index++) {
+            changes.addCandidate(index, createTruck("distant", index, 450_000_000));
+        }
+        sendBatch(DISTANT, true);
+        assertThat(zone.advanceCut()).isNotNull();
+        firstFilterCount = zone.getFilterCount();
+        sendBatch(NEAR, false);
+        assertThat(zone.advanceCut()).isNotNull();
+    }
+
+    @Test
+    void hidesMostTrucksOnArrivalAndTheRestAtTheNextCut() {
+        assertThat(firstFilterCount).isGreaterThanOrEqualTo(FILTER_COUNT / 2);
+        assertThat(zone.getCandidateCount()).isEqualTo(2 * FILTER_COUNT);
+        assertThat(zone.getFilterCount()).isEqualTo(FILTER_COUNT);
+    }
+
+    @Test
+    void waitsForASilentPartitionWithoutRetractingAllFilters() {
+        for (int index = 0; index < FILTER_COUNT; index++) {
+            removeSupporters(index);
+            assertThat(zone.advanceCut()).isNull();
+        }
+
+        assertThat(zone.getFullRetractionCount()).isZero();
+    }
+
+    @Test
+    void retractsAllFiltersOnceIfEachAnswerComesWithAnotherLoss() {
+        for (int index = 0; index < FILTER_COUNT; index++) {
+            removeSupporters(index);
+            assertThat(zone.advanceCut()).isNull();
+            changes.addCandidate(index, createTruck("distant", index, 450_000_000));
+            sendBatch(DISTANT, false, Map.of(NEAR, sequence + 2));
+        }
+
+        assertThat(zone.getFullRetractionCount()).isOne();
+    }
+
+    @Override
+    public void sendFeedback(StreamId stream, byte[] feedback) {}
+
+    @Override
+    public void resubscribe(StreamId stream) {
+        throw new AssertionError("stream " + stream + " was abandoned");
+    }
+
+    private void removeSupporters(int index) {
+        changes.addEmpty(2 * index);
+        changes.addEmpty(2 * index + 1);
+        sendBatch(NEAR, false);
+    }
+
+    private void sendBatch(int partition, boolean isSnapshot) {
+        sendBatch(partition, isSnapshot, Map.of());
+    }
+
+    private void sendBatch(int partition, boolean isSnapshot, Map<Integer, Long> dependencies) {
+        zone.receiveBatch(new CandidateBatch(
+                new StreamId(partition, 1, 1), isSnapshot, ++sequence, dependencies, changes.drain()));
+    }
+
+    /** Trucks with different indices are incomparable. */
+    private static byte[] createTruck(String name, int index, int latE7) {
+        byte[] id = (name + index).getBytes(StandardCharsets.UTF_8);
+        byte[] record = TruckRecord.allocate(id, new byte[0], Criteria.pack(1_000 + index, 400, index), 0, 1);
+        TruckRecord.setFix(record, 0, latE7, -960_000_000, 1);
+        return Candidate.fromRecord(record);
+    }
+}
