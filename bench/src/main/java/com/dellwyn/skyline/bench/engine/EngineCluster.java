@@ -105,8 +105,8 @@ final class EngineCluster implements Zone.Upstream {
     }
 
     /**
-     * Advances each zone's cut once. The cut may lag only during a refetch, or at the tick that ends one, which advances
-     * only the partitions that blocked the zone. Throws an AssertionError if it lags otherwise.
+     * Advances each zone's cut once. The cut may lag only during a refetch, or at the tick that ends one, which may
+     * advance only the partitions that blocked the zone. Throws an AssertionError if it lags otherwise.
      */
     void tickZones(CpuTimer timer) {
         timer.timeTasks(zones.size(), index -> {

@@ -12,10 +12,12 @@ import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The simulation's batches are too small to be shared among threads, so these are large. */
 class SharedBatchTest implements Zone.Upstream {
@@ -25,16 +27,18 @@ class SharedBatchTest implements Zone.Upstream {
     private final List<SimulatedLeader.Link> links = new ArrayList<>();
     private int sharedPhaseCount;
 
-    @Test
-    void answersAreExactWhenThreadsShareABatch() {
-        int totalSharedPhaseCount =
-                LongStream.rangeClosed(1, 3).mapToInt(this::runSeed).sum();
+    @ParameterizedTest
+    @CsvSource({"1500, false", "400, true"})
+    void answersAreExactWhenThreadsShareABatch(int batchUpdateCount, boolean sharesSmallBatches) {
+        int totalSharedPhaseCount = LongStream.rangeClosed(1, 3)
+                .mapToInt(seed -> runSeed(seed, batchUpdateCount, sharesSmallBatches))
+                .sum();
 
         assertThat(totalSharedPhaseCount).isGreaterThan(2 * ROUND_COUNT);
     }
 
     /** Returns how many phases of the batches after the snapshot were shared. */
-    private int runSeed(long seed) {
+    private int runSeed(long seed, int batchUpdateCount, boolean sharesSmallBatches) {
         links.clear();
         SplittableRandom random = new SplittableRandom(seed);
         Scenario scenario = Stream.generate(() -> new Scenario(random))
@@ -45,9 +49,17 @@ class SharedBatchTest implements Zone.Upstream {
         Fix fix = scenario.drawTruck("sample").getFixes(0);
         Tile tile = Tile.coverFace(FacePoint.fromE7((int) (fix.getLat() * 1e7), (int) (fix.getLon() * 1e7))
                 .face());
-        Parallelism threads = (taskCount, task) -> {
-            sharedPhaseCount += taskCount > 1 ? 1 : 0;
-            IntStream.range(0, taskCount).parallel().forEach(task);
+        Parallelism threads = new Parallelism() {
+            @Override
+            public void runAll(int taskCount, IntConsumer task) {
+                sharedPhaseCount += taskCount > 1 ? 1 : 0;
+                IntStream.range(0, taskCount).parallel().forEach(task);
+            }
+
+            @Override
+            public boolean sharesSmallBatches() {
+                return sharesSmallBatches;
+            }
         };
         Zone zone = new Zone(tile, logs.getPartitionCount(), Zone.DEFAULT_RESERVE_DEPTH, this, threads);
         logs.commitUpdates(2 * ID_COUNT);
@@ -61,7 +73,7 @@ class SharedBatchTest implements Zone.Upstream {
         sharedPhaseCount = 0;
 
         for (int round = 0; round < ROUND_COUNT; round++) {
-            logs.commitUpdates(ID_COUNT / 8);
+            logs.commitUpdates(batchUpdateCount);
             Oracle oracle = logs.createOracle(advanceCut(zone));
             queries.forEach(query -> query.verifyAnswer(oracle));
             SimulatedQuery moved = queries.get(round);

@@ -26,11 +26,12 @@ public final class CertifiedFleet {
     /** The number of listeners that lets a large batch use as many threads as are useful. */
     public static final int MAX_WORKER_COUNT = 8;
 
-    /** Each worker takes at least this many trucks, so a zone that keeps up uses one thread and its cache. */
+    /** Each worker takes at least this many trucks, so a zone with a light load uses one thread and its cache. */
     private static final int MIN_CHANGES_PER_WORKER = 6 * Prefetcher.GROUP_SIZE;
 
     private static final int MIN_AFFECTED_PER_WORKER = 64 * Prefetcher.GROUP_SIZE;
 
+    /** Divides both minimums while {@link Parallelism#sharesSmallBatches} holds. */
     private static final int SMALL_BATCH_DIVISOR = 16;
 
     /** Bounds what workers hold back until they are flushed. */

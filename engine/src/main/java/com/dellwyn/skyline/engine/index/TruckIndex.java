@@ -54,7 +54,10 @@ public final class TruckIndex {
         markUnindexed(slot);
     }
 
-    /** Must follow changes of trucks before any of the methods below. */
+    /**
+     * Must follow changes of trucks before any use of influences. Until then, {@link #searchDominators} may miss changed
+     * trucks and may find removed ones.
+     */
     public void refresh() {
         if (unindexedSlots.isEmpty()) {
             return;
