@@ -20,12 +20,30 @@ hardware and the current figures, and [baseline.md](baseline.md) the first ones.
 4. **Overload that feeds itself on 2-core machines.** First false failovers reloaded zones, which `78a4dc8` backs off. Control
    also divided busy zones until there were 224, with 13 changes shipped per update, which `b62d2ca` addresses.
    2-core machines were not measured after that commit.
-5. **Cost that grows with the machine count.** This is open. `anticorrelated` at scale 0.1 takes 4.8 cores on 3 machines,
+5. **Cost that grows with the machine count.** `anticorrelated` at scale 0.1 takes 4.8 cores on 3 machines,
    7.9 on 8 and 14.3 on 16. Scale 0.5 takes 13 on 3 machines and 29 on 21. The likely causes, not isolated, are more zones,
    and a stream from every partition to every zone.
-6. **Shipping that grows with the load.** This is open too: 2.0 changes per update at scale 0.1, 3.4 at 0.5, 4.1 at 1 and 7.7 at 2.
+6. **Shipping that grows with the load.** This is open: 3.4 changes per update at scale 1, and 7.2 at scale 3.
 7. **Zone takeover.** After a kill, writes resume in about 1.5 s, but some queries are 10 to 15 s behind. Fallback
    coordinators hold no copy of a zone, so loading it is the likely cause.
+8. **Messages between all pairs of nodes.** With the faster engine, scale 1.0 on 20 × 2 with all roles on every node fell
+   40 s behind, with cold JVMs and again with warm ones. Compilers took 3 to 6 cores, the peers' network threads 5, and the
+   machines' tunnels a quarter of a core each; one machine showed 43% steal. Two changes were made together: ticks four times
+   as long on such machines, and one role per node, which leaves fewer pairs and less code to compile. 24 × 2 then held that
+   load with a p99 of 785 ms on 18.7 cores. The five gateways were the busiest, at 85%. Fewer machines were not tried.
+9. **Zones of more than one core.** Scale 3 in 28 zones on 12 × 8 never caught up, and two zones had retracted all their
+   filters; see [rebalancing.md](rebalancing.md). With the default zone size, which gives 78 in the US, and one role per node,
+   18 × 8 held the rate with a p99 of 2 s, because its three partition nodes were saturated. 24 × 8 gave 393 ms on 63 cores.
+10. **Snapshots at a change of leader.** This is open, and the reason that 10 times the load was not tried. A new leader sends
+    each zone every truck that reaches it, about 3 MB, although the zone hides nine tenths of them at once. At scale 3 that is an
+    estimated 270 MB per partition and 5 GB per lost partition node, and it grows with the square of the load. In one run,
+    writes were slow for 15 s after that loss, and the cuts had not recovered 25 s later. In another, the cuts advanced slowly for
+    25 s and then not at all for 35 s, while control moved five more leaders and a coordinator was lost too. The loss of a
+    site then ended both runs without a recovery. Next: let a zone name its filters and the digests of its candidates to the new
+    leader, and move no leader while cuts lag.
+11. **Retractions during an outage.** In the first of those runs, zones that waited for a silent partition counted each further
+    filter of it that lost support as a refetch round, and so retracted all filters, up to 1.3 million candidates each. A round
+    now lasts until its filters are resolved. The second run had that fix.
 
 ## A mistake in the method
 
