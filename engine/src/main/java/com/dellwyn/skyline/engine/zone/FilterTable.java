@@ -99,6 +99,7 @@ final class FilterTable {
         unlinkSupporters(index);
         isActive.clear(index);
         uncheckedIndices.remove(index);
+        awaitedIndices.remove(index);
         filters.removeFilter(index);
     }
 

@@ -28,6 +28,9 @@ public final class Zone {
     /** After this many blocked rounds in a row, the zone retracts all filters and offers none for a while. */
     private static final int MAX_BLOCKED_ROUND_COUNT = 16;
 
+    /** The offers for a snapshot take fewer cuts. A backlog after these comes from the load. */
+    private static final int MAX_SETTLING_CUT_COUNT = 20;
+
     /** Carries a zone's messages to the partitions. */
     public interface Upstream {
         /** Sends encoded offers and retractions of filters. */
@@ -58,6 +61,7 @@ public final class Zone {
     private boolean isConsistent;
     private boolean usesEvents = true;
     private int blockedRoundCount;
+    private long cutCount;
     private long refetchCount;
     private long fullRetractionCount;
 
@@ -106,6 +110,7 @@ public final class Zone {
                 || assembler.releaseBatches(partition -> true, this::applyBatch);
         store.removeVacatedTrucks();
         if (!(hasAdvanced || (isConsistent && offers.hasBacklog())) || !assembler.isComplete()) {
+            sendFeedback();
             return null;
         }
 
@@ -113,6 +118,7 @@ public final class Zone {
         isConsistent = filters.checkSupport() && hideCandidates();
         if (isConsistent) {
             blockedRoundCount = 0;
+            cutCount++;
             updateAnswers();
             store.freeRemovedSlots();
         } else {
@@ -124,11 +130,7 @@ public final class Zone {
                 offers.suspendOffers();
             }
         }
-        for (PartitionMirror mirror : mirrors) {
-            if (!mirror.feedback.isEmpty()) {
-                upstream.sendFeedback(mirror.getStream(), mirror.feedback.drain());
-            }
-        }
+        sendFeedback();
         return isConsistent ? assembler.copyCut() : null;
     }
 
@@ -147,7 +149,7 @@ public final class Zone {
 
     /** Returns whether the zone has a cut, and has offered filters for most of the pruned trucks in its snapshots. */
     public boolean isSettled() {
-        return isConsistent && !offers.hasBacklog();
+        return isConsistent && (!offers.hasBacklog() || cutCount >= MAX_SETTLING_CUT_COUNT);
     }
 
     /** Sends the whole answer to {@code sink}. The zone must be consistent, and its tile must contain the pickup. */
@@ -203,6 +205,14 @@ public final class Zone {
     /** Returns how often refetches followed each other for so long that all filters were retracted. */
     public long getFullRetractionCount() {
         return fullRetractionCount;
+    }
+
+    private void sendFeedback() {
+        for (PartitionMirror mirror : mirrors) {
+            if (!mirror.feedback.isEmpty()) {
+                upstream.sendFeedback(mirror.getStream(), mirror.feedback.drain());
+            }
+        }
     }
 
     private void applyBatch(CandidateBatch batch) {

@@ -19,23 +19,17 @@ class RefetchTest implements Zone.Upstream {
     private static final int NEAR = 0;
     private static final int DISTANT = 1;
     private static final int FILTER_COUNT = 20;
+    private static final Tile TILE = new Tile(0, -0.01, 0.01, -0.01, 0.01);
 
-    private final Zone zone = new Zone(new Tile(0, -0.01, 0.01, -0.01, 0.01), 2, Zone.DEFAULT_RESERVE_DEPTH, this);
+    private Zone zone = new Zone(TILE, 2, Zone.DEFAULT_RESERVE_DEPTH, this);
     private final SlotChanges changes = new SlotChanges();
     private long sequence;
+    private int feedbackByteCount;
     private int firstFilterCount;
 
     @BeforeEach
     void loadZone() {
-        for (int index = 0; index < FILTER_COUNT; index++) {
-            changes.addCandidate(2 * index, createTruck("first", index, 390_000_000));
-            changes.addCandidate(2 * index + 1, createTruck("second", index, 390_100_000));
-        }
-        sendBatch(NEAR, true);
-        for (int index = 0; index < FILTER_COUNT; index++) {
-            changes.addCandidate(index, createTruck("distant", index, 450_000_000));
-        }
-        sendBatch(DISTANT, true);
+        sendSnapshots();
         assertThat(zone.advanceCut()).isNotNull();
         firstFilterCount = zone.getFilterCount();
         sendBatch(NEAR, false);
@@ -71,12 +65,72 @@ class RefetchTest implements Zone.Upstream {
         assertThat(zone.getFullRetractionCount()).isOne();
     }
 
+    @Test
+    void publishesAlthoughOneTruckIsHiddenAgainAndLosesItsSupportersInEveryRound() {
+        zone = new Zone(TILE, 2, Zone.DEFAULT_RESERVE_DEPTH, this);
+        sendBatch(NEAR, true);
+        sendBatch(DISTANT, true);
+        int cutCount = 0;
+        for (int round = 0; round < 40; round++) {
+            for (int slot = 0; slot < 8; slot++) {
+                changes.addCandidate(slot, createTruck(round + "-" + slot + "-", 0, 390_000_000));
+                changes.addEmpty(slot);
+            }
+            sendBatch(NEAR, false);
+            changes.addCandidate(0, createTruck("distant", 0, 450_000_000));
+            sendBatch(DISTANT, false, Map.of(NEAR, sequence));
+            cutCount += zone.advanceCut() == null ? 0 : 1;
+        }
+
+        assertThat(zone.getFullRetractionCount()).isOne();
+        assertThat(cutCount).isPositive();
+    }
+
+    @Test
+    void settlesUnderALoadThatKeepsABacklogOfOffers() {
+        zone = new Zone(TILE, 1, Zone.DEFAULT_RESERVE_DEPTH, this);
+        for (int round = 0; round < 25; round++) {
+            // One witness prunes these trucks, but cannot hide them.
+            changes.addCandidate(0, createTruck("witness", 0, 390_000_000));
+            for (int slot = 1; slot < 5_000; slot++) {
+                changes.addCandidate(slot, createTruck(slot + "-", 0, 450_000_000 + round));
+            }
+            sendBatch(NEAR, round == 0);
+            zone.advanceCut();
+            assertThat(zone.isSettled()).as("round %d", round).isEqualTo(round >= 19);
+        }
+    }
+
+    @Test
+    void sendsOffersWhileASnapshotIsMissing() {
+        zone = new Zone(TILE, 3, Zone.DEFAULT_RESERVE_DEPTH, this);
+        feedbackByteCount = 0;
+        sendSnapshots();
+
+        assertThat(zone.advanceCut()).isNull();
+        assertThat(feedbackByteCount).isPositive();
+    }
+
     @Override
-    public void sendFeedback(StreamId stream, byte[] feedback) {}
+    public void sendFeedback(StreamId stream, byte[] feedback) {
+        feedbackByteCount += feedback.length;
+    }
 
     @Override
     public void resubscribe(StreamId stream) {
         throw new AssertionError("stream " + stream + " was abandoned");
+    }
+
+    private void sendSnapshots() {
+        for (int index = 0; index < FILTER_COUNT; index++) {
+            changes.addCandidate(2 * index, createTruck("first", index, 390_000_000));
+            changes.addCandidate(2 * index + 1, createTruck("second", index, 390_100_000));
+        }
+        sendBatch(NEAR, true);
+        for (int index = 0; index < FILTER_COUNT; index++) {
+            changes.addCandidate(index, createTruck("distant", index, 450_000_000));
+        }
+        sendBatch(DISTANT, true);
     }
 
     private void removeSupporters(int index) {

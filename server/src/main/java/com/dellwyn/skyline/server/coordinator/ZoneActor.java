@@ -13,7 +13,6 @@ import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.FilterFeedback;
 import com.dellwyn.skyline.server.proto.OpenQuery;
-import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
@@ -22,8 +21,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -36,7 +33,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -52,14 +48,9 @@ final class ZoneActor implements Zone.Upstream {
      */
     private static final int RESERVE_DEPTH = Integer.getInteger("skyline.reserveDepth", Zone.DEFAULT_RESERVE_DEPTH);
 
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-    private static final long LOAD_WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
-
     private static final long MAX_TICK_LATENCY_NS = TimeUnit.MILLISECONDS.toNanos(300);
     /** Above this, one thread would fall behind whenever the machine is busy. See journal/hot-zones.md. */
     private static final double MAX_SINGLE_THREAD_UTILIZATION = 0.6;
-
-    private static final int PICKUP_SAMPLE_COUNT = 32;
 
     private final ZoneKey key;
     private final Zone zone;
@@ -81,13 +72,9 @@ final class ZoneActor implements Zone.Upstream {
             .build();
 
     private final long creationNs = System.nanoTime();
-    private long windowStartNs = creationNs;
-    private final AtomicLong loadCpuNs = new AtomicLong();
-    private final AtomicLong busyNs = new AtomicLong();
+    private final ZoneMeter meter;
 
-    private volatile ZoneLoad load;
     private volatile boolean hasFailed;
-    private volatile boolean hasSettled;
     private volatile boolean isStandby;
     private volatile long tickRequestNs;
     private volatile long tickLatencyNs;
@@ -95,14 +82,14 @@ final class ZoneActor implements Zone.Upstream {
     ZoneActor(ZoneKey key, int partitionCount, PartitionLinks links, EnginePools pools, MeterRegistry registry) {
         this.key = key;
         this.links = links;
+        meter = new ZoneMeter(key);
         Executor enginePool =
-                task -> pools.selectZonePool(hasSettled, isStandby).execute(() -> runMetered(task));
+                task -> pools.selectZonePool(hasSettled(), isStandby).execute(() -> meter.runMetered(task));
         executor = new SerialExecutor(enginePool);
         refetchCounter = registry.counter("skyline.refetches");
         eventCounter = registry.counter("skyline.zone.events");
         tickTimer = registry.timer("skyline.zone.ticks");
         commandTimer = registry.timer("skyline.zone.commands");
-        load = ZoneLoad.newBuilder().setZone(key).build();
         zone = new Zone(
                 Messages.toTile(key.getTile()), partitionCount, RESERVE_DEPTH, this, new ZoneParallelism(enginePool));
     }
@@ -116,7 +103,7 @@ final class ZoneActor implements Zone.Upstream {
     }
 
     ZoneLoad getLoad() {
-        return load;
+        return meter.getLoad();
     }
 
     /** Returns whether a task threw. The zone's state is then unknown, so it publishes nothing more. */
@@ -126,12 +113,12 @@ final class ZoneActor implements Zone.Upstream {
 
     /** Returns whether the zone has passed the peak of memory that its snapshots cause. */
     boolean hasSettled() {
-        return hasSettled;
+        return getLoad().getReady();
     }
 
     /** Returns the CPU time that the zone took to settle, on all threads. */
     long getLoadCpuNs() {
-        return loadCpuNs.get();
+        return meter.getLoadCpuNs();
     }
 
     /** Returns whether the last tick ended long after it was requested. */
@@ -199,26 +186,18 @@ final class ZoneActor implements Zone.Upstream {
     }
 
     private void submit(Timer timer, Runnable task) {
-        executor.execute(() -> {
-            long startNs = THREADS.getCurrentThreadCpuTime();
-            try {
-                if (!hasFailed) {
-                    task.run();
-                }
-            } catch (RuntimeException | Error e) {
-                hasFailed = true;
-                LOG.error("Zone {} failed and will be rebuilt", ZoneKeys.formatName(key), e);
-            }
-            timer.record(THREADS.getCurrentThreadCpuTime() - startNs, TimeUnit.NANOSECONDS);
-        });
+        executor.execute(() -> timer.record(ZoneMeter.measureCpuNs(() -> runUnlessFailed(task)), TimeUnit.NANOSECONDS));
     }
 
-    /** Counts CPU time, because on an overloaded machine wall time would make every zone look hot. */
-    private void runMetered(Runnable task) {
-        AtomicLong cpuNs = hasSettled ? busyNs : loadCpuNs;
-        long startNs = THREADS.getCurrentThreadCpuTime();
-        task.run();
-        cpuNs.addAndGet(THREADS.getCurrentThreadCpuTime() - startNs);
+    private void runUnlessFailed(Runnable task) {
+        try {
+            if (!hasFailed) {
+                task.run();
+            }
+        } catch (RuntimeException | Error e) {
+            hasFailed = true;
+            LOG.error("Zone {} failed and will be rebuilt", ZoneKeys.formatName(key), e);
+        }
     }
 
     private void runTick() {
@@ -249,8 +228,7 @@ final class ZoneActor implements Zone.Upstream {
             gateways.values().forEach(queries -> queries.runCommands(this::isReached, header));
         }
         runExplanations();
-        if (!hasSettled && zone.isSettled()) {
-            hasSettled = true;
+        if (!hasSettled() && zone.isSettled()) {
             LOG.info(
                     "Zone {} has loaded {} candidates and {} filters, {} ms after its first use",
                     ZoneKeys.formatName(key),
@@ -258,7 +236,11 @@ final class ZoneActor implements Zone.Upstream {
                     zone.getFilterCount(),
                     TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - creationNs));
         }
-        updateLoad();
+        meter.updateLoad(
+                zone,
+                () -> gateways.values().stream()
+                        .flatMap(GatewayQueries::streamSpecs)
+                        .toList());
         tickLatencyNs = System.nanoTime() - requestNs;
     }
 
@@ -277,29 +259,6 @@ final class ZoneActor implements Zone.Upstream {
                         .allMatch(partition -> header.getCut(partition) >= minCut.get(partition));
     }
 
-    private void updateLoad() {
-        long elapsedNs = System.nanoTime() - windowStartNs;
-        ZoneLoad.Builder newLoad = load.toBuilder();
-        if (elapsedNs >= LOAD_WINDOW_NS) {
-            newLoad.setUtilization(Math.min(1, (double) busyNs.getAndSet(0) / elapsedNs))
-                    .clearPickupLatE7()
-                    .clearPickupLonE7();
-            List<QuerySpec> specs = gateways.values().stream()
-                    .flatMap(GatewayQueries::streamSpecs)
-                    .toList();
-            for (int count = Math.min(PICKUP_SAMPLE_COUNT, specs.size()); count > 0; count--) {
-                QuerySpec spec = specs.get(ThreadLocalRandom.current().nextInt(specs.size()));
-                newLoad.addPickupLatE7(spec.getLatE7()).addPickupLonE7(spec.getLonE7());
-            }
-            windowStartNs += elapsedNs;
-        }
-        load = newLoad.setReady(hasSettled)
-                .setQueryCount(zone.getQueryCount())
-                .setCandidateCount(zone.getCandidateCount())
-                .setFilterCount(zone.getFilterCount())
-                .build();
-    }
-
     private final class ZoneParallelism implements Parallelism {
         private final Parallelism pool;
 
@@ -314,7 +273,7 @@ final class ZoneActor implements Zone.Upstream {
 
         @Override
         public boolean sharesSmallBatches() {
-            return load.getUtilization() > MAX_SINGLE_THREAD_UTILIZATION;
+            return getLoad().getUtilization() > MAX_SINGLE_THREAD_UTILIZATION;
         }
     }
 }

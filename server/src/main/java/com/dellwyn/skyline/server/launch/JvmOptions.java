@@ -50,6 +50,9 @@ public final class JvmOptions {
             "-XX:MaxHeapFreeRatio=100",
             "-XX:G1HeapRegionSize=2m");
 
+    /** The flags with which the heap trimmer could not work. */
+    private static final Pattern HEAP_SIZING_FLAG = Pattern.compile("HeapFreeRatio|ExplicitGC");
+
     /**
      * Threads of normal priority run at nice 5, so that Raft, the collector and the compilers get three times their
      * share of a saturated machine. Zones load below that. This needs no privilege. See
@@ -114,9 +117,12 @@ public final class JvmOptions {
             flags.addAll(COLLECTOR_FLAGS);
             flags.add("-XX:ParallelGCThreads=" + coreCount / settings.getNodesPerMachine());
             if (!hasHeapSize) {
-                flags.addAll(ELASTIC_HEAP_FLAGS);
+                if (heapMb > INITIAL_HEAP_MB && extraFlags.stream().noneMatch(HEAP_SIZING_FLAG.asPredicate())) {
+                    flags.addAll(ELASTIC_HEAP_FLAGS);
+                    flags.add("-XX:NewSize=" + Math.min(MAX_YOUNG_MB, heapMb / 4) + "m");
+                }
                 flags.add("-Xms" + Math.min(heapMb, INITIAL_HEAP_MB) + "m");
-                flags.add("-Xmn" + Math.min(MAX_YOUNG_MB, heapMb / 4) + "m");
+                flags.add("-XX:MaxNewSize=" + Math.min(MAX_YOUNG_MB, heapMb / 4) + "m");
             }
         }
         if (System.getProperty("os.name").equals("Linux")) {

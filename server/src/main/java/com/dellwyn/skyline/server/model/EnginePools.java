@@ -1,14 +1,13 @@
 package com.dellwyn.skyline.server.model;
 
+import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * The threads that run a node's engines, in one pool per urgency. Loading a zone takes tasks of seconds. In a shared
@@ -24,11 +23,17 @@ public final class EnginePools implements AutoCloseable {
 
     private static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 16);
 
-    private final ScheduledExecutorService partitionPool =
-            Executors.newScheduledThreadPool(THREAD_COUNT, createFactory("engine-partition-", Thread.NORM_PRIORITY));
-    private final ExecutorService zonePool = createPool("engine-zone-", Thread.NORM_PRIORITY);
-    private final ExecutorService loadingPool = createPool("engine-loading-", LOADING_PRIORITY);
-    private final ExecutorService backgroundPool = createPool("engine-background-", BACKGROUND_PRIORITY);
+    private final ScheduledThreadPoolExecutor partitionPool =
+            new ScheduledThreadPoolExecutor(THREAD_COUNT, createFactory("engine-partition-", Thread.NORM_PRIORITY));
+    private final ThreadPoolExecutor zonePool = createPool("engine-zone-", Thread.NORM_PRIORITY);
+    private final ThreadPoolExecutor loadingPool = createPool("engine-loading-", LOADING_PRIORITY);
+    private final ThreadPoolExecutor backgroundPool = createPool("engine-background-", BACKGROUND_PRIORITY);
+    private final List<ThreadPoolExecutor> pools = List.of(partitionPool, zonePool, loadingPool, backgroundPool);
+
+    /** Starts all threads: one that a loading thread started could not raise its inherited priority without privilege. */
+    public EnginePools() {
+        pools.forEach(ThreadPoolExecutor::prestartAllCoreThreads);
+    }
 
     public ScheduledExecutorService getPartitionPool() {
         return partitionPool;
@@ -48,11 +53,11 @@ public final class EnginePools implements AutoCloseable {
 
     @Override
     public void close() {
-        Stream.of(partitionPool, zonePool, loadingPool, backgroundPool).forEach(ExecutorService::shutdownNow);
+        pools.forEach(ThreadPoolExecutor::shutdownNow);
     }
 
     /** Drops the tasks that arrive after the shutdown, from zones that are still running. */
-    private static ExecutorService createPool(String namePrefix, int priority) {
+    private static ThreadPoolExecutor createPool(String namePrefix, int priority) {
         return new ThreadPoolExecutor(
                 THREAD_COUNT,
                 THREAD_COUNT,

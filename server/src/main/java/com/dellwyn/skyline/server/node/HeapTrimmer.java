@@ -31,6 +31,9 @@ final class HeapTrimmer {
 
     private static final String FREE_PERCENT_FLAG = "MaxHeapFreeRatio";
 
+    /** What is left beside the largest young generation. */
+    private final long maxOldByteCount;
+
     private long minOldByteCount;
     private long lastHeapByteCount;
     private int quietSampleCount;
@@ -38,7 +41,8 @@ final class HeapTrimmer {
     /** The size of the old generation at the last shrinking, or the maximum if the heap has grown since. */
     private long shrunkOldByteCount;
 
-    HeapTrimmer(long heapByteCount) {
+    HeapTrimmer(long heapByteCount, long maxHeapByteCount) {
+        maxOldByteCount = maxHeapByteCount * 3 / 4;
         lastHeapByteCount = heapByteCount;
     }
 
@@ -49,7 +53,8 @@ final class HeapTrimmer {
                 flags.getVMOption("ExplicitGCInvokesConcurrent").getValue());
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
             if (isConcurrent && pool.getName().equals("G1 Old Gen")) {
-                HeapTrimmer trimmer = new HeapTrimmer(Runtime.getRuntime().totalMemory());
+                HeapTrimmer trimmer = new HeapTrimmer(
+                        Runtime.getRuntime().totalMemory(), Runtime.getRuntime().maxMemory());
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().name("heap-trimmer").daemon().factory());
                 resources.addResource(timer::shutdownNow);
@@ -74,7 +79,9 @@ final class HeapTrimmer {
             minOldByteCount = oldByteCount;
             return Action.SHRINK;
         }
-        if (oldByteCount - minOldByteCount >= MIN_GROWTH_BYTES) {
+        // Near the maximum, a collection must start earlier, so that it ends before the heap is full.
+        long growthBytes = Math.clamp((maxOldByteCount - minOldByteCount) / 4, MIN_GROWTH_BYTES / 8, MIN_GROWTH_BYTES);
+        if (oldByteCount - minOldByteCount >= growthBytes) {
             minOldByteCount = oldByteCount;
             return Action.COLLECT;
         }

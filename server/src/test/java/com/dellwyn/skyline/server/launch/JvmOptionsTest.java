@@ -25,6 +25,15 @@ final class JvmOptionsTest {
     }
 
     @Test
+    void leavesASmallHeapAndOneWithSizingFlagsToTheCollector() {
+        String flag = "-XX:-G1UseAdaptiveIHOP";
+
+        assertThat(createFlags(1, 4000, "")).contains(flag);
+        assertThat(createFlags(1, 1000, "")).doesNotContain(flag);
+        assertThat(createFlags(1, 4000, "-XX:+DisableExplicitGC")).doesNotContain(flag);
+    }
+
+    @Test
     void lengthensTicksWithThePeersPerCore() {
         assertThat(JvmOptions.computeTickFactor(8, 1)).isEqualTo(1);
         assertThat(JvmOptions.computeTickFactor(18, 8)).isEqualTo(2);

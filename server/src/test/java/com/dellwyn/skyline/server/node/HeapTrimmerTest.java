@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class HeapTrimmerTest {
-    private final HeapTrimmer trimmer = new HeapTrimmer(1024L << 20);
+    private final HeapTrimmer trimmer = new HeapTrimmer(1024L << 20, 9216L << 20);
 
     @Test
     void collectsAfterEach128MbOfPromotionAndKeepsTheInitialHeap() {
@@ -31,6 +31,11 @@ class HeapTrimmerTest {
         selectActions(7000, 4000, 4000, 4000, 4000, 4000, 4000);
 
         assertThat(selectActions(4500, 4000, 3000, 3000)).containsExactly(NONE, SHRINK, NONE);
+    }
+
+    @Test
+    void collectsEarlierNearTheMaximum() {
+        assertThat(selectActions(9216, 6800, 6810, 6830)).containsExactly(COLLECT, NONE, COLLECT);
     }
 
     private List<HeapTrimmer.Action> selectActions(long heapMb, long... oldSizesMb) {

@@ -33,6 +33,10 @@ final class LeaderBalancer {
     /** A partition that has had no leader for this long no longer delays the transfers of the others. */
     private static final long MAX_ELECTION_MS = 60_000;
 
+    /** Nor do zones that keep loading, for example for lack of memory. */
+    private static final long MAX_LOADING_MS = 120_000;
+
+    private static final String LOADING_KEY = "loading";
     private static final long STABLE_LEADERSHIP_MS = 10_000;
     private static final long MIN_COSTLY_TRUCK_COUNT = 1000;
     private static final int COOLDOWN_REPORT_COUNT = 6;
@@ -41,6 +45,7 @@ final class LeaderBalancer {
     private final History history;
     private final Map<Integer, Integer> leaderCounts = new HashMap<>();
     private final Set<Integer> involvedNodeIds = new HashSet<>();
+    private boolean waitsForZones;
 
     LeaderBalancer(Observation observation, History history) {
         this.observation = observation;
@@ -48,6 +53,8 @@ final class LeaderBalancer {
     }
 
     List<LeaderTransfer> planTransfers(ClusterState state) {
+        boolean isLoading = observation.isLoadingZones();
+        waitsForZones = !history.hasPersisted(LOADING_KEY, isLoading, MAX_LOADING_MS) && isLoading;
         if (!checkLeadershipsStable(state)) {
             return List.of();
         }
@@ -91,7 +98,7 @@ final class LeaderBalancer {
                         .map(PartitionLoad::getTruckCount)
                         .orElse(Long.MAX_VALUE)
                 >= MIN_COSTLY_TRUCK_COUNT;
-        if (!isAvailable(leaderId, isCostly) || (isCostly && observation.isLoadingZones())) {
+        if (!isAvailable(leaderId, isCostly) || (isCostly && waitsForZones)) {
             return Optional.empty();
         }
         Optional<Integer> targetId = group.getTargetNodeIdsList().stream()

@@ -1,0 +1,74 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * Measures the load of one zone, for control and the coordinator. It counts CPU time, because on an overloaded machine
+ * wall time would make every zone look hot. Thread-safe, but only the zone's own task may call {@link #updateLoad}.
+ */
+final class ZoneMeter {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final int PICKUP_SAMPLE_COUNT = 32;
+
+    private final AtomicLong loadCpuNs = new AtomicLong();
+    private final AtomicLong busyNs = new AtomicLong();
+    private long windowStartNs = System.nanoTime();
+    private volatile ZoneLoad load;
+
+    ZoneMeter(ZoneKey key) {
+        load = ZoneLoad.newBuilder().setZone(key).build();
+    }
+
+    /** Runs {@code task}, and returns the CPU time that it took on this thread. */
+    static long measureCpuNs(Runnable task) {
+        long startNs = THREADS.getCurrentThreadCpuTime();
+        task.run();
+        return THREADS.getCurrentThreadCpuTime() - startNs;
+    }
+
+    ZoneLoad getLoad() {
+        return load;
+    }
+
+    /** Returns the CPU time that the zone took until it was ready, on all threads. */
+    long getLoadCpuNs() {
+        return loadCpuNs.get();
+    }
+
+    void runMetered(Runnable task) {
+        AtomicLong cpuNs = load.getReady() ? busyNs : loadCpuNs;
+        cpuNs.addAndGet(measureCpuNs(task));
+    }
+
+    void updateLoad(Zone zone, Supplier<List<QuerySpec>> querySpecs) {
+        long elapsedNs = System.nanoTime() - windowStartNs;
+        ZoneLoad.Builder newLoad = load.toBuilder();
+        if (elapsedNs >= WINDOW_NS) {
+            newLoad.setUtilization(Math.min(1, (double) busyNs.getAndSet(0) / elapsedNs))
+                    .clearPickupLatE7()
+                    .clearPickupLonE7();
+            List<QuerySpec> specs = querySpecs.get();
+            for (int count = Math.min(PICKUP_SAMPLE_COUNT, specs.size()); count > 0; count--) {
+                QuerySpec spec = specs.get(ThreadLocalRandom.current().nextInt(specs.size()));
+                newLoad.addPickupLatE7(spec.getLatE7()).addPickupLonE7(spec.getLonE7());
+            }
+            windowStartNs += elapsedNs;
+        }
+        load = newLoad.setReady(load.getReady() || zone.isSettled())
+                .setQueryCount(zone.getQueryCount())
+                .setCandidateCount(zone.getCandidateCount())
+                .setFilterCount(zone.getFilterCount())
+                .build();
+    }
+}
