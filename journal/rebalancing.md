@@ -42,7 +42,9 @@ They were not measured apart.
 
 - A node runs the engines on 18,000 synthetic trucks at its start, for about 5 s at nice 15. Building the real certificates on
   a follower before a transfer would also remove the pause of that build, but needs a new step in the control protocol.
-- No costly leader moves while any zone loads.
+- No costly leader moves to a node that loads zones. **Failure:** at first none moved while any zone loaded. After a power loss of
+  six machines at scale 1.0, one node won 14 of 40 elections, was saturated, and so could not load its zones, which kept its
+  leaders from moving: 1,553 queries stayed stale for 189 s.
 - A stopping node waits up to 25 s for its successors instead of 8 s, and a successor counts as ready once it has settled.
 - A client waits half its silence timeout after a fresh probe, and switches only if its own stream is still stale.
 - A blocked zone alternates between taking only the blocking partitions' batches and taking all, and retracts all filters

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.LeaderTransfer;
 import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,22 +22,23 @@ import java.util.stream.Collectors;
 /**
  * Evens out the number of partitions that each node leads. A new leader rebuilds its candidate index, so a node takes
  * part in one transfer at a time, except for nearly empty partitions. Nothing moves soon after an election
- * that no transfer caused, or while zones load, because the cluster may be overloaded.
+ * that no transfer caused, because the cluster may be overloaded.
  */
 final class LeaderBalancer {
     private record TransferKey(int nodeId) {}
 
     private record LeadershipKey(int groupId, int nodeId) {}
 
+    private record LoadingKey(int nodeId) {}
+
     private record OutageKey(int groupId) {}
 
     /** A partition that has had no leader for this long no longer delays the transfers of the others. */
     private static final long MAX_ELECTION_MS = 60_000;
 
-    /** Nor do zones that keep loading, for example for lack of memory. */
+    /** A node gets no costly leadership while it loads zones, unless that lasts this long, as for lack of memory. */
     private static final long MAX_LOADING_MS = 120_000;
 
-    private static final String LOADING_KEY = "loading";
     private static final long STABLE_LEADERSHIP_MS = 10_000;
     private static final long MIN_COSTLY_TRUCK_COUNT = 1000;
     private static final int COOLDOWN_REPORT_COUNT = 6;
@@ -45,7 +47,7 @@ final class LeaderBalancer {
     private final History history;
     private final Map<Integer, Integer> leaderCounts = new HashMap<>();
     private final Set<Integer> involvedNodeIds = new HashSet<>();
-    private boolean waitsForZones;
+    private final Set<Integer> loadingNodeIds = new HashSet<>();
 
     LeaderBalancer(Observation observation, History history) {
         this.observation = observation;
@@ -53,8 +55,13 @@ final class LeaderBalancer {
     }
 
     List<LeaderTransfer> planTransfers(ClusterState state) {
-        boolean isLoading = observation.isLoadingZones();
-        waitsForZones = !history.hasPersisted(LOADING_KEY, isLoading, MAX_LOADING_MS) && isLoading;
+        for (NodeReport report : observation.getLiveReports()) {
+            int nodeId = report.getMember().getNodeId();
+            boolean isLoading = report.getZoneLoadsList().stream().anyMatch(load -> !load.getReady());
+            if (!history.hasPersisted(new LoadingKey(nodeId), isLoading, MAX_LOADING_MS) && isLoading) {
+                loadingNodeIds.add(nodeId);
+            }
+        }
         if (!checkLeadershipsStable(state)) {
             return List.of();
         }
@@ -98,11 +105,12 @@ final class LeaderBalancer {
                         .map(PartitionLoad::getTruckCount)
                         .orElse(Long.MAX_VALUE)
                 >= MIN_COSTLY_TRUCK_COUNT;
-        if (!isAvailable(leaderId, isCostly) || (isCostly && waitsForZones)) {
+        if (!isAvailable(leaderId, isCostly)) {
             return Optional.empty();
         }
         Optional<Integer> targetId = group.getTargetNodeIdsList().stream()
                 .filter(id -> assignableIds.contains(id) && getLeaderCount(leaderId) - getLeaderCount(id) >= 2)
+                .filter(id -> !isCostly || !loadingNodeIds.contains(id))
                 .min(Comparator.comparingInt(this::getLeaderCount))
                 .filter(id -> isAvailable(id, isCostly) && observation.isCaughtUp(id, group.getGroupId()));
         targetId.ifPresent(id -> {

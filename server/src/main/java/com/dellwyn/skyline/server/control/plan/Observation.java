@@ -114,12 +114,6 @@ public final class Observation {
                 .anyMatch(nodeId -> hasTimedOut(nodeId) && getSilenceMs(nodeId) < RECENT_FAILURE_MS);
     }
 
-    boolean isLoadingZones() {
-        return liveReports.values().stream()
-                .flatMap(received -> received.report().getZoneLoadsList().stream())
-                .anyMatch(load -> !load.getReady());
-    }
-
     boolean isCaughtUp(int nodeId, int groupId) {
         return findReport(nodeId).stream()
                 .flatMap(report -> report.getReplicasList().stream())

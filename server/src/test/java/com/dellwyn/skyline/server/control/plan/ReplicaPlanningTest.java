@@ -5,10 +5,12 @@ import static com.dellwyn.skyline.server.control.plan.SimulatedCluster.createMem
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -109,6 +111,23 @@ final class ReplicaPlanningTest {
         assertThat(cluster.countLeadersByNode().values()).containsExactlyInAnyOrder(13L, 13L, 14L);
         assertThat(cluster.transferRounds)
                 .allSatisfy(transfers -> assertThat(transfers).hasSizeLessThan(2));
+    }
+
+    @Test
+    void movesLeadersAwayFromALoadingNodeButNotToOne() {
+        SimulatedCluster cluster = new SimulatedCluster(7, createMembers(3), 40);
+        cluster.truckCount = 100_000;
+        cluster.samplesPerPartition = 32;
+        cluster.zonesAreWarm = true;
+        cluster.zoneModel = load -> load.setReady(new StateView(cluster.state).isZoneAssigned(load.getZone(), 3));
+        cluster.runRound();
+        cluster.leaderIds.replaceAll((_, _) -> 1);
+
+        cluster.runSeconds(100);
+        assertThat(cluster.countLeadersByNode()).isEqualTo(Map.of(1, 20L, 3, 20L));
+
+        cluster.runSeconds(100);
+        assertThat(cluster.countLeadersByNode().values()).containsExactlyInAnyOrder(13L, 13L, 14L);
     }
 
     @Test
