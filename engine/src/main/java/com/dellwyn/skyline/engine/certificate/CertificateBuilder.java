@@ -43,6 +43,9 @@ final class CertificateBuilder implements TruckIndex.Visitor {
      */
     private static final int ENOUGH_DOMINATORS = 40;
 
+    /** A ring around a rural truck can take in a whole city, of which a sample gives nearly the same bounds. */
+    private static final int MAX_PARTITION_RING_COUNT = 128;
+
     private static final float REUSED_REACH_GROWTH = 1.5f;
     private static final float MAX_REUSED_REACH = (float) (300_000 * Direction.METRE);
     private static final int RIVAL_SIZE = 4;
@@ -155,6 +158,9 @@ final class CertificateBuilder implements TruckIndex.Visitor {
             if (isFirst && count > MAX_FIRST_RING_EXCESS * expectedCount && zoneChord <= 0) {
                 rings.shrinkRing((float) Math.sqrt((double) expectedCount / count));
                 index.searchDominators(frontier, criteria, rings.selectRing(), false);
+            }
+            if (scope instanceof Scope.Everywhere) {
+                frontier.sampleResult(MAX_PARTITION_RING_COUNT);
             }
             index.visitDominators(frontier, criteria, this);
             rings.growRing(visitedCount < FEW_DOMINATORS ? RING_GROWTH * RING_GROWTH : RING_GROWTH);

@@ -20,6 +20,16 @@ public final class Frontier {
 
     private int[] spare = new int[KeyTable.WIDTH];
 
+    /** Keeps at most {@code maxCount} items of the last search's result, evenly spaced. */
+    public void sampleResult(int maxCount) {
+        if (size > maxCount) {
+            for (int position = 0; position < maxCount; position++) {
+                items[position] = items[(int) ((long) position * size / maxCount)];
+            }
+            size = maxCount;
+        }
+    }
+
     /** Starts at the top block. */
     void reset() {
         items[0] = 0;
