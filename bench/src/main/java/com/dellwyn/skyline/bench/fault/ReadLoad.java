@@ -90,7 +90,7 @@ final class ReadLoad {
     /** Reads the most recently written trucks, and exports all. */
     void readFinalState() {
         List<String> truckIds = List.copyOf(history.writes).reversed().stream()
-                .map(write -> write.update().getTruckId())
+                .map(write -> write.parseUpdate().getTruckId())
                 .distinct()
                 .limit(FINAL_READ_COUNT)
                 .toList();

@@ -77,7 +77,7 @@ final class WriteLoad {
         history.writes.stream()
                 .filter(Write::isApplied)
                 .forEach(write -> probePositions.putIfAbsent(
-                        write.result().getPartition(), write.update().getFixes(0)));
+                        write.result().getPartition(), write.parseUpdate().getFixes(0)));
     }
 
     void startStreams(LoadTasks tasks) {

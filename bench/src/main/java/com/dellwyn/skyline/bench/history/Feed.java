@@ -1,9 +1,11 @@
 package com.dellwyn.skyline.bench.history;
 
 import com.dellwyn.skyline.api.Change;
+import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.bench.history.History.FeedPage;
 import com.dellwyn.skyline.bench.measure.Cuts;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,33 +19,42 @@ import org.jspecify.annotations.Nullable;
 
 /** The change feeds of all partitions, merged from the recorded pages. Pages that overlap must agree. */
 final class Feed {
-    record Entry(int partition, Change change) {
+    record Entry(int partition, long sequence, String truckId, long version, ByteString encodedChange) {
+        Entry(int partition, Change change) {
+            this(partition, change.getSequence(), change.getTruckId(), change.getVersion(), change.toByteString());
+        }
+
+        Change parseChange() {
+            return History.parseMessage(Change.parser(), encodedChange);
+        }
+
         @Nullable
         Truck getRecord() {
+            Change change = parseChange();
             return change.hasTruck() ? change.getTruck() : null;
         }
 
         @Override
         public String toString() {
             return "version %d of truck %s (partition %d, sequence %d)"
-                    .formatted(change.getVersion(), change.getTruckId(), partition, change.getSequence());
+                    .formatted(version, truckId, partition, sequence);
         }
     }
 
-    private final List<TreeMap<Long, List<Change>>> changesBySequence = new ArrayList<>();
+    private final List<TreeMap<Long, List<Entry>>> entriesBySequence = new ArrayList<>();
     private final Map<String, List<Entry>> entriesByTruck = new HashMap<>();
     private final long[] endCut;
 
+    /** Removes the pages from {@code history}, so that the heap never holds both forms of the whole feed. */
     Feed(History history, Violations violations) {
         endCut = new long[history.getPartitionCount()];
         for (int partition = 0; partition < endCut.length; partition++) {
-            changesBySequence.add(new TreeMap<>());
+            entriesBySequence.add(new TreeMap<>());
         }
-        history.feedPages.forEach(page -> mergePage(page, violations));
-        entriesByTruck
-                .values()
-                .forEach(entries -> entries.sort(
-                        Comparator.comparingLong(entry -> entry.change().getVersion())));
+        for (FeedPage page = history.feedPages.poll(); page != null; page = history.feedPages.poll()) {
+            mergePage(page, violations);
+        }
+        entriesByTruck.values().forEach(entries -> entries.sort(Comparator.comparingLong(Entry::version)));
     }
 
     Set<String> getTruckIds() {
@@ -63,7 +74,7 @@ final class Feed {
     @Nullable
     Truck findRecord(String truckId, long[] cut) {
         for (Entry entry : getEntries(truckId).reversed()) {
-            if (entry.change().getSequence() <= cut[entry.partition()]) {
+            if (entry.sequence() <= cut[entry.partition()]) {
                 return entry.getRecord();
             }
         }
@@ -76,11 +87,11 @@ final class Feed {
         for (int partition = 0; partition < cut.length; partition++) {
             long low = Math.min(cut[partition], other[partition]);
             long high = Math.max(cut[partition], other[partition]);
-            changesBySequence
+            entriesBySequence
                     .get(partition)
                     .subMap(low, false, high, true)
                     .values()
-                    .forEach(changes -> changes.forEach(change -> truckIds.add(change.getTruckId())));
+                    .forEach(entries -> entries.forEach(entry -> truckIds.add(entry.truckId())));
         }
         return truckIds;
     }
@@ -97,13 +108,14 @@ final class Feed {
 
     private void mergePage(FeedPage page, Violations violations) {
         int partition = page.partition();
-        long through = Math.max(page.after(), page.response().getThrough());
+        ChangesResponse response = page.parseResponse();
+        long through = Math.max(page.after(), response.getThrough());
         String name = "the feed of partition %d over (%d, %d]".formatted(partition, page.after(), through);
-        TreeMap<Long, List<Change>> known = changesBySequence.get(partition);
-        TreeMap<Long, List<Change>> received = new TreeMap<>();
-        for (Change change : page.response().getChangesList()) {
+        TreeMap<Long, List<Entry>> known = entriesBySequence.get(partition);
+        TreeMap<Long, List<Entry>> received = new TreeMap<>();
+        for (Change change : response.getChangesList()) {
             received.computeIfAbsent(change.getSequence(), _ -> new ArrayList<>())
-                    .add(change);
+                    .add(new Entry(partition, change));
         }
         if (!received.isEmpty() && (received.firstKey() <= page.after() || received.lastKey() > through)) {
             violations.addViolation(Promise.API_RULES, page.timeNs(), name + " has a change outside that range");
@@ -113,11 +125,11 @@ final class Feed {
                 && !known.subMap(page.after(), false, overlapEnd, true).equals(received.headMap(overlapEnd, true))) {
             violations.addViolation(Promise.DURABILITY, page.timeNs(), name + " differs from an earlier read");
         }
-        received.tailMap(endCut[partition], false).forEach((sequence, changes) -> {
-            known.put(sequence, changes);
-            changes.forEach(change -> entriesByTruck
-                    .computeIfAbsent(change.getTruckId(), _ -> new ArrayList<>())
-                    .add(new Entry(partition, change)));
+        received.tailMap(endCut[partition], false).forEach((sequence, entries) -> {
+            known.put(sequence, entries);
+            entries.forEach(entry -> entriesByTruck
+                    .computeIfAbsent(entry.truckId(), _ -> new ArrayList<>())
+                    .add(entry));
         });
         endCut[partition] = Math.max(endCut[partition], through);
     }

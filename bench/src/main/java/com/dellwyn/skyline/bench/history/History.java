@@ -6,6 +6,9 @@ import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the clients of a cluster sent and received, starting with an empty fleet. Times are nanoseconds since this
  * object's creation: a send time is taken before the send, and an end time after the response. Any thread may add.
+ * Updates and feed pages are kept encoded, because parsed messages take about three times the heap.
  */
 @SuppressWarnings("ArrayRecordComponent") // Frames share their cuts, and no record is compared.
 public final class History {
@@ -23,7 +27,15 @@ public final class History {
     public static final Set<String> REFUSAL_CODES = Set.of("INVALID_ARGUMENT", "NOT_FOUND", "RESOURCE_EXHAUSTED");
 
     /** An update, which has {@code observed_at_ms}, and its final result. */
-    public record Write(Update update, long sentNs, long endNs, UpdateResult result) {
+    public record Write(ByteString encodedUpdate, long sentNs, long endNs, UpdateResult result) {
+        public Write(Update update, long sentNs, long endNs, UpdateResult result) {
+            this(update.toByteString(), sentNs, endNs, result);
+        }
+
+        public Update parseUpdate() {
+            return parseMessage(Update.parser(), encodedUpdate);
+        }
+
         public boolean isAcknowledged() {
             return !result.hasError();
         }
@@ -56,7 +68,15 @@ public final class History {
 
     public record Export(long timeNs, long[] cut, List<Update> trucks) {}
 
-    public record FeedPage(long timeNs, int partition, long after, ChangesResponse response) {}
+    public record FeedPage(long timeNs, int partition, long after, ByteString encodedResponse) {
+        public FeedPage(long timeNs, int partition, long after, ChangesResponse response) {
+            this(timeNs, partition, after, response.toByteString());
+        }
+
+        ChangesResponse parseResponse() {
+            return parseMessage(ChangesResponse.parser(), encodedResponse);
+        }
+    }
 
     public record Interval(long startNs, long endNs) {
         long getOverlapNs(long fromNs, long toNs) {
@@ -97,6 +117,14 @@ public final class History {
 
     public static String formatSeconds(long nanos) {
         return String.format(Locale.ROOT, "%.3f s", nanos / 1e9);
+    }
+
+    static <M> M parseMessage(Parser<M> parser, ByteString encoded) {
+        try {
+            return parser.parseFrom(encoded);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a recorded message of %d bytes is malformed".formatted(encoded.size()), e);
+        }
     }
 
     long getStalledNs(long fromNs, long toNs) {

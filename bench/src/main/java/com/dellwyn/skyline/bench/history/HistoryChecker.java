@@ -34,7 +34,7 @@ public final class HistoryChecker {
 
     private void checkTrucks() {
         Map<String, List<Write>> writes = history.writes.stream()
-                .collect(Collectors.groupingBy(write -> write.update().getTruckId()));
+                .collect(Collectors.groupingBy(write -> write.parseUpdate().getTruckId()));
         Map<String, List<Read>> reads = history.reads.stream().collect(Collectors.groupingBy(Read::truckId));
         Set<String> truckIds = new HashSet<>(feed.getTruckIds());
         truckIds.addAll(writes.keySet());

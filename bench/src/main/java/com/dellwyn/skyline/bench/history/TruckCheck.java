@@ -30,7 +30,7 @@ final class TruckCheck {
     /** A change, the update that caused it, and the state after it. */
     private record Step(Feed.Entry entry, Write write, ModelTruck state) {
         long getVersion() {
-            return entry.change().getVersion();
+            return entry.version();
         }
     }
 
@@ -87,7 +87,7 @@ final class TruckCheck {
     }
 
     private static Update getContent(Write write) {
-        return write.update().toBuilder().clearObservedAtMs().build();
+        return write.parseUpdate().toBuilder().clearObservedAtMs().build();
     }
 
     private boolean isWorseThan(TruckCheck other) {
@@ -102,7 +102,7 @@ final class TruckCheck {
 
     private void replayHistory(List<Feed.Entry> entries, List<Write> writes, List<Read> reads) {
         List<Write> unmatched = new ArrayList<>(writes);
-        unmatched.sort(Comparator.comparingLong(write -> write.update().getObservedAtMs()));
+        unmatched.sort(Comparator.comparingLong(write -> write.parseUpdate().getObservedAtMs()));
         for (Feed.Entry entry : entries) {
             if (!replayEntry(entry, unmatched)) {
                 // The model's state is unknown from here on.
@@ -130,7 +130,7 @@ final class TruckCheck {
         for (Predicate<Write> preference : preferences) {
             for (Iterator<Write> iterator = unmatched.iterator(); iterator.hasNext(); ) {
                 Write write = iterator.next();
-                ModelTruck next = preference.test(write) ? state.applyUpdate(write.update()) : null;
+                ModelTruck next = preference.test(write) ? state.applyUpdate(write.parseUpdate()) : null;
                 if (next != null
                         && next != state
                         && next.matchesRecord(entry.getRecord())
@@ -147,7 +147,7 @@ final class TruckCheck {
                 "%s is not the result of any update that was sent. It is {%s}, after %s. The next updates are %s"
                         .formatted(
                                 entry,
-                                formatMessage(entry.change()),
+                                formatMessage(entry.parseChange()),
                                 steps.reversed().stream()
                                         .limit(DESCRIBED_UPDATE_COUNT)
                                         .map(step -> step.entry() + " from " + describeWrite(step.write()))
@@ -188,7 +188,7 @@ final class TruckCheck {
         Step step = write.isApplied()
                 ? steps.getLast()
                 : steps.stream()
-                        .filter(other -> other.state().supersedes(write.update()))
+                        .filter(other -> other.state().supersedes(write.parseUpdate()))
                         .findFirst()
                         .orElse(null);
         if (step == null) {
@@ -197,7 +197,7 @@ final class TruckCheck {
         }
         bounds.add(new VersionBound(write.endNs(), step.getVersion()));
         if (step.entry().partition() == write.result().getPartition()
-                && step.entry().change().getSequence() > write.result().getSequence()) {
+                && step.entry().sequence() > write.result().getSequence()) {
             addWriteProblem(Promise.API_RULES, write, "is first included in " + step.entry());
         }
     }
@@ -230,14 +230,12 @@ final class TruckCheck {
     }
 
     private static boolean followsEntry(Feed.Entry entry, Feed.Entry previous) {
-        return entry.change().getVersion() > previous.change().getVersion()
-                && (entry.partition() != previous.partition()
-                        || entry.change().getSequence() >= previous.change().getSequence());
+        return entry.version() > previous.version()
+                && (entry.partition() != previous.partition() || entry.sequence() >= previous.sequence());
     }
 
     private static boolean namesEntry(UpdateResult result, Feed.Entry entry) {
-        return result.getPartition() == entry.partition()
-                && result.getSequence() == entry.change().getSequence();
+        return result.getPartition() == entry.partition() && result.getSequence() == entry.sequence();
     }
 
     private void addWriteProblem(Promise promise, Write write, String problem) {
@@ -245,7 +243,7 @@ final class TruckCheck {
     }
 
     private static String describeWrite(Write write) {
-        return "result {%s} of {%s}".formatted(formatMessage(write.result()), formatMessage(write.update()));
+        return "result {%s} of {%s}".formatted(formatMessage(write.result()), formatMessage(write.parseUpdate()));
     }
 
     private static String formatMessage(Message message) {
