@@ -92,7 +92,7 @@ On the shared 32-vCPU machine (load average 40 to 85, seed 601), 7 kills gave 70
 ### The reviewer's runs
 
 Commit b998ddd, with the tightened checks, scale 0.02, 8 partitions and 7 shared vCPUs per run. The seeds were chosen
-beforehand, and each ran once. docs/guarantees.md has the recovery times.
+beforehand, and each ran once.
 
 | fault | seed | faults | acknowledged updates | answers compared | violations |
 | --- | --- | --- | --- | --- | --- |
@@ -124,6 +124,102 @@ A stream that stopped reading for 30 s had a backlog of 1.3 MB, while an equal s
 Commit dbd6e66, by the author of its changes: `random` with seeds 9101 and 9102, as above but on 8 vCPUs. Each ran once, with
 22 and 20 faults and no violation. Every node was ready 17 s after the first `old-disk-lagging` was healed, and every query
 fresh after 13 s.
+
+The figures that docs/guarantees.md gave next: `random` twice for 420 s and `overload` on commit dbd6e66, and `kill` for 120 s on
+797c634. Each had its three nodes and the driver on 8 vCPUs of a 32-vCPU AMD EPYC VM, whose other vCPUs ran other jobs.
+
+None had a violation. The 42 random faults covered 1.3 million acknowledged updates, 3.3 million frames and 4,215 answers
+compared with the oracle. All 10 kills met the 1.5 s target for writes, and one missed the 2 s target for answers by 31 ms.
+
+| fault | count | writes resume | every query is fresh |
+| --- | --- | --- | --- |
+| `kill` | 10 | 0.1–1.2 s | 0.2–2.0 s |
+| `restart` | 3 | 0.1 s | 0.2–0.3 s |
+| `pause`, 5 s | 2 | 0.9–1.0 s | 3.4–3.8 s |
+| `partition`, `one-way-partition`, `link-loss`, 5 s | 11 | 0.1–1.0 s | 0.2–6.2 s |
+| `empty-disk`, `old-disk`, `corrupt-disk` | 7 | 0.1–0.6 s | 0.4–1.5 s |
+| `full-disk` on two or three nodes, from the repair | 3 | 0.4–0.6 s | 1.0–2.0 s |
+| `majority-loss`, from the restart | 4 | 5.9–6.7 s | 6.2–9.4 s |
+| `restart-all`, from the restart | 2 | 11 s | 24–25 s |
+
+The `overload` run acknowledged 80,000 updates and refused the other 920,000, within 1.5 s. None timed out.
+
+**At scale 0.1 the 2 s target is missed** on the same 8 vCPUs, which that load saturates. After three kills, writes resumed
+in 0.4 to 0.8 s, but every query was fresh only after 0.6, 5.6 and 12.3 s. That run also had 2 `freshness` violations.
+
+## The check of 3143b91
+
+A checker that wrote none of the system chose the seeds beforehand. Scale 0.02 and 8 partitions, `anticorrelated` unless
+stated, on 5 vCPUs per run. Three runs and the simulation shared the machine with other jobs, at load averages of 50 to 150.
+
+| faults | seed | count | acknowledged updates | answers compared | `freshness` | `rejoin_freshness` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `random` | 41001 | 15 | 701,063 | 2,027 | 0 | 0 |
+| `random`, `independent` | 41002 | 17 | 720,972 | 2,050 | 0 | 38 |
+| `random`, `resurface` | 41011 | 14 | 710,442 | 2,086 | 0 | 353 |
+| `random`, variants `coarse,limits` | 41012 | 15 | 731,519 | 2,183 | 11 | 75 |
+| `random` | 41026 | 17 | 690,334 | 2,162 | 3,868 | 416 |
+| `kill` | 41003 | 15 | 526,668 | 1,607 | 1,012 | 0 |
+| network faults and `pause` | 41004 | 31 | 704,194 | 2,369 | 0 | 0 |
+| the same, `independent`, at a5ece52 | 41015 | 18 | 440,295 | 1,385 | 0 | 0 |
+| disk faults | 41013 | 17 | 620,517 | 1,878 | 2,882 | 2,849 |
+| `kill,restart,pause`, `hotspot` | 41014 | 19 | 638,382 | 1,942 | 291 | 1,486 |
+| `clock-jump,slow-client,overload` | 41021 | 5 | 378,257 | 793 | 711 | 65 |
+| `region-loss`, 5 nodes | 41022 | 1 | 366,822 | 882 | 0 | 0 |
+| `node-loss,kill,overlap`, 4 nodes | 41023 | 7 | 508,718 | 1,336 | 0 | 0 |
+| `control-loss`, 6 nodes | 41024 | 7 | 261,291 | 639 | 0 | 0 |
+| `clock-jump` | 41025 | 10 | 340,949 | 886 | 0 | 0 |
+
+No other verdict failed. The described violations all follow a restart, a full disk or the overload, and the runs with only network
+faults, pauses, clock jumps and control loss had none. The presumed cause is the compilation in a restarted JVM on CPUs that
+were over 90% busy.
+
+At c73221b, `kill` (seed 41041, 7 vCPUs, 9 faults) had no violation, and `random` (seed 41040, 8 vCPUs, 14 faults) had 65 of
+`rejoin_freshness`; the described ones follow `restart-all`. At a5ece52, a separate script sent 453,854 acknowledged updates without
+`observed_at_ms` over HTTP through 14 kills and pauses. Each was in the feed once, and in request order.
+
+Simulation seeds 2,065,000 to 2,069,999, 2,075,000 to 2,084,999 and 2,090,000 to 2,099,999 ran at a5ece52, and the others at
+3143b91. They compared 28.9 million answers.
+
+### On separate machines
+
+| scale, nodes | seed | faults | result |
+| --- | --- | --- | --- |
+| 0.5, 3 | 42102 | power loss of one, partition, power loss of all | no violation in 9.4 million updates and 1,122 answers |
+| 0.5, 3 | 42103 | SIGKILL, 5% loss, 80 ms, power loss of one | 39 `late_frame`; 10.4 million updates, 1,425 answers |
+| 1.0, 6 | 42105 | power loss of all | 2,844 `late_frame`; 8.1 million updates, 162 answers |
+| 1.0, 6 | 42101 | power loss of one | no verdict: the recorder's heap was full |
+| 1.0, 6 | 42101 | power loss of one, partition, power loss of all | two `recovery` violations; stopped with a nearly full heap before the other checks |
+| 1.0, 6 | 42104 | power loss of one, partition, 2% loss, 80 ms | no verdict: the machine budget ended during the check. Every query was fresh only 74 s after the partition began. |
+| 0.5, 3, at a5ece52 | 42106 | SIGKILL, power loss of one | the same. Every query was fresh only 65 s after the power loss. |
+
+**The recorder** took about 2.4 KB per update as parsed messages, and now keeps updates and feeds encoded. The oracle takes about
+2 s per answer at scale 0.5, so a check took longer than its run. Seeds 42104 to 42106 therefore sampled a fifth of the usual
+watch answers, in a private build. The recorder paused for about 130 ms each second at scale 1.0.
+
+**`late_frame`.** The 20 described hits came at the first subscriptions or while queries reopened after a fault, which sends
+every answer whole. Four frames of one query, whose missing acknowledgements were 0.6 s apart, arrived in the same
+millisecond, so they had waited in a queue after the gateway's decision. Whether that queue was in the gateway, the network or
+the recorder is not known. The gateway decides while it encodes a batch, with a margin of 150 ms, and does not decide again
+for a message that waits for HTTP/2 flow control.
+
+**The `recovery` violation.** After the power loss of all nodes, node 1 won 14 leaderships and node 3 none. No zone loaded for
+90 s. Node 1 was then 93% busy, and its last two zones loaded only when the load stopped, after 188 s. The balancer moved no leader
+while any zone loaded: its first transfer came a second later. The cause of the slow first start of that cluster (126 s,
+against about 30 to 60 s in three others) was not found.
+
+**Failover at scale 0.5 on three nodes** took until the lost node was back, or longer. In the run whose logs were read, the two
+survivors dropped their standby zones for lack of CPU time, and took 15 to 110 s to load a zone.
+
+### Promises that nothing checks
+
+- That the feed still reaches back 10 minutes on real processes: the recorder reads 8 minutes again.
+- That a one-shot answer with `stale: false` includes every update acknowledged before the call, under faults. The checker
+  allows 2 s; only a test with a fake coordinator is exact.
+- `Explain`, HTTP, WebSocket, TLS and updates without `observed_at_ms` under the history checker.
+- A gRPC client that half-closes keeps its frames; WebSocket close code 1001; a listener that throws or is slow.
+- The lock on `data_dir`, the mode of an export file, and the command-line path of `--force-recovery-without`.
+- The limits of 8 open exports, 10,000 pending reads, 200,000 queries per gateway and 32 MB of blocked batches.
 
 ## Findings
 
