@@ -23,3 +23,14 @@ I expected a gain of 60%. But price changes cause most rebuilds, and a new ball 
 
 The first version padded a truck only from its first move on, when its heading is known. The average truck moves every 40 s,
 so seconds 10 to 16 at scale 0.5 took 1.30 cores instead of 0.99. Every truck is now padded from the start.
+
+## Rings that take in a city
+
+`independent` at scale 1.0 with seed 8102 fell behind without bound: 288 s at the p99 after five minutes, on 19 cores. Partitions took
+6.8 cores instead of 2, three quarters of it in searches for witnesses. With independent criteria most trucks have many dominators,
+and a growing ring can go from a few to thousands in one step. A partition has one thread, so one such region probably held back every
+cut. The in-process benchmark had shown only 2.6 cores, and the cluster had not run this workload at this scale since the engine's rewrite.
+
+A partition needs only some witnesses, so it now visits an even sample of a ring. In process at scale 0.32, partitions took 0.84
+cores without a limit, 0.57 with 256 trucks and 0.52 with 96, and shipped 1.26, 1.26 and 1.28 changes per update. The limit is 128.
+On the cluster, partitions then took 3.8 cores, and the p99 was 204 ms.
