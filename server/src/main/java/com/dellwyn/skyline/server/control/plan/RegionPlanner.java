@@ -3,7 +3,6 @@ package com.dellwyn.skyline.server.control.plan;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.KdTree;
-import com.dellwyn.skyline.server.cluster.KdTree.Divider;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
 import com.dellwyn.skyline.server.cluster.KdTree.Node;
 import com.dellwyn.skyline.server.cluster.KdTree.Split;
@@ -77,15 +76,7 @@ final class RegionPlanner {
 
     /** Divides {@code tile} into one leaf of about equal weight for each of {@code values}. */
     static Node divideEvenly(Tile tile, Samples samples, List<Integer> values) {
-        if (values.size() == 1) {
-            return new Leaf(tile, List.copyOf(values));
-        }
-        int lowCount = values.size() / 2;
-        Divider divider = samples.findDivider(tile, (double) lowCount / values.size());
-        return divider.splitTile(
-                tile,
-                low -> divideEvenly(low, samples.selectLow(divider), values.subList(0, lowCount)),
-                high -> divideEvenly(high, samples.selectHigh(divider), values.subList(lowCount, values.size())));
+        return EvenDivision.divideTile(tile, samples, values, EvenDivision.ANY_DIVIDER);
     }
 
     static double[] countTrucks(KdTree regions, int partitionCount, Samples trucks) {

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.cluster.KdTree.Split;
 import com.dellwyn.skyline.server.control.plan.History.Division;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -117,7 +118,7 @@ final class ZoneResizer {
                         OVERSIZED_DURATION_MS)
                 : trucks.sumWeights() > policy.getZoneTruckLimit();
         if (isOversized
-                && divideEvenly(leaf, trucks, countNeededZones(trucks)) instanceof Split split
+                && divideZone(tile, leaf, trucks, countNeededZones(trucks)) instanceof Split split
                 && activity.tryReserveChange(tile)) {
             return split;
         }
@@ -158,7 +159,7 @@ final class ZoneResizer {
         }
         // Where the new zones are uneven, splitting them and dividing again must not alternate.
         history.recordAction(key);
-        return Optional.of(divideEvenly(new Leaf(split.tile(), leaves.getFirst().values()), trucks, neededCount))
+        return Optional.of(divideZone(split.tile(), leaves.getFirst(), trucks, neededCount))
                 .filter(node -> Math.abs(node.getLeaves().size() - neededCount) < error
                         && node.getLeaves().size() >= minUsZoneCount);
     }
@@ -167,19 +168,10 @@ final class ZoneResizer {
         return (int) Math.ceil(trucks.sumWeights() / (NEW_ZONE_SHARE_OF_LIMIT * policy.getZoneTruckLimit()));
     }
 
-    private static Node divideEvenly(Leaf leaf, Samples trucks, int zoneCount) {
-        if (zoneCount <= 1) {
-            return leaf;
-        }
-        List<Integer> ownerIds = List.of(leaf.values().getFirst());
-        int lowCount = zoneCount / 2;
-        return trucks.findUsefulDivider(leaf.tile(), (double) lowCount / zoneCount)
-                .<Node>map(divider -> divider.splitTile(
-                        leaf.tile(),
-                        low -> divideEvenly(new Leaf(low, ownerIds), trucks.selectLow(divider), lowCount),
-                        high -> divideEvenly(
-                                new Leaf(high, ownerIds), trucks.selectHigh(divider), zoneCount - lowCount)))
-                .orElse(leaf);
+    private static Node divideZone(Tile tile, Leaf predecessor, Samples trucks, int zoneCount) {
+        List<Integer> ownerIds =
+                Collections.nCopies(zoneCount, predecessor.values().getFirst());
+        return EvenDivision.divideTile(tile, trucks, ownerIds, Samples::findUsefulDivider);
     }
 
     /** Each part repeats the zone's per-truck work, so division stops once it no longer lowers the utilization. */
