@@ -117,12 +117,7 @@ public final class JvmOptions {
             flags.addAll(COLLECTOR_FLAGS);
             flags.add("-XX:ParallelGCThreads=" + coreCount / settings.getNodesPerMachine());
             if (!hasHeapSize) {
-                if (heapMb > INITIAL_HEAP_MB && extraFlags.stream().noneMatch(HEAP_SIZING_FLAG.asPredicate())) {
-                    flags.addAll(ELASTIC_HEAP_FLAGS);
-                    flags.add("-XX:NewSize=" + Math.min(MAX_YOUNG_MB, heapMb / 4) + "m");
-                }
-                flags.add("-Xms" + Math.min(heapMb, INITIAL_HEAP_MB) + "m");
-                flags.add("-XX:MaxNewSize=" + Math.min(MAX_YOUNG_MB, heapMb / 4) + "m");
+                flags.addAll(createHeapFlags(heapMb, extraFlags));
             }
         }
         if (System.getProperty("os.name").equals("Linux")) {
@@ -140,6 +135,17 @@ public final class JvmOptions {
             return 1;
         }
         return nodeCount <= 4 * coreCount ? 2 : 4;
+    }
+
+    private static List<String> createHeapFlags(long heapMb, List<String> extraFlags) {
+        long youngMb = Math.min(MAX_YOUNG_MB, heapMb / 4);
+        List<String> flags = new ArrayList<>(
+                List.of("-Xms" + Math.min(heapMb, INITIAL_HEAP_MB) + "m", "-XX:MaxNewSize=" + youngMb + "m"));
+        if (heapMb > INITIAL_HEAP_MB && extraFlags.stream().noneMatch(HEAP_SIZING_FLAG.asPredicate())) {
+            flags.addAll(ELASTIC_HEAP_FLAGS);
+            flags.add("-XX:NewSize=" + youngMb + "m");
+        }
+        return flags;
     }
 
     private static long computeHeapMb(int nodesPerMachine, long memoryMb) {

@@ -7,6 +7,9 @@ import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts G1's concurrent collections, and returns free heap to the operating system once a burst of allocation, such as
@@ -20,6 +23,7 @@ final class HeapTrimmer {
         SHRINK
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(HeapTrimmer.class);
     private static final Duration INTERVAL = Duration.ofSeconds(2);
     private static final long MIN_GROWTH_BYTES = 128 << 20;
 
@@ -29,6 +33,7 @@ final class HeapTrimmer {
     /** The free share of the heap after it has shrunk, which includes the young generation. */
     private static final int FREE_PERCENT = 11;
 
+    private static final int NO_SHRINK_PERCENT = 100;
     private static final String FREE_PERCENT_FLAG = "MaxHeapFreeRatio";
 
     /** What is left beside the largest young generation. */
@@ -46,13 +51,21 @@ final class HeapTrimmer {
         lastHeapByteCount = heapByteCount;
     }
 
-    /** Does nothing with a collector or flags for which {@link System#gc} would pause the node. */
-    static void startIfConcurrent(Resources resources) {
+    /**
+     * Returns false for JVM flags with which {@link System#gc} would pause the node, the JVM would refuse
+     * {@code FREE_PERCENT}, or a shrink would overwrite the user's {@code MaxHeapFreeRatio}.
+     */
+    static boolean supportsFlags(UnaryOperator<String> flagValues) {
+        return Boolean.parseBoolean(flagValues.apply("ExplicitGCInvokesConcurrent"))
+                && Integer.parseInt(flagValues.apply("MinHeapFreeRatio")) <= FREE_PERCENT
+                && Integer.parseInt(flagValues.apply(FREE_PERCENT_FLAG)) == NO_SHRINK_PERCENT;
+    }
+
+    static void startIfSupported(Resources resources) {
         HotSpotDiagnosticMXBean flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        boolean isConcurrent = Boolean.parseBoolean(
-                flags.getVMOption("ExplicitGCInvokesConcurrent").getValue());
+        boolean isSupported = supportsFlags(name -> flags.getVMOption(name).getValue());
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
-            if (isConcurrent && pool.getName().equals("G1 Old Gen")) {
+            if (isSupported && pool.getName().equals("G1 Old Gen")) {
                 HeapTrimmer trimmer = new HeapTrimmer(
                         Runtime.getRuntime().totalMemory(), Runtime.getRuntime().maxMemory());
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -89,12 +102,18 @@ final class HeapTrimmer {
     }
 
     private void trimHeap(MemoryPoolMXBean oldGeneration, HotSpotDiagnosticMXBean flags) {
-        Action action = selectAction(
-                oldGeneration.getUsage().getUsed(), Runtime.getRuntime().totalMemory());
-        if (action != Action.NONE) {
-            flags.setVMOption(FREE_PERCENT_FLAG, String.valueOf(action == Action.SHRINK ? FREE_PERCENT : 100));
-            System.gc();
-            flags.setVMOption(FREE_PERCENT_FLAG, "100");
+        try {
+            Action action = selectAction(
+                    oldGeneration.getUsage().getUsed(), Runtime.getRuntime().totalMemory());
+            if (action != Action.NONE) {
+                flags.setVMOption(
+                        FREE_PERCENT_FLAG, String.valueOf(action == Action.SHRINK ? FREE_PERCENT : NO_SHRINK_PERCENT));
+                System.gc();
+                flags.setVMOption(FREE_PERCENT_FLAG, String.valueOf(NO_SHRINK_PERCENT));
+            }
+        } catch (RuntimeException e) {
+            // An uncaught exception would cancel the timer, which starts all concurrent collections.
+            LOG.warn("Trimming the heap failed", e);
         }
     }
 }

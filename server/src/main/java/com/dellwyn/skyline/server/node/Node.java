@@ -55,7 +55,7 @@ final class Node implements AutoCloseable {
         GatewayOptions gatewayOptions = createGatewayOptions();
         lockDataDirectory();
         CompilerDirectives.applyIfFewCores(settings.getNodesPerMachine(), config.getDataDirectory());
-        HeapTrimmer.startIfConcurrent(resources);
+        HeapTrimmer.startIfSupported(resources);
         ViewStore views = new ViewStore(config.getDataDirectory(), config.getNodeId(), settings.getPartitionCount());
         NodeMetrics metrics = resources.addResource(new NodeMetrics());
         PeerNetwork network = resources.addResource(new PeerNetwork(

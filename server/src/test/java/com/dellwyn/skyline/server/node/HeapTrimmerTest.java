@@ -6,8 +6,11 @@ import static com.dellwyn.skyline.server.node.HeapTrimmer.Action.SHRINK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HeapTrimmerTest {
     private final HeapTrimmer trimmer = new HeapTrimmer(1024L << 20, 9216L << 20);
@@ -36,6 +39,24 @@ class HeapTrimmerTest {
     @Test
     void collectsEarlierNearTheMaximum() {
         assertThat(selectActions(9216, 6800, 6810, 6830)).containsExactly(COLLECT, NONE, COLLECT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, 5, 100, true",
+        "true, 11, 100, true",
+        "true, 12, 100, false",
+        "true, 5, 70, false",
+        "false, 5, 100, false"
+    })
+    void runsOnlyWithFlagsThatPermitAConcurrentShrink(
+            String isConcurrent, String minFreeRatio, String maxFreeRatio, boolean expected) {
+        Map<String, String> flags = Map.of(
+                "ExplicitGCInvokesConcurrent", isConcurrent,
+                "MinHeapFreeRatio", minFreeRatio,
+                "MaxHeapFreeRatio", maxFreeRatio);
+
+        assertThat(HeapTrimmer.supportsFlags(flags::get)).isEqualTo(expected);
     }
 
     private List<HeapTrimmer.Action> selectActions(long heapMb, long... oldSizesMb) {
