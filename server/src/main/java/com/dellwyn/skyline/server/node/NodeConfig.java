@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.security.Credentials;
+import com.dellwyn.skyline.server.security.TlsValidator;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -115,14 +115,22 @@ public final class NodeConfig {
         checkExposure("peer_address", settings.getPeerAddress());
     }
 
-    /** Refuses a {@code security_dir} that lacks one of a node's files. */
+    /** Refuses a {@code security_dir} that lacks one of a node's files, or whose TLS files do not fit each other. */
     public void checkSecurityFiles() {
-        for (Path file : getSecurityDirectory().map(Credentials::listNodeFiles).orElse(List.of())) {
-            if (!Files.isReadable(file)) {
-                throw new ConfigException(
-                        "security_dir is '%s', but %s is missing or not readable. 'skyline credentials' creates it"
-                                .formatted(settings.getSecurityDir(), file.normalize()));
-            }
+        getSecurityDirectory().ifPresent(this::checkSecurityFiles);
+    }
+
+    private void checkSecurityFiles(Path directory) {
+        String prefix = "security_dir is '%s', but ".formatted(settings.getSecurityDir());
+        for (Path file : Credentials.listNodeFiles(directory)) {
+            require(
+                    Files.isReadable(file),
+                    prefix + file.normalize() + " is missing or not readable. 'skyline credentials' creates it");
+        }
+        try {
+            TlsValidator.validateNodeFiles(Credentials.getNodeTlsFiles(directory));
+        } catch (IOException e) {
+            throw new ConfigException(prefix + e.getMessage(), e);
         }
     }
 

@@ -5,7 +5,6 @@ import com.dellwyn.skyline.server.gateway.GatewayOptions;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
-import com.linecorp.armeria.common.TlsKeyPair;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
@@ -25,9 +24,7 @@ final class ProbeServer implements AutoCloseable {
         if (tls == null) {
             builder.http(address);
         } else {
-            builder.https(address)
-                    .tls(TlsKeyPair.of(
-                            tls.privateKey().toFile(), tls.certificate().toFile()));
+            builder.https(address).tls(tls.readKeyPair());
         }
         HttpService metrics = (_, _) -> HttpResponse.of("%s", registry.scrape());
         GatewayOptions.TokenVerifier verifier = options.tokenVerifier();

@@ -56,7 +56,7 @@ final class PeerVerifier implements ServerInterceptor {
 
     private static boolean isNodeSession(@Nullable SSLSession session) {
         try {
-            return session != null && session.getPeerPrincipal().getName().equals("CN=" + TlsFiles.NODE_NAME);
+            return session != null && TlsFiles.isNodeSubject(session.getPeerPrincipal());
         } catch (SSLPeerUnverifiedException e) {
             return false;
         }

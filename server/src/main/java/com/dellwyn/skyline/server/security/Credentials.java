@@ -17,7 +17,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 
@@ -80,6 +82,16 @@ public final class Credentials {
 
     /** Returns a client context that trusts every certificate in the PEM file {@code caFile}, and no other. */
     public static SSLContext createClientContext(Path caFile) throws IOException {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, new TrustManager[] {createTrustManager(caFile)}, null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("This JDK cannot create a TLS context", e);
+        }
+    }
+
+    static X509TrustManager createTrustManager(Path caFile) throws IOException {
         try (InputStream input = Files.newInputStream(caFile)) {
             KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
             trusted.load(null, null);
@@ -92,9 +104,7 @@ public final class Credentials {
             }
             var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trustManagers.init(trusted);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trustManagers.getTrustManagers(), null);
-            return context;
+            return (X509TrustManager) trustManagers.getTrustManagers()[0];
         } catch (IOException | GeneralSecurityException e) {
             throw new IOException("cannot read the CA certificate " + caFile + ": " + e, e);
         }

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,30 @@ final class NodeConfigTest {
         assertThat(config.getSettings().getSeedsMap()).isEqualTo(Map.of(7, "127.0.0.1:7401"));
         assertThat(config.getDataDirectory()).isEqualTo(Path.of("/etc/skyline/data"));
         assertThatCode(config::checkExposure).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "other/node-key.pem, node-key.pem, node-key.pem does not match the certificate",
+        "other/ca.pem, ca.pem, node.pem is not valid under the authority",
+        "own/client.pem own/client-key.pem, node.pem node-key.pem, has the subject 'CN=Skyline client'",
+        "own/read.token, node-key.pem, cannot read the key",
+        "own/read.token, node.pem, cannot read the key",
+        "own/read.token, ca.pem, cannot read the CA certificate"
+    })
+    void refusesTlsFilesThatDoNotFitEachOther(String sources, String targets, String message, @TempDir Path directory)
+            throws IOException {
+        Path securityDirectory = directory.resolve("own");
+        Credentials.create(securityDirectory, List.of());
+        Credentials.create(directory.resolve("other"), List.of());
+        Iterator<String> targetNames = List.of(targets.split(" ")).iterator();
+        for (String source : List.of(sources.split(" "))) {
+            Files.write(securityDirectory.resolve(targetNames.next()), Files.readAllBytes(directory.resolve(source)));
+        }
+
+        assertThatThrownBy(parseConfig("'security_dir': '%s'".formatted(securityDirectory))::checkSecurityFiles)
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContainingAll("security_dir is", message);
     }
 
     @Test

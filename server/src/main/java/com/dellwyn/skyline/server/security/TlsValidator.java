@@ -1,0 +1,75 @@
+package com.dellwyn.skyline.server.security;
+
+import com.google.common.base.Throwables;
+import com.linecorp.armeria.common.TlsKeyPair;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import javax.net.ssl.X509TrustManager;
+
+/** Finds the faults in a node's TLS files that would fail every handshake, which gRPC reports as "io exception". */
+public final class TlsValidator {
+    private TlsValidator() {}
+
+    /** Throws an exception whose message names the file and the cause. */
+    public static void validateNodeFiles(TlsFiles tls) throws IOException {
+        TlsKeyPair keyPair = readKeyPair(tls);
+        X509Certificate[] chain = keyPair.certificateChain().toArray(X509Certificate[]::new);
+        if (!isKeyPair(keyPair.privateKey(), chain[0].getPublicKey())) {
+            throw new IOException(
+                    "the key %s does not match the certificate %s".formatted(tls.privateKey(), tls.certificate()));
+        }
+        if (!TlsFiles.isNodeSubject(chain[0].getSubjectX500Principal())) {
+            throw new IOException("the certificate %s has the subject '%s', but must have 'CN=%s'"
+                    .formatted(tls.certificate(), chain[0].getSubjectX500Principal(), TlsFiles.NODE_NAME));
+        }
+        X509TrustManager trustManager = Credentials.createTrustManager(tls.authorityCertificate());
+        try {
+            // A node is both client and server of its own peer port. TLS 1.3 names no key exchange algorithm.
+            trustManager.checkClientTrusted(chain, "UNKNOWN");
+            trustManager.checkServerTrusted(chain, "UNKNOWN");
+        } catch (CertificateException e) {
+            throw new IOException(
+                    "the certificate %s is not valid under the authority %s: %s"
+                            .formatted(tls.certificate(), tls.authorityCertificate(), Throwables.getRootCause(e)),
+                    e);
+        }
+    }
+
+    private static TlsKeyPair readKeyPair(TlsFiles tls) throws IOException {
+        try {
+            return tls.readKeyPair();
+        } catch (Exception e) {
+            // Armeria also throws checked exceptions that it does not declare.
+            throw new IOException(
+                    "cannot read the key %s and the certificate %s: %s"
+                            .formatted(tls.privateKey(), tls.certificate(), e.getMessage()),
+                    e);
+        }
+    }
+
+    private static boolean isKeyPair(PrivateKey privateKey, PublicKey publicKey) {
+        String algorithm = switch (publicKey.getAlgorithm()) {
+            case "EC" -> "SHA256withECDSA";
+            case "RSA" -> "SHA256withRSA";
+            default -> publicKey.getAlgorithm();
+        };
+        try {
+            Signature signature = Signature.getInstance(algorithm);
+            // Armeria's parser returns a key of another provider.
+            signature.initSign(KeyFactory.getInstance(publicKey.getAlgorithm())
+                    .generatePrivate(new PKCS8EncodedKeySpec(privateKey.getEncoded())));
+            byte[] emptyMessageSignature = signature.sign();
+            signature.initVerify(publicKey);
+            return signature.verify(emptyMessageSignature);
+        } catch (GeneralSecurityException e) {
+            return false;
+        }
+    }
+}
