@@ -25,7 +25,10 @@ public final class BoundedSender<T extends MessageLite> {
     private final Queue<T> heldMessages = new ArrayDeque<>();
     private final ServerCallStreamObserver<T> observer;
     private final long maxBacklogBytes;
+
+    /** The bytes written since the stream was last ready. gRPC does not report how many of them are still queued. */
     private long backlogBytes;
+
     private volatile boolean isClosed;
 
     /** Must be called in the service method that received {@code observer}. */
@@ -70,8 +73,8 @@ public final class BoundedSender<T extends MessageLite> {
     private void writeMessage(T message) {
         backlogBytes = observer.isReady() ? 0 : backlogBytes + message.getSerializedSize();
         if (backlogBytes > maxBacklogBytes) {
-            close(Status.RESOURCE_EXHAUSTED.withDescription(
-                    "the stream has " + backlogBytes + " unread bytes, but may have at most " + maxBacklogBytes));
+            close(Status.RESOURCE_EXHAUSTED.withDescription("the receiver has not caught up during " + backlogBytes
+                    + " bytes, and the limit is " + maxBacklogBytes));
         } else if (!isClosed) {
             observer.onNext(message);
         }

@@ -4,7 +4,8 @@ import io.grpc.Channel;
 
 /**
  * gRPC channels to the peer ports of the cluster's nodes, the local node included. Callbacks of clients and services
- * run on network threads and must not block. A broken channel reconnects within about 200 ms of its peer's return.
+ * run on network threads and must not block. A broken channel reconnects within about 200 ms of its peer's return,
+ * or 1.2 s if the network dropped its connection attempts.
  */
 public interface PeerChannels {
     /** The largest message between nodes. */
@@ -18,6 +19,10 @@ public interface PeerChannels {
         BULK
     }
 
-    /** Returns the current channel. Calls on it fail with UNAVAILABLE while the node is unknown or unreachable. */
+    /**
+     * Returns the current channel. Calls on it fail with UNAVAILABLE while the node is unknown or refuses connections.
+     * They wait while a paused node does not complete the handshake, so each needs a deadline or a timeout. A call whose
+     * connection breaks can also end with CANCELLED, INTERNAL or UNKNOWN.
+     */
     Channel getChannel(int nodeId, Lane lane);
 }

@@ -37,6 +37,9 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
     private static final int CONNECT_TIMEOUT_MS = 1000;
     private static final long RECONNECT_INTERVAL_MS = 100;
 
+    /** gRPC silently raises a shorter interval to this one, in servers too. */
+    private static final long KEEP_ALIVE_INTERVAL_SECONDS = 10;
+
     private record ConnectionKey(int nodeId, Lane lane, String address) {}
 
     private final String clusterName;
@@ -85,7 +88,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
                 .directExecutor()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-                .keepAliveTime(5, TimeUnit.SECONDS)
+                .keepAliveTime(KEEP_ALIVE_INTERVAL_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(5, TimeUnit.SECONDS)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
@@ -124,7 +127,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
                 .disableServiceConfigLookUp()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-                .keepAliveTime(10, TimeUnit.SECONDS)
+                .keepAliveTime(KEEP_ALIVE_INTERVAL_SECONDS, TimeUnit.SECONDS)
                 // Also sets TCP_USER_TIMEOUT, which replaces a connection before TCP's own back-off grows long.
                 .keepAliveTimeout(4, TimeUnit.SECONDS)
                 .idleTimeout(1, TimeUnit.MINUTES)
