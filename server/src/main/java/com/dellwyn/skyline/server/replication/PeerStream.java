@@ -27,6 +27,10 @@ final class PeerStream {
     private final Queue<RaftEnvelope> queue = new ArrayDeque<>();
     private long queuedBytes;
     private @Nullable ClientCallStreamObserver<RaftBatch> call;
+
+    /** Whether the receiver has numbered the call, which orders it after all calls of this node's earlier processes. */
+    private boolean isAccepted;
+
     private long reconnectTimeMs;
 
     PeerStream(Supplier<RaftBatch.Builder> batchFactory, Supplier<Channel> channel, EventLoop loop) {
@@ -54,7 +58,7 @@ final class PeerStream {
         if (call == null) {
             var unused = ReplicationGrpc.newStub(channel.get()).deliver(new CallObserver());
         }
-        while (call != null && call.isReady() && !queue.isEmpty()) {
+        while (isAccepted && call != null && call.isReady() && !queue.isEmpty()) {
             RaftBatch.Builder batch = batchFactory.get();
             long minQueuedBytes = queuedBytes - MAX_BATCH_BYTES;
             while (!queue.isEmpty() && queuedBytes > minQueuedBytes) {
@@ -72,8 +76,14 @@ final class PeerStream {
         }
     }
 
+    private void onCallAccepted() {
+        isAccepted = true;
+        flush();
+    }
+
     private void onCallEnded() {
         call = null;
+        isAccepted = false;
         queue.clear();
         queuedBytes = 0;
         reconnectTimeMs = loop.getTimeMs() + RECONNECT_DELAY_MS;
@@ -87,7 +97,9 @@ final class PeerStream {
         }
 
         @Override
-        public void onNext(RaftEmpty response) {}
+        public void onNext(RaftEmpty response) {
+            loop.tryExecute(PeerStream.this::onCallAccepted);
+        }
 
         @Override
         public void onError(Throwable error) {

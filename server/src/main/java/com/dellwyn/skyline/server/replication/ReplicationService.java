@@ -24,6 +24,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     private final PeerTimeouts timeouts;
     private final Map<Integer, RaftReplica<?>> replicas;
     private final Map<Integer, InboundStream> currentStreams = new HashMap<>();
+    private long acceptedStreamCount;
 
     ReplicationService(EventLoop loop, PeerTimeouts timeouts, Map<Integer, RaftReplica<?>> replicas) {
         this.loop = loop;
@@ -36,8 +37,13 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
         ServerCallStreamObserver<RaftEmpty> call = (ServerCallStreamObserver<RaftEmpty>) responses;
         call.setOnCancelHandler(() -> {});
         call.disableAutoRequest();
-        call.request(BATCH_WINDOW);
-        return new InboundStream(call);
+        InboundStream stream = new InboundStream(call);
+        if (!loop.tryExecute(stream::acceptCall)) {
+            call.onError(Status.UNAVAILABLE
+                    .withDescription("the replica host is closed")
+                    .asRuntimeException());
+        }
+        return stream;
     }
 
     @Override
@@ -76,6 +82,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
     private final class InboundStream implements StreamObserver<RaftBatch> {
         private final ServerCallStreamObserver<RaftEmpty> call;
+        private long number;
         private int batchesSinceRequest;
         private boolean ended;
 
@@ -99,15 +106,26 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             loop.tryExecute(this::endCall);
         }
 
+        /**
+         * A sender waits for the response. So a stream with batches from before its restart has a lower number than all
+         * of its later streams, however late those batches arrive.
+         */
+        private void acceptCall() {
+            number = ++acceptedStreamCount;
+            call.onNext(RaftEmpty.getDefaultInstance());
+            call.request(BATCH_WINDOW);
+        }
+
         /** Rejoin relies on order: nothing that a node sent before a restart may follow what it sends after. */
         private void deliverBatch(RaftBatch batch) {
+            InboundStream current = currentStreams.getOrDefault(batch.getSenderNodeId(), this);
+            if (current != this) {
+                (current.number < number ? current : this).endCall();
+            }
             if (ended) {
                 return;
             }
-            InboundStream previous = currentStreams.put(batch.getSenderNodeId(), this);
-            if (previous != null && previous != this) {
-                previous.endCall();
-            }
+            currentStreams.put(batch.getSenderNodeId(), this);
             timeouts.onBatch(batch, loop.getTimeMs());
             if (++batchesSinceRequest == BATCH_WINDOW / 2) {
                 call.request(batchesSinceRequest);

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.peer;
 
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -7,6 +8,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /** A server call that records its messages, and is ready only while its window has room. */
 public final class WindowedCall<T> extends ServerCallStreamObserver<T> {
     public final List<T> messages = new CopyOnWriteArrayList<>();
+    public final List<Status.Code> errorCodes = new CopyOnWriteArrayList<>();
     public int completionCount;
     private int maxMessageCount;
     private Runnable readyHandler = () -> {};
@@ -38,7 +40,7 @@ public final class WindowedCall<T> extends ServerCallStreamObserver<T> {
 
     @Override
     public void onError(Throwable error) {
-        throw new AssertionError(error);
+        errorCodes.add(Status.fromThrowable(error).getCode());
     }
 
     @Override
@@ -54,6 +56,9 @@ public final class WindowedCall<T> extends ServerCallStreamObserver<T> {
 
     @Override
     public void disableAutoInboundFlowControl() {}
+
+    @Override
+    public void disableAutoRequest() {}
 
     @Override
     public void request(int count) {}

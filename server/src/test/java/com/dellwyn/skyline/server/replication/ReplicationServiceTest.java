@@ -1,0 +1,105 @@
+package com.dellwyn.skyline.server.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.server.peer.WindowedCall;
+import com.dellwyn.skyline.server.proto.RaftBatch;
+import com.dellwyn.skyline.server.proto.RaftEmpty;
+import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class ReplicationServiceTest {
+    private static final int SENDER_NODE_ID = 2;
+
+    private final EventLoop loop = new EventLoop("test-loop");
+    private final PeerTimeouts timeouts = new PeerTimeouts();
+    private final ReplicationService service = new ReplicationService(loop, timeouts, Map.of());
+
+    @Test
+    void dropsTheLateFirstBatchOfAStreamFromBeforeARestart() {
+        WindowedCall<RaftEmpty> oldCall = new WindowedCall<>();
+        WindowedCall<RaftEmpty> newCall = new WindowedCall<>();
+        StreamObserver<RaftBatch> oldStream = service.deliver(oldCall);
+        StreamObserver<RaftBatch> newStream = service.deliver(newCall);
+
+        newStream.onNext(createBatch(2000));
+        oldStream.onNext(createBatch(1000));
+        loop.start(() -> {});
+        loop.stop();
+
+        RaftBatch.Builder reply = RaftBatch.newBuilder();
+        timeouts.stampBatch(SENDER_NODE_ID, reply, loop.getTimeMs());
+        assertThat(reply.getEchoTimeMs()).isGreaterThanOrEqualTo(2000);
+        assertThat(oldCall.errorCodes).containsExactly(Status.Code.ABORTED);
+        assertThat(newCall.errorCodes).isEmpty();
+    }
+
+    @Test
+    void senderHoldsItsBatchesUntilTheStreamIsAccepted() {
+        RecordingChannel channel = new RecordingChannel();
+        PeerStream stream = new PeerStream(RaftBatch::newBuilder, () -> channel, loop);
+
+        stream.enqueue(RaftEnvelope.getDefaultInstance());
+        stream.flush();
+        assertThat(channel.messages).isEmpty();
+
+        channel.responder.accept(RaftEmpty.getDefaultInstance());
+        loop.start(() -> {});
+        loop.stop();
+        assertThat(channel.messages).hasSize(1);
+    }
+
+    private static RaftBatch createBatch(long senderTimeMs) {
+        return RaftBatch.newBuilder()
+                .setSenderNodeId(SENDER_NODE_ID)
+                .setSenderTimeMs(senderTimeMs)
+                .build();
+    }
+
+    /** Its one call is always ready. */
+    private static final class RecordingChannel extends Channel {
+        final List<Object> messages = new ArrayList<>();
+        Consumer<Object> responder;
+
+        @Override
+        public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+            return new ClientCall<>() {
+                @Override
+                @SuppressWarnings("unchecked")
+                public void start(Listener<R> listener, Metadata headers) {
+                    responder = response -> listener.onMessage((R) response);
+                }
+
+                @Override
+                public void sendMessage(Q message) {
+                    messages.add(message);
+                }
+
+                @Override
+                public void request(int messageCount) {}
+
+                @Override
+                public void cancel(String message, Throwable cause) {}
+
+                @Override
+                public void halfClose() {}
+            };
+        }
+
+        @Override
+        public String authority() {
+            return "test";
+        }
+    }
+}
