@@ -53,6 +53,11 @@ final class EngineCluster implements Zone.Upstream {
             source.sealBatches();
         });
         tickZones(loadTimer);
+        loadTimer.timeTasks(sources.size(), partition -> {
+            applyFeedback(partition);
+            sources.get(partition).sealBatches();
+        });
+        tickZones(loadTimer);
     }
 
     List<Zone> getZones() {
@@ -91,8 +96,7 @@ final class EngineCluster implements Zone.Upstream {
     /** Applies the pending feedback and {@code entries}, one for each partition, and seals the batches. */
     void tickPartitions(long sequence, List<PartitionedFleet.Entry> entries, CpuTimer timer) {
         timer.timeTasks(sources.size(), partition -> {
-            pendingFeedback.get(partition).forEach(Runnable::run);
-            pendingFeedback.get(partition).clear();
+            applyFeedback(partition);
             CandidateSource<Integer> source = sources.get(partition);
             PartitionedFleet.Entry entry = entries.get(partition);
             if (!entry.slots().isEmpty()) {
@@ -137,6 +141,11 @@ final class EngineCluster implements Zone.Upstream {
         throw new IllegalStateException("stream " + stream + " exceeded the zone's queue limit; use more partitions");
     }
 
+    private void applyFeedback(int partition) {
+        pendingFeedback.get(partition).forEach(Runnable::run);
+        pendingFeedback.get(partition).clear();
+    }
+
     private final class BatchSink implements CandidateSource.Sink<Integer> {
         private final int partition;
 
@@ -146,11 +155,15 @@ final class EngineCluster implements Zone.Upstream {
 
         @Override
         public void onBatch(
-                Integer zone, boolean isSnapshot, long batchSequence, Map<Integer, Long> dependencies, byte[] changes) {
+                Integer zone,
+                CandidateBatch.Kind kind,
+                long batchSequence,
+                Map<Integer, Long> dependencies,
+                byte[] changes) {
             pendingBatches
                     .get(zone)
                     .add(new CandidateBatch(
-                            new StreamId(partition, 1, zone), isSnapshot, batchSequence, dependencies, changes));
+                            new StreamId(partition, 1, zone), kind, batchSequence, dependencies, changes));
         }
 
         @Override

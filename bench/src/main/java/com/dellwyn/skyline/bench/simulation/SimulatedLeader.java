@@ -52,8 +52,8 @@ final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link
         this.partition = partition;
         this.term = term;
         this.log = log;
-        // Different terms give the same truck different slots.
-        IntStream.range(0, (int) term % 5).forEach(freeSlots::push);
+        // Most leaders agree on slots, but no answer may depend on that.
+        IntStream.range(0, (int) term / 3 % 5).forEach(freeSlots::push);
         source = new CandidateSource<>(0, new byte[0][], Map.of(), this);
         applyEntries(Integer.MAX_VALUE);
     }
@@ -91,8 +91,9 @@ final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link
     }
 
     @Override
-    public void onBatch(Link link, boolean isSnapshot, long sequence, Map<Integer, Long> dependencies, byte[] changes) {
-        link.batches().add(new CandidateBatch(link.stream(), isSnapshot, sequence, dependencies, changes));
+    public void onBatch(
+            Link link, CandidateBatch.Kind kind, long sequence, Map<Integer, Long> dependencies, byte[] changes) {
+        link.batches().add(new CandidateBatch(link.stream(), kind, sequence, dependencies, changes));
     }
 
     @Override

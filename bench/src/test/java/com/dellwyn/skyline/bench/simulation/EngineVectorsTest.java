@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class EngineVectorsTest implements Zone.Upstream {
     private static final int PARTITION_COUNT = 2;
 
+    private final List<SimulatedLeader.Link> links = new ArrayList<>();
+
     @ParameterizedTest
     @MethodSource(WorkedCase.FILES)
     void standingAnswersEqualTheWorkedCase(Path file) throws IOException {
@@ -41,12 +43,13 @@ class EngineVectorsTest implements Zone.Upstream {
                         .face());
         Zone zone = new Zone(tile, PARTITION_COUNT, Zone.DEFAULT_RESERVE_DEPTH, this);
         List<List<SimulatedLogs.Entry>> logs = new ArrayList<>();
-        List<SimulatedLeader.Link> links = new ArrayList<>();
+        links.clear();
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             logs.add(new ArrayList<>());
             links.add(new SimulatedLeader(partition, 1, logs.getLast()).openLink(zone, tile, "", partition));
         }
-        advanceCut(zone, links);
+        exchangeMessages();
+        advanceCut(zone);
         SimulatedQuery query = new SimulatedQuery(zone, request);
         for (Update update : updates) {
             Truck truck = Truck.newBuilder()
@@ -59,22 +62,28 @@ class EngineVectorsTest implements Zone.Upstream {
             var copy = new SimulatedLogs.Copy(update.getTruckId(), update.getRemove() ? null : truck);
             logs.get(Math.floorMod(update.getTruckId().hashCode(), PARTITION_COUNT))
                     .add(new SimulatedLogs.Entry(List.of(copy), Map.of()));
-            advanceCut(zone, links);
+            advanceCut(zone);
         }
         return query.getProbabilities();
     }
 
-    private static void advanceCut(Zone zone, List<SimulatedLeader.Link> links) {
-        for (SimulatedLeader.Link link : links) {
-            link.leader().applyEntries(1);
-            link.leader().source.sealBatches();
-            link.deliverMessages(1, 0);
-        }
+    private void advanceCut(Zone zone) {
+        exchangeMessages();
         assertThat(zone.advanceCut()).isNotNull();
     }
 
+    private void exchangeMessages() {
+        for (SimulatedLeader.Link link : links) {
+            link.leader().applyEntries(1);
+            link.leader().source.sealBatches();
+            link.deliverMessages(1, 1);
+        }
+    }
+
     @Override
-    public void sendFeedback(StreamId stream, byte[] feedback) {}
+    public void sendFeedback(StreamId stream, byte[] feedback) {
+        links.get(stream.partition()).feedback().add(feedback);
+    }
 
     @Override
     public void resubscribe(StreamId stream) {

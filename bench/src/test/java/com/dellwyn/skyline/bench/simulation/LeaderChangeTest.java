@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.stream.Filter;
+import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
@@ -13,19 +15,22 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class LeaderChangeTest implements Zone.Upstream {
+class LeaderChangeTest implements Zone.Upstream, SlotChanges.Visitor {
     private static final int PARTITION_COUNT = 3;
     private static final int ID_COUNT = 600;
 
     private final List<SimulatedLeader.Link> links = new ArrayList<>();
     private int addedCandidateCount;
+    /** The trucks in the new leaders' snapshots, beyond the candidates that the zones had. */
+    private int shippedCount;
 
     @Test
-    void filtersHideTheSameTrucksInTheSnapshotOfANewLeader() {
+    void newLeaderShipsFewOfTheTrucksThatFiltersHide() {
         int filterCount = LongStream.range(0, 20).mapToInt(this::runSeed).sum();
 
         assertThat(filterCount).isGreaterThan(100);
         assertThat(addedCandidateCount).isLessThan(filterCount / 10);
+        assertThat(shippedCount).isLessThan(filterCount / 2);
     }
 
     /** Returns the number of filters. */
@@ -57,7 +62,13 @@ class LeaderChangeTest implements Zone.Upstream {
                     new SimulatedLeader(partition, 2, logs.getLog(partition)).openLink(zone, tile, "", partition));
         }
         exchangeMessages(zone);
-
+        for (SimulatedLeader.Link link : links) {
+            link.deliverMessages(0, Integer.MAX_VALUE);
+            link.leader().source.sealBatches();
+            SlotChanges.decode(link.batches().getLast().changes(), this);
+        }
+        shippedCount -= candidateCount;
+        exchangeMessages(zone);
         // Each leader chooses its own witnesses, so a few trucks reach the zone from one leader only.
         addedCandidateCount += zone.getCandidateCount() - candidateCount;
         return filterCount;
@@ -71,6 +82,19 @@ class LeaderChangeTest implements Zone.Upstream {
         }
         zone.advanceCut();
     }
+
+    @Override
+    public void onCandidate(int slot, byte[] truck) {
+        shippedCount++;
+    }
+
+    @Override
+    public void onFilter(int slot, Filter filter, int changeCount) {
+        throw new AssertionError("a snapshot has a filter for slot " + slot);
+    }
+
+    @Override
+    public void onEmpty(int slot) {}
 
     @Override
     public void sendFeedback(StreamId stream, byte[] feedback) {

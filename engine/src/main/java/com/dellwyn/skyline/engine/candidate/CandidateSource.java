@@ -6,12 +6,15 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.storage.TruckStore;
+import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
+import com.dellwyn.skyline.engine.stream.SlotChanges;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,20 +29,31 @@ public final class CandidateSource<S> {
 
     /** Receives sealed batches. */
     public interface Sink<S> {
-        /** Called for each subscription, also one without changes, and followed by {@link #onSealed}. */
-        void onBatch(
-                S subscription, boolean isSnapshot, long sequence, Map<Integer, Long> dependencies, byte[] changes);
+        /** Called for each subscription that awaits no inventory, also without changes. {@link #onSealed} follows. */
+        void onBatch(S subscription, Kind kind, long sequence, Map<Integer, Long> dependencies, byte[] changes);
 
         void onSealed();
     }
 
-    private record Subscription(LocalPruner pruner, CandidateStream stream) {}
+    private static final class Subscription {
+        final LocalPruner.Key key;
+        final CandidateStream stream;
+        /** The kind of the next batch, or null between the announcement and the inventory. */
+        @Nullable
+        Kind nextKind = Kind.ANNOUNCEMENT;
+
+        Subscription(LocalPruner.Key key, CandidateStream stream) {
+            this.key = key;
+            this.stream = stream;
+        }
+    }
 
     @SuppressWarnings("ArrayRecordComponent") // Feedback is never compared or modified.
     private record Feedback(Subscription subscription, byte[] changes) {}
 
     private final Sink<S> sink;
     private final List<Feedback> pendingFeedback = new ArrayList<>();
+    private final List<Feedback> pendingInventories = new ArrayList<>();
     private final Parallelism parallelism;
     private final ShippingCounters counters = new ShippingCounters();
     private final Map<LocalPruner.Key, LocalPruner> pruners = new LinkedHashMap<>();
@@ -103,38 +117,39 @@ public final class CandidateSource<S> {
         hasUnsealedProgress = true;
     }
 
-    /** Starts a stream, whose snapshot is in the next sealed batches. An empty {@code equipment} selects all trucks. */
+    /** Starts a stream, which the next sealed batches announce. An empty {@code equipment} selects all trucks. */
     public void subscribe(S name, Tile tile, String equipment) {
-        if (!holdsCandidates) {
-            holdsCandidates = true;
-            for (int slot = 0; slot < pendingRecords.length; slot++) {
-                putCandidate(slot, pendingRecords[slot]);
-            }
-            pendingRecords = new byte[0][];
-        }
-        LocalPruner pruner = pruners.computeIfAbsent(
-                new LocalPruner.Key(equipment, tile.face() == ANTIPODAL_FACE),
-                key -> new LocalPruner(key, trucks, parallelism));
-        CandidateStream stream = new CandidateStream(new Area(tile), trucks, counters);
-        pruner.recertify();
-        pruner.addStream(stream);
-        subscriptions.put(name, new Subscription(pruner, stream));
+        subscriptions.put(
+                name,
+                new Subscription(
+                        new LocalPruner.Key(equipment, tile.face() == ANTIPODAL_FACE),
+                        new CandidateStream(new Area(tile), trucks, counters)));
         hasUnsealedProgress = true;
     }
 
     public void unsubscribe(S name) {
         Subscription subscription = subscriptions.remove(name);
         if (subscription != null) {
+            pendingInventories.removeIf(feedback -> feedback.subscription().equals(subscription));
             pendingFeedback.removeIf(feedback -> feedback.subscription().equals(subscription));
-            subscription.pruner().streams.removeStream(subscription.stream());
-            pruners.values().removeIf(pruner -> pruner.streams.isEmpty());
+            pruners.values().forEach(pruner -> pruner.streams.removeStream(subscription.stream));
+            if (subscriptions.values().stream().noneMatch(other -> other.key.equals(subscription.key))) {
+                pruners.remove(subscription.key);
+            }
         }
     }
 
-    /** Queues a zone's encoded offers and retractions of filters. The next sealed batches show the result. */
+    /**
+     * Queues a zone's encoded inventory, which is its first feedback, or its offers and retractions of filters. The next
+     * sealed batches show the result.
+     */
     public void applyFeedback(S name, byte[] feedback) {
         Subscription subscription = subscriptions.get(name);
-        if (subscription != null) {
+        if (subscription != null && subscription.nextKind == null) {
+            subscription.nextKind = Kind.SNAPSHOT;
+            pendingInventories.add(new Feedback(subscription, feedback));
+            hasUnsealedProgress = true;
+        } else if (subscription != null) {
             pendingFeedback.add(new Feedback(subscription, feedback));
         }
     }
@@ -144,8 +159,9 @@ public final class CandidateSource<S> {
         if (hasUnsealedProgress) {
             pruners.values().forEach(LocalPruner::recertify);
         }
+        writeSnapshots();
         for (Feedback feedback : pendingFeedback) {
-            CandidateStream stream = feedback.subscription().stream();
+            CandidateStream stream = feedback.subscription().stream;
             stream.applyFeedback(feedback.changes());
             hasUnsealedProgress |= !stream.changes.isEmpty();
         }
@@ -153,19 +169,59 @@ public final class CandidateSource<S> {
         if (!hasUnsealedProgress) {
             return;
         }
-        subscriptions.forEach((name, subscription) -> {
-            boolean isSnapshot = subscription.stream().takeSnapshotFlag();
-            sink.onBatch(
-                    name,
-                    isSnapshot,
-                    sequence,
-                    isSnapshot ? Map.copyOf(allDependencies) : batchDependencies,
-                    subscription.stream().changes.drain());
-        });
+        hasUnsealedProgress = false;
+        subscriptions.forEach(this::sealBatch);
         sink.onSealed();
         batchDependencies = Map.of();
-        hasUnsealedProgress = false;
+        // After the announcements, so that the zones send their inventories while the certificates are built.
+        for (Subscription subscription : subscriptions.values()) {
+            if (subscription.nextKind != Kind.DELTA) {
+                obtainPruner(subscription.key);
+            }
+        }
         trucks.compactIfSparse();
+    }
+
+    private void writeSnapshots() {
+        if (pendingInventories.isEmpty()) {
+            return;
+        }
+        pendingInventories.stream()
+                .collect(Collectors.groupingBy(inventory -> inventory.subscription().key))
+                .forEach((key, inventories) -> obtainPruner(key)
+                        .addStreams(
+                                inventories.stream()
+                                        .map(inventory -> inventory.subscription().stream)
+                                        .toList(),
+                                inventories.stream().map(Feedback::changes).toList()));
+        pendingInventories.clear();
+    }
+
+    private void sealBatch(S name, Subscription subscription) {
+        Kind kind = subscription.nextKind;
+        if (kind == Kind.ANNOUNCEMENT) {
+            subscription.nextKind = null;
+            sink.onBatch(name, kind, sequence, Map.of(), SlotChanges.NONE);
+        } else if (kind != null) {
+            subscription.nextKind = Kind.DELTA;
+            sink.onBatch(
+                    name,
+                    kind,
+                    sequence,
+                    kind == Kind.SNAPSHOT ? Map.copyOf(allDependencies) : batchDependencies,
+                    subscription.stream.changes.drain());
+        }
+    }
+
+    private LocalPruner obtainPruner(LocalPruner.Key key) {
+        if (!holdsCandidates) {
+            holdsCandidates = true;
+            for (int slot = 0; slot < pendingRecords.length; slot++) {
+                putCandidate(slot, pendingRecords[slot]);
+            }
+            pendingRecords = new byte[0][];
+        }
+        return pruners.computeIfAbsent(key, _ -> new LocalPruner(key, trucks, parallelism));
     }
 
     private void putCandidate(int slot, byte @Nullable [] record) {

@@ -29,8 +29,8 @@ final class CandidateStream {
     private final Int2IntOpenHashMap states = new Int2IntOpenHashMap();
 
     private final FilterStore filters = new FilterStore();
+    private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private int changeCount;
-    private boolean isSnapshotPending = true;
 
     CandidateStream(Area area, TruckStore trucks, ShippingCounters counters) {
         this.trucks = trucks;
@@ -38,11 +38,35 @@ final class CandidateStream {
         this.counters = counters;
     }
 
-    /** Returns whether the next batch is the stream's snapshot, and marks it as sent. */
-    boolean takeSnapshotFlag() {
-        boolean wasPending = isSnapshotPending;
-        isSnapshotPending = false;
-        return wasPending;
+    /**
+     * Starts the stream with the trucks in {@code reachingSlots}, and ships those that no filter of the zone's encoded
+     * {@code inventory} hides. Each filter is tested against the truck that is in its slot now, so the result does not
+     * depend on where the inventory came from. Calls for different streams may be concurrent.
+     */
+    void writeSnapshot(BitSet reachingSlots, byte[] inventory) {
+        reaching.or(reachingSlots);
+        states.ensureCapacity(reaching.cardinality());
+        SlotChanges.decode(inventory, new FeedbackVisitor() {
+            @Override
+            public void onFilter(int slot, Filter filter, int receivedCount) {
+                if (!(reaching.get(slot) && tryHide(slot, filter))) {
+                    onEmpty(slot);
+                }
+            }
+
+            @Override
+            public void onEmpty(int slot) {
+                if (!reaching.get(slot)) {
+                    changes.addEmpty(slot);
+                    changeCount++;
+                }
+            }
+        });
+        for (int slot = reaching.nextSetBit(0); slot >= 0; slot = reaching.nextSetBit(slot + 1)) {
+            if (!isHidden.get(slot)) {
+                writeCandidate(slot);
+            }
+        }
     }
 
     /** Records that {@code slot} is empty, or that its truck does not reach the zone. */
@@ -52,7 +76,8 @@ final class CandidateStream {
             removeFilter(slot);
             states.remove(slot);
             changes.addEmpty(slot);
-            countShipped();
+            changeCount++;
+            counters.shippedCount++;
         }
     }
 
@@ -77,16 +102,12 @@ final class CandidateStream {
 
     /** Applies encoded feedback. The stream must be up to date with its trucks. */
     void applyFeedback(byte[] feedback) {
-        SlotChanges.decode(feedback, new SlotChanges.Visitor() {
+        SlotChanges.decode(feedback, new FeedbackVisitor() {
             @Override
             public void onFilter(int slot, Filter filter, int receivedCount) {
                 // The difference tolerates overflow.
-                if (reaching.get(slot)
-                        && !isHidden.get(slot)
-                        && states.get(slot) - receivedCount < 0
-                        && hides(filter, slot)) {
-                    isHidden.set(slot);
-                    states.put(slot, filters.addFilter(filter));
+                if (reaching.get(slot) && !isHidden.get(slot) && states.get(slot) - receivedCount < 0) {
+                    tryHide(slot, filter);
                 }
             }
 
@@ -96,24 +117,32 @@ final class CandidateStream {
                     shipCandidate(slot);
                 }
             }
-
-            @Override
-            public void onCandidate(int slot, byte[] truck) {
-                throw new IllegalArgumentException("feedback holds a candidate for slot " + slot);
-            }
         });
     }
 
+    private boolean tryHide(int slot, Filter filter) {
+        boolean isAccepted = hides(filter, slot);
+        if (isAccepted) {
+            isHidden.set(slot);
+            states.put(slot, filters.addFilter(filter));
+        }
+        return isAccepted;
+    }
+
     private boolean hides(Filter filter, int slot) {
-        byte[] truck = trucks.copyTruck(slot);
+        byte[] truck = trucks.readTruck(slot, buffer);
         return filter.hides(area, TruckRecord.getCriteria(truck), Candidate.getBall(truck));
     }
 
     private void shipCandidate(int slot) {
         removeFilter(slot);
-        states.put(slot, changeCount);
+        writeCandidate(slot);
+        counters.shippedCount++;
+    }
+
+    private void writeCandidate(int slot) {
+        states.put(slot, changeCount++);
         changes.addCandidate(slot, trucks.copyTruck(slot));
-        countShipped();
     }
 
     private void removeFilter(int slot) {
@@ -123,8 +152,10 @@ final class CandidateStream {
         }
     }
 
-    private void countShipped() {
-        changeCount++;
-        counters.shippedCount += isSnapshotPending ? 0 : 1;
+    private interface FeedbackVisitor extends SlotChanges.Visitor {
+        @Override
+        default void onCandidate(int slot, byte[] truck) {
+            throw new IllegalArgumentException("feedback holds a candidate for slot " + slot);
+        }
     }
 }

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.Scope;
+import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Candidate;
@@ -16,6 +17,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Ships each truck of one equipment type to the zones for which it has no witness in its own partition. */
@@ -31,9 +33,13 @@ final class LocalPruner implements CertifiedFleet.Listener {
 
     private static final double SWEEP_PER_INSERTION = 4;
 
+    /** A multiple of 64, so that no two tasks write the same word of a bit set. */
+    private static final int SLOTS_PER_TASK = 64 * Long.SIZE;
+
     final CertifiedFleet fleet;
     final StreamSet streams = new StreamSet();
     private final Key key;
+    private final Parallelism parallelism;
     private final IntArrayList streamIndices = new IntArrayList();
     private final TruckTable table;
     private final Certificate certificate = new Certificate();
@@ -49,6 +55,7 @@ final class LocalPruner implements CertifiedFleet.Listener {
 
     LocalPruner(Key key, TruckStore trucks, Parallelism parallelism) {
         this.key = key;
+        this.parallelism = parallelism;
         fleet = new CertifiedFleet(new Scope.Everywhere(key.includesAntipode()), parallelism);
         table = fleet.getTrucks();
         byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
@@ -58,6 +65,10 @@ final class LocalPruner implements CertifiedFleet.Listener {
         sweepCredit = 0;
         fleet.recertify(Collections.nCopies(CertifiedFleet.MAX_WORKER_COUNT, NONE), false);
         isUnreported.clear();
+        for (int slot = table.findNextSlot(0); slot >= 0; slot = table.findNextSlot(slot + 1)) {
+            fleet.getCertificates().load(slot, certificate);
+            reachesSeveralZones.set(slot, certificate.getReach() >= 1);
+        }
     }
 
     void putTruck(int slot, byte @Nullable [] truck) {
@@ -97,18 +108,20 @@ final class LocalPruner implements CertifiedFleet.Listener {
         }
     }
 
-    /** Adds a stream and writes its snapshot. The fleet must be between batches. */
-    void addStream(CandidateStream stream) {
-        streams.addStream(stream);
-        for (int slot = table.findNextSlot(0); slot >= 0; slot = table.findNextSlot(slot + 1)) {
-            fleet.getCertificates().load(slot, certificate);
-            if (certificate.getReach() >= 1) {
-                reachesSeveralZones.set(slot);
-            }
-            if (mayReach(certificate, table.getBall(slot), stream)) {
-                stream.updateSlot(slot, true);
-            }
-        }
+    /** Adds streams, and writes the snapshot of each for its inventory. The fleet must be between batches. */
+    void addStreams(List<CandidateStream> newStreams, List<byte[]> inventories) {
+        StreamSet newSet = new StreamSet();
+        newStreams.forEach(newSet::addStream);
+        newStreams.forEach(streams::addStream);
+        long[][] reachingSlots = new long[newStreams.size()][Math.ceilDiv(table.getSlotLimit(), Long.SIZE)];
+        parallelism.runAll(
+                Math.ceilDiv(table.getSlotLimit(), SLOTS_PER_TASK),
+                task -> markReachingSlots(task * SLOTS_PER_TASK, newSet, reachingSlots));
+        parallelism.runAll(
+                newStreams.size(),
+                index -> newStreams
+                        .get(index)
+                        .writeSnapshot(BitSet.valueOf(reachingSlots[index]), inventories.get(index)));
     }
 
     @Override
@@ -121,7 +134,7 @@ final class LocalPruner implements CertifiedFleet.Listener {
         int zoneCount = 0;
         for (int position = 0; position < streamIndices.size(); position++) {
             CandidateStream stream = streams.getStream(streamIndices.getInt(position));
-            if (after != null && mayReach(after, ball, stream)) {
+            if (after != null && mayReach(after, ball, stream.area)) {
                 stream.updateSlot(slot, isUnreported.get(slot));
                 zoneCount++;
             } else {
@@ -139,6 +152,27 @@ final class LocalPruner implements CertifiedFleet.Listener {
         }
     }
 
+    /** Reads each certificate once for all streams, because it is rarely in the cache. */
+    private void markReachingSlots(int firstSlot, StreamSet newStreams, long[][] reachingSlots) {
+        Certificate loaded = new Certificate();
+        Prefetcher taskPrefetcher = new Prefetcher();
+        IntArrayList indices = new IntArrayList();
+        IntArrayList slots = IntArrayList.toList(
+                IntStream.range(firstSlot, firstSlot + SLOTS_PER_TASK).filter(table::contains));
+        for (int position = 0; position < slots.size(); position++) {
+            fleet.getCertificates().prefetch(taskPrefetcher, slots, position);
+            int slot = slots.getInt(position);
+            fleet.getCertificates().load(slot, loaded);
+            Ball ball = table.getBall(slot);
+            newStreams.selectStreams(encloseReaches(null, loaded), indices);
+            for (int rank = 0; rank < indices.size(); rank++) {
+                if (mayReach(loaded, ball, newStreams.getStream(indices.getInt(rank)).area)) {
+                    reachingSlots[indices.getInt(rank)][slot / Long.SIZE] |= 1L << slot;
+                }
+            }
+        }
+    }
+
     private void reportAnchoredMove(int slot) {
         if (isUnreported.get(slot)) {
             isUnreported.clear(slot);
@@ -150,8 +184,8 @@ final class LocalPruner implements CertifiedFleet.Listener {
         }
     }
 
-    private boolean mayReach(Certificate certificate, Ball ball, CandidateStream stream) {
-        return (!key.includesAntipode() && stream.area.isNearAntipode(ball)) || certificate.mayReach(stream.area);
+    private boolean mayReach(Certificate certificate, Ball ball, Area area) {
+        return (!key.includesAntipode() && area.isNearAntipode(ball)) || certificate.mayReach(area);
     }
 
     private static Ball encloseReaches(@Nullable Certificate before, @Nullable Certificate after) {

@@ -14,10 +14,6 @@ final class StreamSet {
     private final List<CandidateStream> streams = new ArrayList<>();
     private final FloatArrayList balls = new FloatArrayList();
 
-    boolean isEmpty() {
-        return streams.isEmpty();
-    }
-
     CandidateStream getStream(int index) {
         return streams.get(index);
     }
@@ -32,8 +28,10 @@ final class StreamSet {
 
     void removeStream(CandidateStream stream) {
         int index = streams.indexOf(stream);
-        streams.remove(index);
-        balls.removeElements(index * BALL_SIZE, (index + 1) * BALL_SIZE);
+        if (index >= 0) {
+            streams.remove(index);
+            balls.removeElements(index * BALL_SIZE, (index + 1) * BALL_SIZE);
+        }
     }
 
     /** Sets {@code indices} to the streams whose zones may meet {@code reach}, or come near its centre's antipode. */

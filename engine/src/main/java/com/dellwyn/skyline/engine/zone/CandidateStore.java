@@ -82,10 +82,6 @@ final class CandidateStore {
         return findSlot(truck) >= 0;
     }
 
-    int getIdHash(int slot) {
-        return idHashes.getInt(slot);
-    }
-
     boolean holdsId(int slot, byte[] truck) {
         return TruckRecord.hasSameId(getLastId(slot), truck);
     }
@@ -185,7 +181,7 @@ final class CandidateStore {
                 : Objects.requireNonNull(removedIds.get(slot));
     }
 
-    static int hashId(byte[] truck) {
+    private static int hashId(byte[] truck) {
         long hash = 0;
         for (int index = 0; index < TruckRecord.getIdLength(truck); index++) {
             hash = hash * 257 + truck[TruckRecord.ID_OFFSET + index];

@@ -1,11 +1,13 @@
 package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -21,8 +23,16 @@ final class CutAssembler {
     private static final int BATCH_OVERHEAD_BYTES = 4 << 10;
     private static final long NO_SNAPSHOT = -1;
 
+    /** What the zone must do after a batch has arrived. */
+    enum Action {
+        NONE,
+        SEND_INVENTORY,
+        RESUBSCRIBE
+    }
+
     private final List<List<CandidateBatch>> queues;
     private final @Nullable StreamId[] streams;
+    private final BitSet awaitsSnapshot = new BitSet();
     private final long[] blockedBytes;
     private final long[] cut;
     private int includedCount;
@@ -46,32 +56,44 @@ final class CutAssembler {
         return includedCount == cut.length;
     }
 
-    /** Queues a batch, unless it is from a superseded stream. Returns false if its stream must be started again. */
-    boolean addBatch(CandidateBatch batch) {
+    /** Queues a batch, unless it is from a superseded stream or precedes its stream's snapshot. */
+    Action addBatch(CandidateBatch batch) {
+        if (batch.kind() == Kind.ANNOUNCEMENT) {
+            return startStream(batch);
+        }
         int partition = batch.stream().partition();
-        StreamId current = streams[partition];
-        List<CandidateBatch> queue = queues.get(partition);
-        if (batch.isSnapshot()) {
-            if (current != null && !batch.stream().isNewerThan(current)) {
-                return true;
-            }
-            if (batch.sequence() < cut[partition]) {
-                return false;
-            }
-            streams[partition] = batch.stream();
-            blockedBytes[partition] = 0;
-            queue.clear();
-        } else if (!batch.stream().equals(current) || blockedBytes[partition] > MAX_BLOCKED_BYTES) {
-            return true;
+        if (!batch.stream().equals(streams[partition]) || blockedBytes[partition] > MAX_BLOCKED_BYTES) {
+            return Action.NONE;
+        }
+        if (batch.kind() == Kind.SNAPSHOT) {
+            awaitsSnapshot.clear(partition);
+        } else if (awaitsSnapshot.get(partition)) {
+            return Action.NONE;
         } else {
             blockedBytes[partition] += measureBatch(batch);
         }
-        queue.add(batch);
         if (blockedBytes[partition] > MAX_BLOCKED_BYTES) {
-            queue.clear();
-            return false;
+            queues.get(partition).clear();
+            return Action.RESUBSCRIBE;
         }
-        return true;
+        queues.get(partition).add(batch);
+        return Action.NONE;
+    }
+
+    private Action startStream(CandidateBatch announcement) {
+        int partition = announcement.stream().partition();
+        StreamId current = streams[partition];
+        if (current != null && !announcement.stream().isNewerThan(current)) {
+            return Action.NONE;
+        }
+        if (announcement.sequence() < cut[partition]) {
+            return Action.RESUBSCRIBE;
+        }
+        streams[partition] = announcement.stream();
+        awaitsSnapshot.set(partition);
+        blockedBytes[partition] = 0;
+        queues.get(partition).clear();
+        return Action.SEND_INVENTORY;
     }
 
     /**
@@ -99,7 +121,7 @@ final class CutAssembler {
                 consumer.accept(batch);
                 includedCount += cut[partition] == NO_SNAPSHOT ? 1 : 0;
                 cut[partition] = batch.sequence();
-                blockedBytes[partition] -= batch.isSnapshot() ? 0 : measureBatch(batch);
+                blockedBytes[partition] -= batch.kind() == Kind.SNAPSHOT ? 0 : measureBatch(batch);
                 hasReleased = true;
             }
             released.clear();

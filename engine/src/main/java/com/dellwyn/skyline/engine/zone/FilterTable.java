@@ -1,8 +1,5 @@
 package com.dellwyn.skyline.engine.zone;
 
-import com.dellwyn.skyline.engine.geometry.Area;
-import com.dellwyn.skyline.engine.model.Candidate;
-import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.stream.Filter;
 import com.dellwyn.skyline.engine.stream.FilterStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,13 +19,11 @@ import java.util.function.LongConsumer;
 final class FilterTable {
     private static final int NONE = -1;
 
-    private final Area area;
     private final SupportFinder finder;
     private final int reserveDepth;
     private final LongConsumer onRetraction;
     private final FilterStore filters = new FilterStore();
     private final LongArrayList origins = new LongArrayList();
-    private final IntArrayList hiddenIdHashes = new IntArrayList();
 
     /** Whether a filter is in use and not retracted. */
     private final BitSet isActive = new BitSet();
@@ -46,8 +41,7 @@ final class FilterTable {
     private boolean isNewRound;
 
     /** {@code onRetraction} receives the origin of each filter that its partition must stop using. */
-    FilterTable(Area area, SupportFinder finder, int reserveDepth, LongConsumer onRetraction) {
-        this.area = area;
+    FilterTable(SupportFinder finder, int reserveDepth, LongConsumer onRetraction) {
         this.finder = finder;
         this.reserveDepth = reserveDepth;
         this.onRetraction = onRetraction;
@@ -58,11 +52,10 @@ final class FilterTable {
     }
 
     /** Records that {@code origin} uses a new filter, and returns the filter's index. */
-    int addFilter(long origin, SupportFinder.Design design, int hiddenIdHash) {
+    int addFilter(long origin, SupportFinder.Design design) {
         int index = filters.addFilter(design.filter());
         if (index == origins.size()) {
             origins.add(0);
-            hiddenIdHashes.add(0);
             for (int count = 0; count < reserveDepth; count++) {
                 supporterSlots.add(NONE);
                 nextLinks.add(NONE);
@@ -70,29 +63,13 @@ final class FilterTable {
             }
         }
         origins.set(index, origin);
-        hiddenIdHashes.set(index, hiddenIdHash);
         isActive.set(index);
         linkSupporters(index, design.supporterSlots());
         return index;
     }
 
-    /** Returns the hash of the id of the truck for which the filter was offered. It is only a hint. */
-    int getHiddenIdHash(int index) {
-        return hiddenIdHashes.getInt(index);
-    }
-
     boolean isRetracted(int index) {
         return !isActive.get(index);
-    }
-
-    /** Gives the filter to {@code origin} and returns true, if it is not retracted and hides {@code truck}. */
-    boolean tryMoveFilter(int index, long origin, byte[] truck) {
-        boolean isUsable = !isRetracted(index)
-                && getFilter(index).hides(area, TruckRecord.getCriteria(truck), Candidate.getBall(truck));
-        if (isUsable) {
-            origins.set(index, origin);
-        }
-        return isUsable;
     }
 
     void removeFilter(int index) {

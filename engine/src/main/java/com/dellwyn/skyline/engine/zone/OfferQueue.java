@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
 
-/** The candidates for which a zone will try to design a filter, the latest first: those cause the most traffic. */
+/** The candidates for which a zone will try to design a filter, because their certificates show them pruned. */
 final class OfferQueue {
     private static final int BASE_OFFERS_PER_CUT = 4_000;
     private static final int SUSPENDED_CUT_COUNT = 100;

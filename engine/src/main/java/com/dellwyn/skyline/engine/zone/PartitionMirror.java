@@ -4,73 +4,74 @@ import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.Filter;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A zone's end of the candidate streams of one partition: what each of the partition's slots holds, and feedback.
  *
- * <p>A new stream starts without filters. The mirror itself applies the previous stream's filters to the snapshot and
- * offers them again, so a change of leader adds no hidden trucks to the zone. See journal/failover.md.
+ * <p>The contents outlive a stream. The next one gets them as its inventory, so a change of leader ships no hidden truck
+ * again. See journal/failover.md.
  */
 final class PartitionMirror implements SlotChanges.Visitor {
     private static final int EMPTY = Integer.MIN_VALUE;
-
-    /** Hides a new truck before it takes a slot, so that a zone never holds most of a snapshot. */
-    interface Screen {
-        SupportFinder.@Nullable Design designFilter(byte[] truck);
-    }
 
     final SlotChanges feedback = new SlotChanges();
     private final int partition;
     private final CandidateStore store;
     private final FilterTable filters;
-    private final Screen screen;
+    private final ArrivalScreen screen;
 
     /** By the partition's slot, the zone's slot of its candidate, or the complement of its filter's index. */
     private final Int2IntOpenHashMap contents = new Int2IntOpenHashMap();
-
-    /** While a snapshot is decoded, the previous stream's filter indices by the id hash of the truck that each hid. */
-    private final Int2IntOpenHashMap previousFilters = new Int2IntOpenHashMap();
 
     private @Nullable StreamId stream;
 
     /** The number of changes received on the stream, modulo 2^32. */
     private int changeCount;
 
-    PartitionMirror(int partition, CandidateStore store, FilterTable filters, Screen screen) {
+    PartitionMirror(int partition, CandidateStore store, FilterTable filters, ArrivalScreen screen) {
         this.screen = screen;
         this.partition = partition;
         this.store = store;
         this.filters = filters;
         contents.defaultReturnValue(EMPTY);
-        previousFilters.defaultReturnValue(EMPTY);
     }
 
-    /** Returns the stream of the last applied batch. */
+    /** Returns the stream to which feedback goes. */
     StreamId getStream() {
         return Objects.requireNonNull(stream);
     }
 
+    /** Leaves the previous stream, none of whose batches may follow, and returns the inventory for {@code newStream}. */
+    byte[] startStream(StreamId newStream) {
+        stream = newStream;
+        changeCount = 0;
+        feedback.drain();
+        Int2IntMaps.fastForEach(contents, entry -> {
+            int content = entry.getIntValue();
+            if (content >= 0 || filters.isRetracted(~content)) {
+                feedback.addEmpty(entry.getIntKey());
+            } else {
+                feedback.addFilter(entry.getIntKey(), filters.getFilter(~content), changeCount);
+            }
+        });
+        return feedback.drain();
+    }
+
     void applyBatch(CandidateBatch batch) {
-        if (batch.isSnapshot()) {
-            stream = batch.stream();
-            changeCount = 0;
-            // Unsent feedback names the slots and changes of the previous stream.
-            feedback.drain();
-            contents.forEach((slot, content) -> {
-                if (content >= 0 || previousFilters.putIfAbsent(filters.getHiddenIdHash(~content), ~content) != EMPTY) {
-                    release(CandidateStore.packOrigin(partition, slot), content);
-                }
-            });
-            contents.clear();
-        }
-        SlotChanges.decode(batch.changes(), this);
-        if (batch.isSnapshot()) {
-            previousFilters.values().forEach(filters::removeFilter);
-            previousFilters.clear();
-            previousFilters.trim();
+        boolean isFirstSnapshot = batch.kind() == CandidateBatch.Kind.SNAPSHOT && contents.isEmpty();
+        if (isFirstSnapshot) {
+            FirstSnapshot snapshot = new FirstSnapshot();
+            SlotChanges.decode(batch.changes(), snapshot);
+            snapshot.admitTrucks();
+        } else {
+            SlotChanges.decode(batch.changes(), this);
         }
     }
 
@@ -78,7 +79,7 @@ final class PartitionMirror implements SlotChanges.Visitor {
     void hideCandidate(int slot, SupportFinder.Design design) {
         long origin = CandidateStore.packOrigin(partition, slot);
         int content = contents.get(slot);
-        contents.put(slot, ~offerFilter(origin, design, store.getIdHash(content)));
+        contents.put(slot, ~offerFilter(origin, design));
         release(origin, content);
     }
 
@@ -91,7 +92,7 @@ final class PartitionMirror implements SlotChanges.Visitor {
             store.replaceCopy(content, origin, truck);
         } else {
             release(origin, content);
-            contents.put(slot, admitTruck(origin, truck));
+            admitTruck(slot, truck, screen.designFilter(truck));
         }
     }
 
@@ -106,36 +107,19 @@ final class PartitionMirror implements SlotChanges.Visitor {
         release(CandidateStore.packOrigin(partition, slot), contents.remove(slot));
     }
 
-    /** Returns the content of an origin that receives a new truck. */
-    private int admitTruck(long origin, byte[] truck) {
-        int filterIndex = reuseFilter(origin, truck);
-        if (filterIndex != EMPTY) {
-            return ~filterIndex;
-        }
-        SupportFinder.Design design = store.containsId(truck) ? null : screen.designFilter(truck);
-        return design == null
-                ? store.addCopy(origin, truck)
-                : ~offerFilter(origin, design, CandidateStore.hashId(truck));
+    /** Puts {@code truck}, or the filter designed for it, in a slot whose content has been released. */
+    private void admitTruck(int slot, byte[] truck, SupportFinder.@Nullable Design design) {
+        long origin = CandidateStore.packOrigin(partition, slot);
+        contents.put(
+                slot,
+                design == null || store.containsId(truck)
+                        ? store.addCopy(origin, truck)
+                        : ~offerFilter(origin, design));
     }
 
-    private int offerFilter(long origin, SupportFinder.Design design, int idHash) {
+    private int offerFilter(long origin, SupportFinder.Design design) {
         feedback.addFilter((int) origin, design.filter(), changeCount);
-        return filters.addFilter(origin, design, idHash);
-    }
-
-    /** Returns the index of the previous stream's filter that now hides {@code truck}, or {@link #EMPTY}. */
-    private int reuseFilter(long origin, byte[] truck) {
-        if (previousFilters.isEmpty()) {
-            return EMPTY;
-        }
-        int idHash = CandidateStore.hashId(truck);
-        int index = previousFilters.get(idHash);
-        if (index == EMPTY || !filters.tryMoveFilter(index, origin, truck)) {
-            return EMPTY;
-        }
-        previousFilters.remove(idHash);
-        feedback.addFilter((int) origin, filters.getFilter(index), changeCount);
-        return index;
+        return filters.addFilter(origin, design);
     }
 
     private void release(long origin, int content) {
@@ -143,6 +127,51 @@ final class PartitionMirror implements SlotChanges.Visitor {
             store.removeCopy(content, origin);
         } else if (content != EMPTY) {
             filters.removeFilter(~content);
+        }
+    }
+
+    /** Collects a snapshot whose trucks are all new, so that threads can share their screening. */
+    private final class FirstSnapshot implements SlotChanges.Visitor {
+        /** Each group is screened against the trucks before it, and stays in the cache. */
+        private static final int GROUP_SIZE = 4_096;
+
+        private final IntArrayList slots = new IntArrayList();
+        private final List<byte[]> trucks = new ArrayList<>();
+
+        @Override
+        public void onCandidate(int slot, byte[] truck) {
+            slots.add(slot);
+            trucks.add(truck);
+            if (slots.size() == GROUP_SIZE) {
+                admitTrucks();
+            }
+        }
+
+        @Override
+        public void onFilter(int slot, Filter filter, int receivedCount) {
+            PartitionMirror.this.onFilter(slot, filter, receivedCount);
+        }
+
+        @Override
+        public void onEmpty(int slot) {
+            admitTrucks();
+            PartitionMirror.this.onEmpty(slot);
+        }
+
+        void admitTrucks() {
+            SupportFinder.@Nullable Design[] designs = screen.designFilters(trucks);
+            for (int position = 0; position < designs.length; position++) {
+                SupportFinder.Design design = designs[position];
+                int slot = slots.getInt(position);
+                if (contents.containsKey(slot) || (design != null && !screen.isSupported(design))) {
+                    PartitionMirror.this.onCandidate(slot, trucks.get(position));
+                } else {
+                    changeCount++;
+                    admitTruck(slot, trucks.get(position), design);
+                }
+            }
+            slots.clear();
+            trucks.clear();
         }
     }
 }

@@ -88,11 +88,10 @@ final class SupportFinder implements TruckIndex.Visitor {
         return designFilter(fleet.getIndex(), trucks.getCriteria(slot), trucks.getBall(slot), supporterCount);
     }
 
-    /** The same for a truck that is not present. It may miss witnesses that changed in the current batch. */
+    /** The same for a truck that is not present, with the witnesses in {@code index}. */
     @Nullable
-    Design designFilter(byte[] truck, int supporterCount) {
-        return designFilter(
-                fleet.getLaggingIndex(), TruckRecord.getCriteria(truck), Candidate.getBall(truck), supporterCount);
+    Design designFilter(TruckIndex index, byte[] truck, int supporterCount) {
+        return designFilter(index, TruckRecord.getCriteria(truck), Candidate.getBall(truck), supporterCount);
     }
 
     private @Nullable Design designFilter(TruckIndex index, long truckCriteria, Ball ball, int supporterCount) {

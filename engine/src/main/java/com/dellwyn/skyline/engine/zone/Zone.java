@@ -33,7 +33,7 @@ public final class Zone {
 
     /** Carries a zone's messages to the partitions. */
     public interface Upstream {
-        /** Sends encoded offers and retractions of filters. */
+        /** Sends an encoded inventory, which may be empty, or offers and retractions of filters. */
         void sendFeedback(StreamId stream, byte[] feedback);
 
         /** Replaces the stream's subscription with a new one. */
@@ -59,6 +59,7 @@ public final class Zone {
     private final OfferQueue offers;
 
     private boolean isConsistent;
+    private boolean hasUntriedBatches;
     private boolean usesEvents = true;
     private int blockedRoundCount;
     private long cutCount;
@@ -80,9 +81,10 @@ public final class Zone {
         finder = new SupportFinder(area, fleet);
         mirrors = new PartitionMirror[partitionCount];
         filters = new FilterTable(
-                area, finder, reserveDepth, origin -> getMirror(origin).feedback.addEmpty((int) origin));
+                finder, reserveDepth, origin -> getMirror(origin).feedback.addEmpty((int) origin));
         store = new CandidateStore(fleet, trucks, filters::onTruckChanged);
-        Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters, this::screenTruck));
+        ArrivalScreen screen = new ArrivalScreen(area, fleet, offers, reserveDepth, parallelism);
+        Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters, screen));
         evaluator = new Evaluator(trucks);
         verdictMap = new VerdictMap(tile, fleet.getTrucks());
         observers = Stream.generate(() -> new BatchObserver(trucks, queries, verdictMap))
@@ -93,8 +95,11 @@ public final class Zone {
 
     /** Queues a batch for {@link #advanceCut}. The batches of one stream must arrive in order and without gaps. */
     public void receiveBatch(CandidateBatch batch) {
-        if (!assembler.addBatch(batch)) {
-            upstream.resubscribe(batch.stream());
+        StreamId stream = batch.stream();
+        switch (assembler.addBatch(batch)) {
+            case SEND_INVENTORY -> upstream.sendFeedback(stream, mirrors[stream.partition()].startStream(stream));
+            case RESUBSCRIBE -> upstream.resubscribe(stream);
+            case NONE -> {}
         }
     }
 
@@ -103,17 +108,36 @@ public final class Zone {
      * answers to their sinks, and returns the cut. Otherwise returns null, and the answers are unchanged.
      */
     public long @Nullable [] advanceCut() {
+        applyBatches();
+        boolean isDue = hasUntriedBatches || (isConsistent && offers.hasBacklog());
+        boolean isPublished = isDue && assembler.isComplete() && publishCut();
+        sendFeedback();
+        return isPublished ? assembler.copyCut() : null;
+    }
+
+    /**
+     * Applies the queued batches of a zone that has no cut yet, without trying one. Batches that arrive meanwhile then
+     * enter the first certificates, which is far cheaper than their events.
+     */
+    public void preloadBatches() {
+        if (cutCount == 0) {
+            applyBatches();
+            sendFeedback();
+        }
+    }
+
+    private void applyBatches() {
         // A blocked cut first takes only the batches that can unblock it, since others could break more filters. After
         // a long tick those break more filters too, unless all partitions' answers to earlier retractions are applied.
         boolean prefersBlocking = blockedRoundCount % 2 == 1;
-        boolean hasAdvanced = (prefersBlocking && assembler.releaseBatches(filters::isBlockedBy, this::applyBatch))
+        hasUntriedBatches |= (prefersBlocking && assembler.releaseBatches(filters::isBlockedBy, this::applyBatch))
                 || assembler.releaseBatches(partition -> true, this::applyBatch);
         store.removeVacatedTrucks();
-        if (!(hasAdvanced || (isConsistent && offers.hasBacklog())) || !assembler.isComplete()) {
-            sendFeedback();
-            return null;
-        }
+    }
 
+    private boolean publishCut() {
+
+        hasUntriedBatches = false;
         boolean wasConsistent = isConsistent;
         isConsistent = filters.checkSupport() && hideCandidates();
         if (isConsistent) {
@@ -130,8 +154,7 @@ public final class Zone {
                 offers.suspendOffers();
             }
         }
-        sendFeedback();
-        return isConsistent ? assembler.copyCut() : null;
+        return isConsistent;
     }
 
     /**
@@ -223,10 +246,6 @@ public final class Zone {
         if (!isConsistent) {
             throw new IllegalStateException("the zone's trucks are not those of a published cut");
         }
-    }
-
-    private SupportFinder.@Nullable Design screenTruck(byte[] truck) {
-        return offers.isOffering() ? finder.designFilter(truck, reserveDepth) : null;
     }
 
     private PartitionMirror getMirror(long origin) {

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import java.nio.charset.StandardCharsets;
@@ -144,8 +145,12 @@ class RefetchTest implements Zone.Upstream {
     }
 
     private void sendBatch(int partition, boolean isSnapshot, Map<Integer, Long> dependencies) {
+        StreamId stream = new StreamId(partition, 1, 1);
+        if (isSnapshot) {
+            zone.receiveBatch(new CandidateBatch(stream, Kind.ANNOUNCEMENT, sequence, Map.of(), SlotChanges.NONE));
+        }
         zone.receiveBatch(new CandidateBatch(
-                new StreamId(partition, 1, 1), isSnapshot, ++sequence, dependencies, changes.drain()));
+                stream, isSnapshot ? Kind.SNAPSHOT : Kind.DELTA, ++sequence, dependencies, changes.drain()));
     }
 
     /** Trucks with different indices are incomparable. */

@@ -51,8 +51,8 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         onLeadershipLost(partition);
         Leadership leadership = new Leadership(partition, term, sequence, records, dependencies, enginePool, registry);
         subscriptions.forEach((subscription, zone) -> startStream(leadership, subscription, zone));
-        leadership.start();
         leaderships.put(partition, leadership);
+        leadership.start();
     }
 
     @Override

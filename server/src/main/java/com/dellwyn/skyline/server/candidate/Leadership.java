@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.candidate;
 
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
 import com.dellwyn.skyline.engine.candidate.ShippingCounters;
+import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.peer.Ticks;
@@ -93,21 +94,18 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
 
     @Override
     public void onBatch(
-            Subscription subscription,
-            boolean isSnapshot,
-            long sequence,
-            Map<Integer, Long> dependencies,
-            byte[] changes) {
+            Subscription subscription, Kind kind, long sequence, Map<Integer, Long> dependencies, byte[] changes) {
         SealedBatches.Builder message = messages.computeIfAbsent(
                 subscription.sender(),
                 sender -> SealedBatches.newBuilder()
                         .setPartition(partition)
                         .setTerm(term)
                         .setSequence(sequence));
-        if (isSnapshot || changes.length > 0 || !dependencies.isEmpty()) {
+        if (kind != Kind.DELTA || changes.length > 0 || !dependencies.isEmpty()) {
             ZoneBatch.Builder batch = ZoneBatch.newBuilder()
                     .setSubscription(subscription.id())
-                    .setSnapshot(isSnapshot)
+                    .setAnnouncement(kind == Kind.ANNOUNCEMENT)
+                    .setSnapshot(kind == Kind.SNAPSHOT)
                     .setChanges(UnsafeByteOperations.unsafeWrap(changes));
             message.addBatches((dependencies.isEmpty() ? batch : batch.putAllDependencies(dependencies)).build());
         }

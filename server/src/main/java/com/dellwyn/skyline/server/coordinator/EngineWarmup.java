@@ -28,6 +28,7 @@ public final class EngineWarmup implements Zone.Upstream {
     private static final int TRUCKS_PER_PARTITION = 6_000;
     private static final int QUERY_COUNT = 300;
     private static final int ROUND_COUNT = 150;
+    private static final int ROUNDS_PER_TERM = 60;
     private static final int UPDATES_PER_ROUND = 100;
     private static final int MOVES_PER_ROUND = 6;
 
@@ -71,6 +72,10 @@ public final class EngineWarmup implements Zone.Upstream {
             for (int partition = 0; partition < PARTITION_COUNT; partition++) {
                 updateTrucks(partition, round);
             }
+            if (round % ROUNDS_PER_TERM == 0) {
+                int term = 1 + round / ROUNDS_PER_TERM;
+                sources.set(term % PARTITION_COUNT, startLeader(term % PARTITION_COUNT, term, round));
+            }
             zone.advanceCut();
             for (int count = 0; count < MOVES_PER_ROUND && zone.isConsistent(); count++) {
                 openOrMoveQuery();
@@ -88,10 +93,14 @@ public final class EngineWarmup implements Zone.Upstream {
                         createCriteria(),
                         shiftRandomly(LAT_E7, REGION_RADIUS_E7),
                         shiftRandomly(LON_E7 + 2 * partition * REGION_RADIUS_E7, REGION_RADIUS_E7)));
+        sources.add(startLeader(partition, 1, 0));
+    }
+
+    private CandidateSource<StreamId> startLeader(int partition, int term, long sequence) {
         CandidateSource<StreamId> source =
-                new CandidateSource<>(0, records[partition].clone(), Map.of(), new ZoneSink());
-        source.subscribe(new StreamId(partition, 1, 1), TILE, "");
-        sources.add(source);
+                new CandidateSource<>(sequence, records[partition].clone(), Map.of(), new ZoneSink());
+        source.subscribe(new StreamId(partition, term, 1), TILE, "");
+        return source;
     }
 
     private void updateTrucks(int partition, long sequence) {
@@ -152,8 +161,12 @@ public final class EngineWarmup implements Zone.Upstream {
     private final class ZoneSink implements CandidateSource.Sink<StreamId> {
         @Override
         public void onBatch(
-                StreamId stream, boolean isSnapshot, long sequence, Map<Integer, Long> dependencies, byte[] batch) {
-            zone.receiveBatch(new CandidateBatch(stream, isSnapshot, sequence, dependencies, batch));
+                StreamId stream,
+                CandidateBatch.Kind kind,
+                long sequence,
+                Map<Integer, Long> dependencies,
+                byte[] batch) {
+            zone.receiveBatch(new CandidateBatch(stream, kind, sequence, dependencies, batch));
         }
 
         @Override

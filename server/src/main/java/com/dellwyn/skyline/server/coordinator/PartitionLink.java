@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
@@ -104,7 +105,7 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
             ZoneBatch batch = batches.getOrDefault(id, ZoneBatch.getDefaultInstance());
             zone.receiveBatch(new CandidateBatch(
                     new StreamId(sealed.getPartition(), sealed.getTerm(), id),
-                    batch.getSnapshot(),
+                    getKind(batch),
                     sealed.getSequence(),
                     batch.getDependenciesCount() == 0 ? Map.of() : batch.getDependenciesMap(),
                     batch.getChanges().isEmpty()
@@ -121,6 +122,13 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
     @Override
     public void onCompleted() {
         isClosed = true;
+    }
+
+    private static Kind getKind(ZoneBatch batch) {
+        if (batch.getAnnouncement()) {
+            return Kind.ANNOUNCEMENT;
+        }
+        return batch.getSnapshot() ? Kind.SNAPSHOT : Kind.DELTA;
     }
 
     private synchronized void send(SubscriptionCommands.Builder message) {

@@ -31,6 +31,7 @@ public final class StandbyBudget {
     private long windowStartNs;
     private long windowStartCpuNs;
     private boolean hasLagged;
+    private boolean hasSpareCpu;
     private int overloadedWindowCount;
     private int pausedWindowCount;
 
@@ -47,11 +48,12 @@ public final class StandbyBudget {
     /** {@code isLagging} says that a zone with queries is slow, which also shows a shortage that other processes cause. */
     Decision makeDecision(boolean isLagging, long nowNs) {
         hasLagged |= isLagging;
-        if (coreCount < 1 || nowNs - windowStartNs < WINDOW_NS) {
+        if (nowNs - windowStartNs < WINDOW_NS) {
             return Decision.KEEP;
         }
         long cpuNs = cpuClockNs.getAsLong();
         double utilization = hasLagged ? 1 : (cpuNs - windowStartCpuNs) / coreCount / (nowNs - windowStartNs);
+        hasSpareCpu = coreCount >= 1 && utilization <= MAX_UTILIZATION_TO_ADD;
         windowStartNs = nowNs;
         windowStartCpuNs = cpuNs;
         hasLagged = false;
@@ -60,7 +62,12 @@ public final class StandbyBudget {
         if (overloadedWindowCount >= OVERLOADED_WINDOWS_TO_DROP) {
             return Decision.DROP;
         }
-        return utilization <= MAX_UTILIZATION_TO_ADD && pausedWindowCount == 0 ? Decision.ADD : Decision.KEEP;
+        return hasSpareCpu && pausedWindowCount == 0 ? Decision.ADD : Decision.KEEP;
+    }
+
+    /** Returns whether the last window left room for loading a zone that may turn out not to be needed. */
+    boolean hasSpareCpu() {
+        return hasSpareCpu;
     }
 
     /** Returns whether one more standby zone may load while all zones take {@code usedBytes}. */

@@ -203,8 +203,10 @@ final class ZoneActor implements Zone.Upstream {
     private void runTick() {
         long requestNs = tickRequestNs;
         isTickQueued.set(false);
-        for (CandidateBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
-            zone.receiveBatch(batch);
+        receiveQueuedBatches();
+        if (header.getCutCount() == 0) {
+            zone.preloadBatches();
+            receiveQueuedBatches();
         }
         long refetchCount = zone.getRefetchCount();
         long eventCount = zone.countEvents();
@@ -217,8 +219,7 @@ final class ZoneActor implements Zone.Upstream {
         }
         eventCounter.increment((double) (zone.countEvents() - eventCount));
         refetchCounter.increment((double) (zone.getRefetchCount() - refetchCount));
-        links.sendFeedback(feedback);
-        feedback.clear();
+        flushFeedback();
         if (cut != null) {
             header = header.toBuilder()
                     .clearCut()
@@ -230,11 +231,12 @@ final class ZoneActor implements Zone.Upstream {
         runExplanations();
         if (!hasSettled() && zone.isSettled()) {
             LOG.info(
-                    "Zone {} has loaded {} candidates and {} filters, {} ms after its first use",
+                    "Zone {} has loaded {} candidates and {} filters, {} ms after its first use and with {} ms of CPU time",
                     ZoneKeys.formatName(key),
                     zone.getCandidateCount(),
                     zone.getFilterCount(),
-                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - creationNs));
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - creationNs),
+                    TimeUnit.NANOSECONDS.toMillis(meter.getLoadCpuNs()));
         }
         meter.updateLoad(
                 zone,
@@ -242,6 +244,20 @@ final class ZoneActor implements Zone.Upstream {
                         .flatMap(GatewayQueries::streamSpecs)
                         .toList());
         tickLatencyNs = System.nanoTime() - requestNs;
+    }
+
+    private void receiveQueuedBatches() {
+        for (CandidateBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
+            zone.receiveBatch(batch);
+        }
+        flushFeedback();
+    }
+
+    private void flushFeedback() {
+        if (!feedback.isEmpty()) {
+            links.sendFeedback(feedback);
+            feedback.clear();
+        }
     }
 
     private void runExplanations() {

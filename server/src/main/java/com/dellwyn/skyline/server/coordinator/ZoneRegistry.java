@@ -216,15 +216,17 @@ final class ZoneRegistry {
     }
 
     /**
-     * Gateways ask for another node's zones as soon as it is silent. If it was only slow, loading them would overload
-     * this node too, so they wait until control assigns them here, a connection breaks, or about one zone's loading
+     * Gateways ask for another node's zones as soon as it is silent. If it was only slow, loading them could overload
+     * this node too. So without spare CPU time they wait until control assigns them here, a connection breaks, or about one zone's loading
      * time has passed.
      */
     private boolean isWorthLoading(Entry entry, long nowNs) {
         return views.get().isZoneAssigned(entry.actor.getKey(), nodeId)
                 || views.get().getWarmingZones(nodeId).contains(entry.actor.getKey())
                 || (entry.userCount > 0
-                        && (links.hasBrokenLink() || nowNs - entry.actor.getCreationNs() >= loadDurationNs));
+                        && (standbyBudget.hasSpareCpu()
+                                || links.hasBrokenLink()
+                                || nowNs - entry.actor.getCreationNs() >= loadDurationNs));
     }
 
     /**

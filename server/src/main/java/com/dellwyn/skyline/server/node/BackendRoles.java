@@ -131,8 +131,8 @@ final class BackendRoles implements LocalRoles {
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         double coreCount = (double) Runtime.getRuntime().availableProcessors() / settings.getNodesPerMachine();
         return new StandbyBudget(
-                settings.getStandbyZones() ? coreCount : 0,
-                (long) settings.getStandbyLimitMb() << 20,
+                coreCount,
+                settings.getStandbyZones() ? (long) settings.getStandbyLimitMb() << 20 : 0,
                 () -> Arrays.stream(threads.getThreadCpuTime(threads.getAllThreadIds()))
                         .filter(timeNs -> timeNs > 0)
                         .sum(),

@@ -47,6 +47,17 @@ class StandbyBudgetTest {
     }
 
     @Test
+    void reportsSpareCpuTimeOfTheLastWindowAlsoWithoutRoomForStandbys() {
+        budget = new StandbyBudget(CORE_COUNT, 0, () -> cpuNs, 0);
+
+        runSeconds(1, 0.4);
+        assertThat(budget.hasSpareCpu()).isTrue();
+        assertThat(budget.hasRoom(0)).isFalse();
+        runSeconds(1, 0.7);
+        assertThat(budget.hasSpareCpu()).isFalse();
+    }
+
+    @Test
     void addsNothingWithLessThanOneCore() {
         budget = new StandbyBudget(0.7, 1_000, () -> cpuNs, 0);
 

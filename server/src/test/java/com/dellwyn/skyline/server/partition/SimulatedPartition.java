@@ -124,9 +124,9 @@ final class SimulatedPartition implements LedPartition {
         state = Snapshots.restoreState(partition, Snapshots.captureState(state).get());
         assertThat(state.copyDependencies()).isEqualTo(frames.getLast().dependencies());
         assertThat(state.getSequence()).isEqualTo(frames.getLast().sequence());
-        recordsBySlot.clear();
         RowRange rows = state.getTrucks().copyAll();
-        IntStream.range(0, rows.getSlotCount()).forEach(slot -> recordsBySlot.put(slot, rows.getTruck(slot)));
+        IntStream.range(0, rows.getSlotCount())
+                .forEach(slot -> assertThat(rows.getTruck(slot)).isEqualTo(recordsBySlot.get(slot)));
     }
 
     List<Ownership> listRows() {

@@ -155,6 +155,7 @@ public final class PartitionState {
                 .setSequence(sequence)
                 .setAgeMs(ageMs)
                 .setTruckRowCount(trucks.getRowCount())
+                .setFreeTruckSlots(ByteString.copyFrom(trucks.findFreeSlots().toByteArray()))
                 .setPointerRowCount(pointers.getRowCount())
                 .putAllDependencies(dependencies);
         directory.saveTo(header);

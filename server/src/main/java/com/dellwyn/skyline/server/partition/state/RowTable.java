@@ -4,26 +4,30 @@ import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows and their ownership epochs by truck id. A row keeps its slot until it is removed. Slots differ between replicas,
- * so no replicated decision may depend on them.
+ * Rows and their ownership epochs by truck id. A row takes the lowest free slot and keeps it until it is removed, also
+ * through snapshots. So replicas agree on slots, and a zone's filters still fit after a change of leader.
  */
 public final class RowTable {
     public static final int NO_SLOT = -1;
 
     private static final int INITIAL_CAPACITY = 64;
 
-    private final IntArrayList freeSlots = new IntArrayList();
+    private final BitSet usedSlots = new BitSet();
     private final RowStore rows = new RowStore();
     private int[] epochs = new int[INITIAL_CAPACITY];
     private int slotCount;
+    private int rowCount;
+    /** No free slot is lower. */
+    private int minFreeSlot;
+
     private int truckCount;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
@@ -79,7 +83,14 @@ public final class RowTable {
     }
 
     int getRowCount() {
-        return slotCount - freeSlots.size();
+        return rowCount;
+    }
+
+    /** Returns the free slots below the highest one in use. */
+    BitSet findFreeSlots() {
+        BitSet freeSlots = (BitSet) usedSlots.clone();
+        freeSlots.flip(0, usedSlots.length());
+        return freeSlots;
     }
 
     /** Returns the slot of {@code truck} if its row has the same epoch, or else {@link #NO_SLOT}. */
@@ -121,13 +132,20 @@ public final class RowTable {
 
     /** Inserts or replaces the row of {@code id}, and returns its slot. */
     int putRow(ByteString id, byte[] row, int epoch) {
+        minFreeSlot = usedSlots.nextClearBit(minFreeSlot);
+        return putRow(id, row, epoch, minFreeSlot);
+    }
+
+    /** The same, but a new row takes {@code freeSlot}. */
+    int putRow(ByteString id, byte[] row, int epoch, int freeSlot) {
         if (getRowCount() >= buckets.length / 4 * 3) {
             growBuckets();
         }
         int hash = (int) TruckIds.computeHash(id);
         int bucket = findBucket(id, hash);
         if (buckets[bucket] == 0) {
-            buckets[bucket] = (long) hash << 32 | (allocateSlot() + 1);
+            occupySlot(freeSlot);
+            buckets[bucket] = (long) hash << 32 | (freeSlot + 1);
         }
         int slot = (int) buckets[bucket] - 1;
         replaceRow(slot, row);
@@ -143,7 +161,9 @@ public final class RowTable {
         int slot = (int) buckets[vacant] - 1;
         truckCount -= rows.isTruck(slot) ? 1 : 0;
         rows.removeRow(slot);
-        freeSlots.add(slot);
+        usedSlots.clear(slot);
+        rowCount--;
+        minFreeSlot = Math.min(minFreeSlot, slot);
         // Backward-shift deletion keeps every probe sequence free of empty buckets.
         int mask = buckets.length - 1;
         for (int next = (vacant + 1) & mask; buckets[next] != 0; next = (next + 1) & mask) {
@@ -167,14 +187,13 @@ public final class RowTable {
         }
     }
 
-    private int allocateSlot() {
-        if (!freeSlots.isEmpty()) {
-            return freeSlots.popInt();
+    private void occupySlot(int slot) {
+        usedSlots.set(slot);
+        rowCount++;
+        slotCount = Math.max(slotCount, slot + 1);
+        if (slot >= epochs.length) {
+            epochs = Arrays.copyOf(epochs, slot + slot / 2);
         }
-        if (slotCount == epochs.length) {
-            epochs = Arrays.copyOf(epochs, slotCount + slotCount / 2);
-        }
-        return slotCount++;
     }
 
     private void growBuckets() {

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -39,8 +40,9 @@ public final class Snapshots {
             Formats.checkVersion("snapshot", header.getFormatVersion());
             PartitionState state = new PartitionState(partition);
             Iterator<byte[]> rowChunks = chunks.listIterator(1);
-            decodeRows(rowChunks, header.getTruckRowCount(), Rows.TRAILER_BYTES, state.getTrucks());
-            decodeRows(rowChunks, header.getPointerRowCount(), 0, state.getPointers());
+            BitSet freeSlots = BitSet.valueOf(header.getFreeTruckSlots().toByteArray());
+            decodeRows(rowChunks, header.getTruckRowCount(), Rows.TRAILER_BYTES, freeSlots, state.getTrucks());
+            decodeRows(rowChunks, header.getPointerRowCount(), 0, new BitSet(), state.getPointers());
             checkArgument(!rowChunks.hasNext(), "snapshot of partition %s has chunks after its last row", partition);
             state.restoreFrom(header);
             return state;
@@ -66,14 +68,17 @@ public final class Snapshots {
         }
     }
 
-    private static void decodeRows(Iterator<byte[]> chunks, int rowCount, int trailerBytes, RowTable table)
+    private static void decodeRows(
+            Iterator<byte[]> chunks, int rowCount, int trailerBytes, BitSet freeSlots, RowTable table)
             throws InvalidProtocolBufferException {
+        int slot = -1;
         while (table.getRowCount() < rowCount && chunks.hasNext()) {
             RowList rows = RowList.parseFrom(chunks.next());
             Formats.checkRows(rows, trailerBytes);
             for (int index = 0; index < rows.getRowsCount(); index++) {
                 byte[] row = rows.getRows(index).toByteArray();
-                table.putRow(Rows.getId(row), row, rows.getEpochs(index));
+                slot = freeSlots.nextClearBit(slot + 1);
+                table.putRow(Rows.getId(row), row, rows.getEpochs(index), slot);
             }
         }
         Formats.checkRange("snapshot row count", table.getRowCount(), rowCount, rowCount);

@@ -23,7 +23,11 @@ class RowTableTest {
                 table.removeRow(id);
                 expectedEpochs.remove(id);
             } else {
-                table.putRow(id, Rows.createPointer(id, 0, 0), step);
+                int lowestFreeSlot = table.findFreeSlots().isEmpty()
+                        ? table.getRowCount()
+                        : table.findFreeSlots().nextSetBit(0);
+                assertThat(table.putRow(id, Rows.createPointer(id, 0, 0), step))
+                        .isEqualTo(slot == RowTable.NO_SLOT ? lowestFreeSlot : slot);
                 expectedEpochs.put(id, step);
             }
         }
