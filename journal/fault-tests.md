@@ -213,13 +213,11 @@ survivors dropped their standby zones for lack of CPU time, and took 15 to 110 s
 
 ### Promises that nothing checks
 
-- That the feed still reaches back 10 minutes on real processes: the recorder reads 8 minutes again.
-- That a one-shot answer with `stale: false` includes every update acknowledged before the call, under faults. The checker
-  allows 2 s; only a test with a fake coordinator is exact.
+- That the feed still reaches back 10 minutes on real processes: the recorder reads 8 minutes again. `ChangeFeedTest` checks
+  it with a manual clock.
 - `Explain`, HTTP, WebSocket, TLS and updates without `observed_at_ms` under the history checker.
-- A gRPC client that half-closes keeps its frames; WebSocket close code 1001; a listener that throws or is slow.
-- The lock on `data_dir`, the mode of an export file, and the command-line path of `--force-recovery-without`.
-- The limits of 8 open exports, 10,000 pending reads, 200,000 queries per gateway and 32 MB of blocked batches.
+- The exact rule for one-shot answers under the history checker, which allows 2 s. `ContinuousLoad` applies the exact rule
+  through the kills, restarts and drains of the local cluster tests, and `FleetReadTest` to a deposed leader.
 
 ## Findings
 

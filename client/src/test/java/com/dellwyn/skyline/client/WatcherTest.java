@@ -231,7 +231,7 @@ final class WatcherTest {
     }
 
     /** Each change is a truck id after + for an upsert or - for a removal. */
-    private static void sendAnswer(
+    static void sendAnswer(
             WatchCall call, Subscribe query, int revision, boolean reset, List<Long> cutDelta, String... changes) {
         var packed = new PackedChanges();
         for (String change : changes) {

@@ -5,10 +5,12 @@ import static com.dellwyn.skyline.cli.e2e.JsonApi.readProbabilities;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.server.launch.NodeProcess;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +106,8 @@ final class CommandsIT {
         List<Update> trucks = cluster.exportTrucks();
         Path backup = directory.resolve(fileName);
         cluster.startCommand("export --output", backup).awaitSuccess();
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
+                .isEqualTo("rw-------");
 
         // The originals' tombstones would hide the restored trucks, so these get new ids.
         cluster.removeAllTrucks();
@@ -141,6 +145,17 @@ final class CommandsIT {
         assertFailure(cluster.startCommand("import absent.csv"), 1, "absent.csv: no such file");
         assertFailure(cluster.startCommand("drain 99"), 1, "99");
         assertFailure(cluster.distribution.startSkyline("cluster", "stop", "--data-dir", "absent"), 1, "absent");
+    }
+
+    @Test
+    void secondNodeOnADataDirectoryIsRefused() {
+        NodeProcess node = cluster.getNodes().getFirst();
+        Program.Result result = cluster.distribution
+                .startSkyline("node", "--config", node.configFile(), "--force-recovery-without=")
+                .awaitExit();
+
+        assertThat(result.exitCode()).as("%s", result).isEqualTo(2);
+        assertThat(result.stderr()).contains("data_dir " + node.dataDirectory() + " is in use by another process");
     }
 
     @Test

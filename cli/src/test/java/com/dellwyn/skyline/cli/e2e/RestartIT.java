@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Kills, empties and drains the nodes of a cluster of its own. The drain changes its membership, so it runs last. */
+/** Kills, empties and drains the nodes of a cluster of its own. The tests that change its membership run last. */
 @ExtendWith(SharedResources.class)
 @Order(SharedResources.BEFORE_SHARED_CLUSTER)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -128,6 +128,26 @@ final class RestartIT {
         assertThat(cluster.client.getStatus().getPartitionsList())
                 .allSatisfy(partition -> assertThat(partition.getReplicasList()).contains(1, 3, newNodeId));
         assertThat(cluster.exportTrucks()).containsExactlyInAnyOrderElementsOf(trucks);
+    }
+
+    @Test
+    @Order(4)
+    void forcedRecoveryRejoinsWithoutALostNode() {
+        List<Update> trucks = cluster.exportTrucks();
+        List<NodeProcess> nodes = cluster.getNodes();
+        NodeProcess restarted = nodes.getFirst();
+        NodeProcess lost = nodes.getLast();
+        killNodes(List.of(restarted, lost));
+
+        try (Program node = cluster.distribution.startSkyline(
+                "node", "--config", restarted.configFile(), "--force-recovery-without=" + lost.id())) {
+            node.awaitOutput(log -> log.contains("Forcing recovery without nodes [" + lost.id() + "]"));
+            await().atMost(Program.TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(
+                            () -> assertThat(cluster.exportTrucks()).containsExactlyInAnyOrderElementsOf(trucks));
+            node.getHandle().destroyForcibly();
+        }
     }
 
     /** Half of the updates create a truck. The others rewrite one, usually in another region. */

@@ -16,6 +16,7 @@ import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.api.WatchFrame;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
+import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import io.grpc.stub.StreamObserver;
@@ -53,6 +54,9 @@ final class WatchClient {
     final List<Error> errors = new CopyOnWriteArrayList<>();
     final List<String> texts = new CopyOnWriteArrayList<>();
     volatile boolean isEnded;
+
+    /** The name of the gRPC status, or the WebSocket close code. */
+    volatile String endCode = "";
 
     private final FakeFleet fleet;
     private final Map<String, HeldAnswer> answers = new ConcurrentHashMap<>();
@@ -121,6 +125,10 @@ final class WatchClient {
     void setPaused(boolean isPausedNow) {
         isPaused = isPausedNow;
         requestMessage();
+    }
+
+    void halfClose() {
+        commands.onCompleted();
     }
 
     void disconnect() {
@@ -241,6 +249,7 @@ final class WatchClient {
 
             @Override
             public void onError(Throwable failure) {
+                endCode = Status.fromThrowable(failure).getCode().name();
                 isEnded = true;
             }
 
@@ -273,6 +282,7 @@ final class WatchClient {
 
         @Override
         public CompletionStage<?> onClose(WebSocket socket, int statusCode, String reason) {
+            endCode = String.valueOf(statusCode);
             isEnded = true;
             return null;
         }

@@ -163,16 +163,4 @@ class WatchTest {
         fleet.commitChanges(Map.of("B", 1.0));
         waitUntilAsserted(() -> assertThat(held.isStale).isTrue());
     }
-
-    @ParameterizedTest
-    @EnumSource
-    void endsStreamsOnShutdown(Transport transport) {
-        WatchClient client = new WatchClient(fixture, transport);
-        client.subscribe("q", 45);
-        client.waitUntilCurrent();
-
-        fixture.gateway.close();
-
-        waitUntilAsserted(() -> assertThat(client.isEnded).isTrue());
-    }
 }

@@ -1,0 +1,76 @@
+package com.dellwyn.skyline.client;
+
+import static com.dellwyn.skyline.client.WatcherTest.sendAnswer;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.client.FakeGateway.WatchCall;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+final class AnswerListenerTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final SkylineRequest QUERY = SkylineRequest.newBuilder()
+            .setPickup(SkylineClient.createPickup(41, -88))
+            .setThreshold(0.3)
+            .build();
+
+    private final FakeGateway gateway = new FakeGateway();
+    private final SkylineClient client =
+            new SkylineClient(new ClientOptions(List.of(gateway.getUrl())).setSilenceTimeout(TIMEOUT));
+    private final CompletableFuture<Boolean> listenerRelease = new CompletableFuture<>();
+
+    @AfterEach
+    void closeAll() {
+        listenerRelease.complete(true);
+        client.close();
+        gateway.close();
+    }
+
+    @Test
+    void throwingListenerEndsOnlyItsQuery() throws Exception {
+        Watcher watcher = client.openWatcher();
+        StandingQuery failing = watcher.subscribe(QUERY, (_, _) -> {
+            throw new IllegalStateException("planted failure");
+        });
+        WatchCall call = gateway.takeWatchCall();
+        Subscribe failingCommand = call.takeCommand().getSubscribe();
+        StandingQuery healthy = watcher.subscribe(QUERY);
+        Subscribe healthyCommand = call.takeCommand().getSubscribe();
+
+        sendAnswer(call, failingCommand, 1, true, List.of(1L), "+A");
+        sendAnswer(call, healthyCommand, 1, true, List.of(1L), "+B");
+
+        assertThat(healthy.awaitAnswer(_ -> true, TIMEOUT).members()).containsOnlyKeys("B");
+        assertThatThrownBy(failing::getAnswer).hasMessageContaining("planted failure");
+        assertThat(call.takeCommand().getUnsubscribe().getQueryId()).isEqualTo(failingCommand.getQueryId());
+    }
+
+    @Test
+    void blockedListenerDelaysOnlyItsWatcherAndMissesNoChange() throws Exception {
+        StandingQuery blocked = client.openWatcher().subscribe(QUERY, (_, _) -> listenerRelease.join());
+        WatchCall blockedCall = gateway.takeWatchCall();
+        Subscribe blockedCommand = blockedCall.takeCommand().getSubscribe();
+        sendAnswer(blockedCall, blockedCommand, 1, true, List.of(1L), "+A");
+        sendAnswer(blockedCall, blockedCommand, 1, false, List.of(1L), "+B");
+        blocked.awaitAnswer(_ -> true, TIMEOUT);
+
+        StandingQuery other = client.openWatcher().subscribe(QUERY);
+        WatchCall otherCall = gateway.takeWatchCall();
+        sendAnswer(otherCall, otherCall.takeCommand().getSubscribe(), 1, true, List.of(1L), "+C");
+        assertThat(other.awaitAnswer(_ -> true, TIMEOUT).members()).containsOnlyKeys("C");
+        assertThat(blocked.getAnswer().orElseThrow().members()).containsOnlyKeys("A");
+
+        listenerRelease.complete(true);
+        assertThat(blocked.awaitAnswer(answer -> answer.cut().equals(List.of(2L)), TIMEOUT)
+                        .members())
+                .containsOnlyKeys("A", "B");
+    }
+}
