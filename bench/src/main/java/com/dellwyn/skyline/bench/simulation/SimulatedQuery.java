@@ -16,6 +16,7 @@ import com.dellwyn.skyline.server.model.Quantity;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** A client's view of one query: the answer that it built from deltas. */
@@ -28,10 +29,16 @@ public final class SimulatedQuery implements AnswerSink {
 
     /** Opens {@code request} in {@code zone}. */
     public SimulatedQuery(Zone zone, Subscribe request) {
+        this(zone, request, query -> zone.openQueries(List.of(query)));
+    }
+
+    /** Leaves the opening to {@code opener}. */
+    SimulatedQuery(Zone zone, Subscribe request, Consumer<Query> opener) {
         this.zone = zone;
         this.request = request;
         parameters = toParameters(request);
-        query = zone.openQuery(parameters, this);
+        query = new Query(parameters, this);
+        opener.accept(query);
     }
 
     public static QueryParameters toParameters(Subscribe request) {

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,9 +68,14 @@ class SharedBatchTest implements Zone.Upstream {
             links.add(new SimulatedLeader(partition, 1, logs.getLog(partition)).openLink(zone, tile, "", partition));
         }
         advanceCut(zone);
+        List<Query> openings = new ArrayList<>();
         List<SimulatedQuery> queries = IntStream.range(0, 12)
-                .mapToObj(index -> new SimulatedQuery(zone, scenario.drawQuery(tile, "", index % 5 == 0)))
+                .mapToObj(
+                        index -> new SimulatedQuery(zone, scenario.drawQuery(tile, "", index % 5 == 0), openings::add))
                 .toList();
+        sharedPhaseCount = 0;
+        zone.openQueries(openings);
+        assertThat(sharedPhaseCount).isOne();
         sharedPhaseCount = 0;
 
         for (int round = 0; round < ROUND_COUNT; round++) {

@@ -3,7 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 /**
  * Receives the changes to the answer of one query. A truck is a {@link com.dellwyn.skyline.engine.model.Candidate}. It is
  * valid only during the call and, except in an upsert for a query with details, only up to the end of its id. The
- * changes of different queries of a zone never interleave.
+ * changes of different queries never interleave on one thread.
  */
 public interface AnswerSink {
     void onUpsert(byte[] truck, double probability);

@@ -18,7 +18,7 @@ public final class Query {
     /** The position in the zone's list of queries. */
     int listIndex;
 
-    Query(QueryParameters parameters, AnswerSink sink) {
+    public Query(QueryParameters parameters, AnswerSink sink) {
         this.sink = sink;
         this.parameters = parameters;
         setParameters(parameters);

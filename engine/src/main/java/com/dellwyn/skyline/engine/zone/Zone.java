@@ -11,6 +11,7 @@ import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,8 @@ public final class Zone {
 
     /** The offers for a snapshot take fewer cuts. A backlog after these comes from the load. */
     private static final int MAX_SETTLING_CUT_COUNT = 20;
+
+    private static final int OPENINGS_PER_WORKER = 4;
 
     /** Carries a zone's messages to the partitions. */
     public interface Upstream {
@@ -53,7 +56,8 @@ public final class Zone {
     private final QuerySet queries = new QuerySet();
     private final Evaluator evaluator;
     private final VerdictMap verdictMap;
-    private final PickupScanner scanner;
+    private final List<PickupScanner> scanners;
+    private final Parallelism parallelism;
 
     private final List<BatchObserver> observers;
     private final OfferQueue offers;
@@ -74,6 +78,7 @@ public final class Zone {
     public Zone(Tile tile, int partitionCount, int reserveDepth, Upstream upstream, Parallelism parallelism) {
         Area area = new Area(tile);
         this.upstream = upstream;
+        this.parallelism = parallelism;
         this.reserveDepth = reserveDepth;
         offers = new OfferQueue(reserveDepth > 0);
         fleet = new CertifiedFleet(new Scope.Inside(area), parallelism);
@@ -90,7 +95,9 @@ public final class Zone {
         observers = Stream.generate(() -> new BatchObserver(trucks, queries, verdictMap))
                 .limit(CertifiedFleet.MAX_WORKER_COUNT)
                 .toList();
-        scanner = new PickupScanner(fleet, trucks, verdictMap, evaluator);
+        scanners = Stream.generate(() -> new PickupScanner(fleet, trucks, verdictMap, new Evaluator(trucks)))
+                .limit(CertifiedFleet.MAX_WORKER_COUNT)
+                .toList();
     }
 
     /** Queues a batch for {@link #advanceCut}. The batches of one stream must arrive in order and without gaps. */
@@ -177,17 +184,30 @@ public final class Zone {
 
     /** Sends the whole answer to {@code sink}. The zone must be consistent, and its tile must contain the pickup. */
     public Query openQuery(QueryParameters parameters, AnswerSink sink) {
-        requireConsistent();
         Query query = new Query(parameters, sink);
-        queries.addQuery(query);
-        scanner.sendDifference(null, parameters, sink);
+        openQueries(List.of(query));
         return query;
+    }
+
+    /** The same for several new queries. Their sinks may be called concurrently, each by one thread. */
+    public void openQueries(List<Query> newQueries) {
+        requireConsistent();
+        newQueries.forEach(queries::addQuery);
+        AtomicInteger nextIndex = new AtomicInteger();
+        parallelism.runAll(Math.min(Math.ceilDiv(newQueries.size(), OPENINGS_PER_WORKER), scanners.size()), worker -> {
+            for (int index = nextIndex.getAndIncrement();
+                    index < newQueries.size();
+                    index = nextIndex.getAndIncrement()) {
+                Query query = newQueries.get(index);
+                scanners.get(worker).sendDifference(null, query.parameters, query.sink);
+            }
+        });
     }
 
     /** Sends the difference to the query's sink, under the conditions of {@link #openQuery}. */
     public void moveQuery(Query query, QueryParameters parameters) {
         requireConsistent();
-        scanner.sendDifference(query.parameters, parameters, query.sink);
+        scanners.getFirst().sendDifference(query.parameters, parameters, query.sink);
         queries.removeQuery(query);
         query.setParameters(parameters);
         queries.addQuery(query);

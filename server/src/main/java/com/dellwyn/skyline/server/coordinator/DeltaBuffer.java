@@ -9,27 +9,24 @@ import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the unsent changes of one query as its client will receive them. */
 final class DeltaBuffer implements AnswerSink {
+    private static final ThreadLocal<PackedChanges> THREAD_BUFFERS = ThreadLocal.withInitial(PackedChanges::new);
+
     private final long queryKey;
-    private final PackedChanges changes;
     private final Consumer<QueryDelta> output;
     private QueryParameters parameters;
     private boolean includesDetails;
     private int revision;
     private boolean isReset = true;
+    /** The thread's buffer, from the first change of a delta to its end. */
+    private @Nullable PackedChanges borrowedBuffer;
 
-    /** The queries of a zone may share {@code changes}, since their changes never interleave. */
-    DeltaBuffer(
-            long queryKey,
-            QueryParameters parameters,
-            int revision,
-            PackedChanges changes,
-            Consumer<QueryDelta> output) {
+    DeltaBuffer(long queryKey, QueryParameters parameters, int revision, Consumer<QueryDelta> output) {
         this.queryKey = queryKey;
         this.parameters = parameters;
-        this.changes = changes;
         this.output = output;
         startRevision(parameters, revision);
     }
@@ -46,24 +43,38 @@ final class DeltaBuffer implements AnswerSink {
                 .setQueryKey(queryKey)
                 .setRevision(revision)
                 .setReset(isReset)
-                .setChanges(changes.drain())
+                .setChanges(borrowBuffer().drain())
                 .build());
         isReset = false;
+        borrowedBuffer = null;
     }
 
     @Override
     public void onUpsert(byte[] truck, double probability) {
         if (includesDetails) {
-            changes.addDetailedUpsert(
-                    truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), encodeMember(truck, probability));
+            borrowBuffer()
+                    .addDetailedUpsert(
+                            truck,
+                            TruckRecord.ID_OFFSET,
+                            TruckRecord.getIdLength(truck),
+                            encodeMember(truck, probability));
         } else {
-            changes.addUpsert(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), probability);
+            borrowBuffer().addUpsert(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), probability);
         }
     }
 
     @Override
     public void onRemoval(byte[] truck) {
-        changes.addRemoval(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck));
+        borrowBuffer().addRemoval(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck));
+    }
+
+    private PackedChanges borrowBuffer() {
+        if (borrowedBuffer == null) {
+            borrowedBuffer = THREAD_BUFFERS.get();
+            // Discards what a zone that failed in the middle of a delta has left.
+            var _ = borrowedBuffer.drain();
+        }
+        return borrowedBuffer;
     }
 
     private byte[] encodeMember(byte[] truck, double probability) {

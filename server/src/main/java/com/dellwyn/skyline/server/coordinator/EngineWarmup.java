@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
@@ -46,7 +45,6 @@ public final class EngineWarmup implements Zone.Upstream {
     private final byte[][][] records = new byte[PARTITION_COUNT][TRUCKS_PER_PARTITION][];
     private final List<CandidateSource<StreamId>> sources = new ArrayList<>();
     private final List<Query> queries = new ArrayList<>();
-    private final PackedChanges changes = new PackedChanges();
     private long deltaCount;
 
     private EngineWarmup() {}
@@ -129,7 +127,7 @@ public final class EngineWarmup implements Zone.Upstream {
                 Long.MAX_VALUE,
                 index % 50 == 0);
         if (index == queries.size()) {
-            queries.add(zone.openQuery(parameters, new DeltaBuffer(index, parameters, 1, changes, _ -> deltaCount++)));
+            queries.add(zone.openQuery(parameters, new DeltaBuffer(index, parameters, 1, _ -> deltaCount++)));
         } else {
             zone.moveQuery(queries.get(index), parameters);
         }

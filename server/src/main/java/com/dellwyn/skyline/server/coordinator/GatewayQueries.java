@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.zone.Query;
@@ -13,6 +12,7 @@ import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,12 +27,13 @@ final class GatewayQueries {
 
     private final Zone zone;
     private final BoundedSender<ZoneFrames> sender;
-    private final PackedChanges changes = new PackedChanges();
-    private final List<QueryDelta> deltas = new ArrayList<>();
+    /** The threads that share a group of openings add to it. */
+    private final List<QueryDelta> deltas = Collections.synchronizedList(new ArrayList<>());
+
     private final Consumer<QueryDelta> deltaOutput = deltas::add;
     private final Map<Long, OpenEntry> openQueries = new HashMap<>();
 
-    /** The latest opening or move of each query that waits for a cut. */
+    /** The latest opening or move of each query that waits for a cut or for its turn, oldest first. */
     private final Map<Long, OpenQuery> waitingCommands = new LinkedHashMap<>();
 
     GatewayQueries(Zone zone, BoundedSender<ZoneFrames> sender) {
@@ -48,7 +49,7 @@ final class GatewayQueries {
         return openQueries.values().stream().map(OpenEntry::spec);
     }
 
-    /** Runs {@code command} if its min_cut {@code isReached}, and otherwise keeps it for {@link #runCommands}. */
+    /** Runs {@code command} if it is a move whose min_cut {@code isReached}, and otherwise keeps it. */
     void addCommand(OpenQuery command, Predicate<List<Long>> isReached, ZoneFrame header) {
         OpenQuery merged = waitingCommands.merge(
                 command.getQueryKey(),
@@ -58,7 +59,7 @@ final class GatewayQueries {
                         : later.toBuilder()
                                 .addAllMinCut(earlier.getMinCutList())
                                 .build());
-        if (tryRunCommand(merged, isReached, header)) {
+        if (tryMove(merged, isReached, header)) {
             waitingCommands.remove(command.getQueryKey());
         }
     }
@@ -71,9 +72,9 @@ final class GatewayQueries {
         }
     }
 
-    /** Runs the waiting commands whose min_cut {@code isReached}, and sends each result at once. */
-    void runCommands(Predicate<List<Long>> isReached, ZoneFrame header) {
-        waitingCommands.values().removeIf(command -> tryRunCommand(command, isReached, header));
+    /** Runs the waiting moves whose min_cut {@code isReached}, and sends each result at once. */
+    void runMoves(Predicate<List<Long>> isReached, ZoneFrame header) {
+        waitingCommands.values().removeIf(command -> tryMove(command, isReached, header));
     }
 
     /** Sends the changes that led to the cut in {@code header}. */
@@ -86,21 +87,36 @@ final class GatewayQueries {
         }
     }
 
-    private boolean tryRunCommand(OpenQuery command, Predicate<List<Long>> isReached, ZoneFrame header) {
-        if (!isReached.test(command.getMinCutList())) {
+    /** Takes up to {@code maxCount} waiting openings whose min_cut {@code isReached}. The caller must open them. */
+    List<Query> takeOpenings(int maxCount, Predicate<List<Long>> isReached) {
+        List<OpenQuery> commands = waitingCommands.values().stream()
+                .filter(command ->
+                        !openQueries.containsKey(command.getQueryKey()) && isReached.test(command.getMinCutList()))
+                .limit(maxCount)
+                .toList();
+        List<Query> queries = new ArrayList<>();
+        for (OpenQuery command : commands) {
+            QueryParameters parameters = toParameters(command.getSpec());
+            DeltaBuffer buffer = new DeltaBuffer(command.getQueryKey(), parameters, command.getRevision(), deltaOutput);
+            queries.add(new Query(parameters, buffer));
+            openQueries.put(command.getQueryKey(), new OpenEntry(queries.getLast(), buffer, command.getSpec()));
+            waitingCommands.remove(command.getQueryKey());
+        }
+        return queries;
+    }
+
+    boolean hasWaitingCommands() {
+        return !waitingCommands.isEmpty();
+    }
+
+    private boolean tryMove(OpenQuery command, Predicate<List<Long>> isReached, ZoneFrame header) {
+        OpenEntry entry = openQueries.get(command.getQueryKey());
+        if (entry == null || !isReached.test(command.getMinCutList())) {
             return false;
         }
         QueryParameters parameters = toParameters(command.getSpec());
-        OpenEntry entry = openQueries.get(command.getQueryKey());
-
-        if (entry == null) {
-            DeltaBuffer buffer =
-                    new DeltaBuffer(command.getQueryKey(), parameters, command.getRevision(), changes, deltaOutput);
-            entry = new OpenEntry(zone.openQuery(parameters, buffer), buffer, command.getSpec());
-        } else {
-            entry.buffer().startRevision(parameters, command.getRevision());
-            zone.moveQuery(entry.query(), parameters);
-        }
+        entry.buffer().startRevision(parameters, command.getRevision());
+        zone.moveQuery(entry.query(), parameters);
         openQueries.put(command.getQueryKey(), new OpenEntry(entry.query(), entry.buffer(), command.getSpec()));
         publishCut(header);
         return true;

@@ -13,7 +13,6 @@ import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.FilterFeedback;
 import com.dellwyn.skyline.server.proto.OpenQuery;
-import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
@@ -22,19 +21,14 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,14 +56,8 @@ final class ZoneActor implements Zone.Upstream {
     private final Timer commandTimer;
     private final Queue<CandidateBatch> batches = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isTickQueued = new AtomicBoolean();
-    private final Map<BoundedSender<ZoneFrames>, GatewayQueries> gateways = new HashMap<>();
-    private final Map<CompletableFuture<ExplainResponse>, ExplainRecordRequest> explanations = new HashMap<>();
+    private final ZoneQueries queries;
     private final List<FilterFeedback> feedback = new ArrayList<>();
-
-    /** The zone instance and the published cut, which is empty before the first. */
-    private ZoneFrame header = ZoneFrame.newBuilder()
-            .setZoneInstance(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
-            .build();
 
     private final long creationNs = System.nanoTime();
     private final ZoneMeter meter;
@@ -92,6 +80,7 @@ final class ZoneActor implements Zone.Upstream {
         commandTimer = registry.timer("skyline.zone.commands");
         zone = new Zone(
                 Messages.toTile(key.getTile()), partitionCount, RESERVE_DEPTH, this, new ZoneParallelism(enginePool));
+        queries = new ZoneQueries(zone, task -> submit(commandTimer, task));
     }
 
     ZoneKey getKey() {
@@ -147,27 +136,16 @@ final class ZoneActor implements Zone.Upstream {
     }
 
     void openQuery(BoundedSender<ZoneFrames> sender, OpenQuery command) {
-        submit(commandTimer, () -> {
-            GatewayQueries queries = gateways.computeIfAbsent(sender, unused -> new GatewayQueries(zone, sender));
-            queries.addCommand(command, this::isReached, header);
-        });
+        submit(commandTimer, () -> queries.addCommand(sender, command));
     }
 
     void closeQuery(BoundedSender<ZoneFrames> sender, long queryKey) {
-        submit(
-                commandTimer,
-                () -> gateways.computeIfPresent(sender, (unused, queries) -> {
-                    queries.closeQuery(queryKey);
-                    return queries.isEmpty() ? null : queries;
-                }));
+        submit(commandTimer, () -> queries.closeQuery(sender, queryKey));
     }
 
-    /** Completes {@code result} at the first cut that reaches the request's min_cut, unless it is done before. */
+    /** See {@link ZoneQueries#addExplanation}. */
     void explainRecord(ExplainRecordRequest request, CompletableFuture<ExplainResponse> result) {
-        submit(commandTimer, () -> {
-            explanations.put(result, request);
-            runExplanations();
-        });
+        submit(commandTimer, () -> queries.addExplanation(request, result));
     }
 
     @Override
@@ -204,7 +182,7 @@ final class ZoneActor implements Zone.Upstream {
         long requestNs = tickRequestNs;
         isTickQueued.set(false);
         receiveQueuedBatches();
-        if (header.getCutCount() == 0) {
+        if (!queries.hasCut()) {
             zone.preloadBatches();
             receiveQueuedBatches();
         }
@@ -221,14 +199,9 @@ final class ZoneActor implements Zone.Upstream {
         refetchCounter.increment((double) (zone.getRefetchCount() - refetchCount));
         flushFeedback();
         if (cut != null) {
-            header = header.toBuilder()
-                    .clearCut()
-                    .addAllCut(Arrays.stream(cut).boxed().toList())
-                    .build();
-            gateways.values().forEach(queries -> queries.publishCut(header));
-            gateways.values().forEach(queries -> queries.runCommands(this::isReached, header));
+            queries.publishCut(cut);
         }
-        runExplanations();
+        queries.runExplanations();
         if (!hasSettled() && zone.isSettled()) {
             LOG.info(
                     "Zone {} has loaded {} candidates and {} filters, {} ms after its first use and with {} ms of CPU time",
@@ -238,11 +211,7 @@ final class ZoneActor implements Zone.Upstream {
                     TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - creationNs),
                     TimeUnit.NANOSECONDS.toMillis(meter.getLoadCpuNs()));
         }
-        meter.updateLoad(
-                zone,
-                () -> gateways.values().stream()
-                        .flatMap(GatewayQueries::streamSpecs)
-                        .toList());
+        meter.updateLoad(zone, queries::listSpecs);
         tickLatencyNs = System.nanoTime() - requestNs;
     }
 
@@ -258,21 +227,6 @@ final class ZoneActor implements Zone.Upstream {
             links.sendFeedback(feedback);
             feedback.clear();
         }
-    }
-
-    private void runExplanations() {
-        explanations.forEach((result, request) -> {
-            if (!result.isDone() && isReached(request.getMinCutList())) {
-                result.complete(Explainer.explainRecord(zone, header.getCutList(), request));
-            }
-        });
-        explanations.keySet().removeIf(CompletableFuture::isDone);
-    }
-
-    private boolean isReached(List<Long> minCut) {
-        return zone.isConsistent()
-                && IntStream.range(0, minCut.size())
-                        .allMatch(partition -> header.getCut(partition) >= minCut.get(partition));
     }
 
     private final class ZoneParallelism implements Parallelism {

@@ -22,7 +22,8 @@ public final class PoolParallelism implements Parallelism {
 
     @Override
     public void runAll(int taskCount, IntConsumer task) {
-        if (taskCount == 0) {
+        if (taskCount <= 1) {
+            NONE.runAll(taskCount, task);
             return;
         }
         Job job = new Job(taskCount, task);

@@ -1,0 +1,131 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.api.ExplainResponse;
+import com.dellwyn.skyline.engine.zone.Query;
+import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.peer.BoundedSender;
+import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
+import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.ZoneFrame;
+import com.dellwyn.skyline.server.proto.ZoneFrames;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * The queries and explanations of one zone, and the cut at which they are answered. A move runs at once. Openings cost
+ * several times as much and come by the thousand after a failure, so they run in groups, which threads share and between
+ * which the zone's ticks run. See journal/failover.md. Used on the zone's thread.
+ */
+final class ZoneQueries {
+    private static final int MAX_GROUP_SIZE = 48;
+
+    private final Zone zone;
+    private final Executor executor;
+    /** In the order in which they get their turn at openings. */
+    private final SequencedMap<BoundedSender<ZoneFrames>, GatewayQueries> gateways = new LinkedHashMap<>();
+
+    private final Map<CompletableFuture<ExplainResponse>, ExplainRecordRequest> explanations = new HashMap<>();
+    /** The zone instance and the published cut, which is empty before the first. */
+    private ZoneFrame header = ZoneFrame.newBuilder()
+            .setZoneInstance(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
+            .build();
+
+    private boolean isGroupQueued;
+
+    /** {@code executor} queues a task behind the zone's other tasks. */
+    ZoneQueries(Zone zone, Executor executor) {
+        this.zone = zone;
+        this.executor = executor;
+    }
+
+    boolean hasCut() {
+        return header.getCutCount() > 0;
+    }
+
+    List<QuerySpec> listSpecs() {
+        return gateways.values().stream().flatMap(GatewayQueries::streamSpecs).toList();
+    }
+
+    /** Opens or moves a query, at the first cut that reaches the command's min_cut. */
+    void addCommand(BoundedSender<ZoneFrames> sender, OpenQuery command) {
+        GatewayQueries queries = gateways.computeIfAbsent(sender, _ -> new GatewayQueries(zone, sender));
+        queries.addCommand(command, this::isReached, header);
+        queueGroupIfWaiting(queries);
+    }
+
+    void closeQuery(BoundedSender<ZoneFrames> sender, long queryKey) {
+        gateways.computeIfPresent(sender, (_, queries) -> {
+            queries.closeQuery(queryKey);
+            return queries.isEmpty() ? null : queries;
+        });
+    }
+
+    /** Completes {@code result} at the first cut that reaches the request's min_cut, unless it is done before. */
+    void addExplanation(ExplainRecordRequest request, CompletableFuture<ExplainResponse> result) {
+        explanations.put(result, request);
+        runExplanations();
+    }
+
+    /** Sends the changes that led to {@code cut}, and runs the commands that waited for it. */
+    void publishCut(long[] cut) {
+        header = header.toBuilder()
+                .clearCut()
+                .addAllCut(Arrays.stream(cut).boxed().toList())
+                .build();
+        gateways.values().forEach(queries -> queries.publishCut(header));
+        gateways.values().forEach(queries -> queries.runMoves(this::isReached, header));
+        gateways.values().forEach(this::queueGroupIfWaiting);
+    }
+
+    void runExplanations() {
+        explanations.forEach((result, request) -> {
+            if (!result.isDone() && isReached(request.getMinCutList())) {
+                result.complete(Explainer.explainRecord(zone, header.getCutList(), request));
+            }
+        });
+        explanations.keySet().removeIf(CompletableFuture::isDone);
+    }
+
+    private void queueGroupIfWaiting(GatewayQueries queries) {
+        if (!isGroupQueued && queries.hasWaitingCommands() && zone.isConsistent()) {
+            isGroupQueued = true;
+            executor.execute(this::openGroup);
+        }
+    }
+
+    private void openGroup() {
+        isGroupQueued = false;
+        List<Query> group = new ArrayList<>();
+        List<GatewayQueries> servedGateways = new ArrayList<>();
+        for (int count = gateways.size(); count > 0 && group.size() < MAX_GROUP_SIZE; count--) {
+            Map.Entry<BoundedSender<ZoneFrames>, GatewayQueries> first = gateways.pollFirstEntry();
+            gateways.putLast(first.getKey(), first.getValue());
+            if (group.addAll(first.getValue().takeOpenings(MAX_GROUP_SIZE - group.size(), this::isReached))) {
+                servedGateways.add(first.getValue());
+            }
+        }
+        if (!group.isEmpty()) {
+            zone.openQueries(group);
+            servedGateways.forEach(queries -> queries.publishCut(header));
+        }
+        if (group.size() == MAX_GROUP_SIZE) {
+            gateways.values().forEach(this::queueGroupIfWaiting);
+        }
+    }
+
+    private boolean isReached(List<Long> minCut) {
+        return zone.isConsistent()
+                && IntStream.range(0, minCut.size())
+                        .allMatch(partition -> header.getCut(partition) >= minCut.get(partition));
+    }
+}
