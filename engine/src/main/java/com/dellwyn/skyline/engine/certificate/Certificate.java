@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.certificate;
 
-import static com.dellwyn.skyline.engine.certificate.Sectors.FLOATS;
+import static com.dellwyn.skyline.engine.geometry.Species.FLOATS;
+import static com.dellwyn.skyline.engine.geometry.Species.maskLanes;
 
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
@@ -158,10 +159,6 @@ public final class Certificate {
     int decideRival(int index, TileBlock tiles) {
         int offset = HEADER_SIZE + index;
         return tiles.decideCurve(data[offset], data[offset + capacity], data[offset + 2 * capacity]);
-    }
-
-    private static long maskLanes(int count) {
-        return (1L << Math.min(count, FLOATS.length())) - 1;
     }
 
     /** Starts an empty certificate. */

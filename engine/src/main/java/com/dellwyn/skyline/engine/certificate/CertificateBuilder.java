@@ -15,17 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Builds a {@link Certificate} by searching the index in growing rings, until the witnesses found leave no rival
  * outside.
  */
-final class CertificateBuilder implements TruckIndex.Visitor {
+final class CertificateBuilder implements TruckIndex.GroupVisitor {
     /** In a partition, a smaller reach would ship to the same zones and expire more often. */
     private static final float MIN_PARTITION_REACH = (float) (3_000 * Direction.METRE);
-
-    /** Bounds leave a witness room to move by this share of its distance, up to MAX_SLACK, before they expire. */
-    private static final float SLACK_SHARE = 0.15f;
-
-    private static final float MAX_SLACK = (float) (1_000 * Direction.METRE);
-
-    /** Keeps a witness strictly beyond its own bound also where it is at the antipode, and so has no direction. */
-    private static final float MARGIN_SLACK_SHARE = 0.001f;
 
     private static final float FIRST_RING_FACTOR = 1.15f;
     private static final float RING_GROWTH = 3;
@@ -48,7 +40,6 @@ final class CertificateBuilder implements TruckIndex.Visitor {
 
     private static final float REUSED_REACH_GROWTH = 1.5f;
     private static final float MAX_REUSED_REACH = (float) (300_000 * Direction.METRE);
-    private static final int RIVAL_SIZE = 4;
 
     private final Scope scope;
     private final TruckIndex index;
@@ -57,22 +48,20 @@ final class CertificateBuilder implements TruckIndex.Visitor {
     private final Frontier frontier = new Frontier();
     private final Frame frame = new Frame();
     private final IntArrayList previousSlots = new IntArrayList();
-    private final Curve curve = new Curve();
+    private final FoundRivals rivals = new FoundRivals();
     private final float[] bounds = new float[Sectors.BOUNDS_SIZE];
     private final float[] negatedEntries = new float[Sectors.BOUNDS_SIZE];
 
-    /** By guarded sector, the offset of its witness in {@code rivals}. */
-    private final int[] witnesses = new int[Sectors.COUNT];
+    /** By open sector the floor of its bound, and infinity for the others, whose bounds are final. */
+    private final float[] floors = new float[Sectors.COUNT];
 
-    /** The a, b, margin and slot of each rival found. The slot is negated to mark a rival that is kept. */
-    private float[] rivals = new float[64 * RIVAL_SIZE];
+    /** By sector, the index of its witness in {@code rivals}, or -1 if it is not guarded. */
+    private final float[] witnesses = new float[Sectors.COUNT];
 
-    private int rivalsSize;
     private int visitedCount;
     private int ownSlot;
     private float ownRadius;
     private int openSectors;
-    private int guardedSectors;
 
     /** Among recent builds, as the first ring of a new truck. */
     private float typicalExtent;
@@ -100,7 +89,9 @@ final class CertificateBuilder implements TruckIndex.Visitor {
             searchRivals(criteria, previous);
         }
         float reach = computeReach();
-        result.reset(criteria, ball, margin, markKeptRivals());
+        int guardedSectors = Sectors.matchNonNegative(witnesses);
+        int keptCount = selectKeptRivals(guardedSectors, listsRivals);
+        result.reset(criteria, ball, margin, keptCount);
         for (int closed = guardedSectors & ~openSectors; closed != 0; closed &= closed - 1) {
             int sector = Integer.numberOfTrailingZeros(closed);
             bounds[sector] = -negatedEntries[sector];
@@ -113,26 +104,20 @@ final class CertificateBuilder implements TruckIndex.Visitor {
                 guardedSectors,
                 listsRivals ? reach : Math.max(reach, MIN_PARTITION_REACH),
                 listsRivals && openSectors != 0 ? rings.getNeededBox() : plane.enclose(ball));
-        for (int offset = 0; offset < rivalsSize; offset += RIVAL_SIZE) {
-            if (isKept(offset)) {
-                int rivalSlot = (int) -rivals[offset + 3];
-                result.addRival(
-                        rivalSlot,
-                        rivals[offset],
-                        rivals[offset + 1],
-                        rivals[offset + 2],
-                        plane,
-                        trucks.getBall(rivalSlot));
-            }
+        for (int position = 0; position < keptCount; position++) {
+            int rival = rivals.marks[position];
+            result.addRival(rivals.slots[rival], rivals.a[rival], rivals.b[rival], rivals.margins[rival], plane, rivals.getBall(rival));
         }
     }
 
     @Override
-    public boolean visitDominator(int slot) {
-        visitedCount++;
-        if (slot != ownSlot) {
-            addDominator(slot);
-        }
+    public boolean visitDominators(int[] slots, int from, int to) {
+        visitedCount += to - from;
+        int first = rivals.count;
+        rivals.addRivals(trucks, slots, from, to, ownSlot);
+        rivals.fitCurves(first, frame, ownRadius);
+        Sectors.raiseBounds(rivals.a, rivals.b, rivals.boundOffsets, first, rivals.count, bounds, floors, witnesses);
+        closeSectors();
         return openSectors != 0;
     }
 
@@ -162,7 +147,7 @@ final class CertificateBuilder implements TruckIndex.Visitor {
             if (scope instanceof Scope.Everywhere) {
                 frontier.sampleResult(MAX_PARTITION_RING_COUNT);
             }
-            index.visitDominators(frontier, criteria, this);
+            index.visitDominatorGroups(frontier, criteria, this);
             rings.growRing(visitedCount < FEW_DOMINATORS ? RING_GROWTH * RING_GROWTH : RING_GROWTH);
         }
         typicalExtent = Math.min(rings.getSearchedExtent(), 1.5f * Math.max(0, typicalExtent) + Ball.MARGIN);
@@ -188,32 +173,12 @@ final class CertificateBuilder implements TruckIndex.Visitor {
         return false;
     }
 
-    private void addDominator(int slot) {
-        // As an argument, the ball would be allocated wherever the JIT does not inline this method.
-        Ball ball = trucks.getBall(slot);
-        curve.fit(frame, ball.x(), ball.y(), ball.z(), ball.radius() + ownRadius);
-        float slack = Math.min(SLACK_SHARE, MAX_SLACK / curve.chord)
-                        * (float) Math.sqrt(curve.a * curve.a + curve.b * curve.b)
-                + MARGIN_SLACK_SHARE * curve.margin;
-        // Floors only rise, so a rival below them stays below whichever lines end up as the bounds.
-        int matches = Sectors.raiseBounds(curve.a, curve.b, curve.margin + slack, curve.margin, bounds);
-        int raised = matches & openSectors;
-        if (raised != 0) {
-            for (int sectors = raised; sectors != 0; sectors &= sectors - 1) {
-                witnesses[Integer.numberOfTrailingZeros(sectors)] = rivalsSize;
-            }
-            guardedSectors |= raised;
-            openSectors &= Sectors.matchNegativeSum(bounds, negatedEntries);
-        } else if (scope instanceof Scope.Everywhere || (matches >>> Sectors.COUNT & openSectors) == 0) {
-            return;
+    private void closeSectors() {
+        int closedSectors = openSectors & ~Sectors.matchNegativeSum(bounds, negatedEntries);
+        openSectors ^= closedSectors;
+        for (; closedSectors != 0; closedSectors &= closedSectors - 1) {
+            floors[Integer.numberOfTrailingZeros(closedSectors)] = Float.POSITIVE_INFINITY;
         }
-        if (rivalsSize == rivals.length) {
-            rivals = Arrays.copyOf(rivals, 2 * rivalsSize);
-        }
-        rivals[rivalsSize++] = curve.a;
-        rivals[rivalsSize++] = curve.b;
-        rivals[rivalsSize++] = curve.margin;
-        rivals[rivalsSize++] = (float) slot;
     }
 
     private void resetSectors() {
@@ -225,42 +190,37 @@ final class CertificateBuilder implements TruckIndex.Visitor {
         } else {
             Arrays.fill(negatedEntries, -1.001f / MIN_PARTITION_REACH);
         }
-        openSectors = Sectors.matchNegativeSum(bounds, negatedEntries);
-        guardedSectors = 0;
-        rivalsSize = 0;
+        Sectors.computeFloors(bounds, floors);
+        Arrays.fill(witnesses, -1);
+        openSectors = Sectors.ALL;
+        closeSectors();
+        rivals.count = 0;
     }
 
     private float computeReach() {
         float nearness = Float.MAX_VALUE;
-        for (int sectors = openSectors; sectors != 0; sectors &= sectors - 1) {
-            float floor = Sectors.getFloor(bounds, Integer.numberOfTrailingZeros(sectors));
+        for (float floor : floors) {
             nearness = floor < nearness ? floor : nearness;
         }
         return Sectors.convertToChord(nearness);
     }
 
-    private int markKeptRivals() {
+    /** Moves the indices of the rivals that the certificate lists to the start of the marks, and returns their number. */
+    private int selectKeptRivals(int guardedSectors, boolean listsRivals) {
+        int[] marks = rivals.marks;
+        Arrays.fill(marks, 0, rivals.count, 0);
         for (int sectors = guardedSectors; sectors != 0; sectors &= sectors - 1) {
-            markKept(witnesses[Integer.numberOfTrailingZeros(sectors)]);
+            marks[(int) witnesses[Integer.numberOfTrailingZeros(sectors)]] = 1;
+        }
+        if (listsRivals && openSectors != 0) {
+            Sectors.matchAllSomewhere(rivals.a, rivals.b, rivals.margins, rivals.count, bounds, openSectors, marks);
         }
         int keptCount = 0;
-        for (int offset = 0; offset < rivalsSize; offset += RIVAL_SIZE) {
-            if (scope instanceof Scope.Inside
-                    && (Sectors.matchSomewhere(rivals[offset], rivals[offset + 1], rivals[offset + 2], bounds, 0)
-                                    & openSectors)
-                            != 0) {
-                markKept(offset);
-            }
-            keptCount += isKept(offset) ? 1 : 0;
+        for (int rival = 0; rival < rivals.count; rival++) {
+            int mark = marks[rival];
+            marks[keptCount] = rival;
+            keptCount += -mark >>> 31;
         }
         return keptCount;
-    }
-
-    private void markKept(int offset) {
-        rivals[offset + 3] = Math.copySign(rivals[offset + 3], -1);
-    }
-
-    private boolean isKept(int offset) {
-        return Float.floatToRawIntBits(rivals[offset + 3]) < 0;
     }
 }

@@ -12,32 +12,35 @@ final class Curve {
     /** The margin of a rival whose cloud overlaps the truck's: it is undecided for every pickup. */
     static final float OVERLAP_MARGIN = 1e30f;
 
-    private static final float RELATIVE_ERROR = 1e-5f;
+    /** Clouds overlap unless their squared chord exceeds the square of their summed radii by this factor. */
+    static final float MIN_SQUARED_SEPARATION = 1.01f;
+
+    static final float RELATIVE_ERROR = 1e-5f;
+
+    /** Covers the rounding of the squared chord, which matters where the clouds nearly overlap. */
+    static final float RADIUS_FACTOR = 1 + RELATIVE_ERROR;
 
     float a;
     float b;
     float margin;
 
-    /** The chord between the two centres. */
-    float chord;
-
-    /** {@code radiusSum} includes the margin for rounding. */
-    void fit(Frame frame, float x, float y, float z, float radiusSum) {
-        double dx = (double) x - frame.centreX;
-        double dy = (double) y - frame.centreY;
-        double dz = (double) z - frame.centreZ;
-        double squaredChord = dx * dx + dy * dy + dz * dz;
-        double squaredRadiusSum = (double) radiusSum * radiusSum;
-        chord = (float) Math.sqrt(squaredChord);
-        if (squaredChord <= 1.01 * squaredRadiusSum || radiusSum >= 1) {
+    /** {@code radius} is the sum of the radii and the margin for rounding. {@link FoundRivals} has the vector form. */
+    void fit(Frame frame, float x, float y, float z, float radius) {
+        float dx = x - frame.centreX;
+        float dy = y - frame.centreY;
+        float dz = z - frame.centreZ;
+        float squaredChord = dx * dx + dy * dy + dz * dz;
+        float radiusSum = radius * RADIUS_FACTOR;
+        float squaredRadiusSum = radiusSum * radiusSum;
+        if (squaredChord <= squaredRadiusSum * MIN_SQUARED_SEPARATION || radiusSum >= 1) {
             a = 0;
             b = 0;
             margin = OVERLAP_MARGIN;
             return;
         }
-        double scale = 2 / (squaredChord - squaredRadiusSum);
-        a = (float) (scale * frame.projectOnFirstAxis(dx, dy, dz));
-        b = (float) (scale * frame.projectOnSecondAxis(dx, dy, dz));
-        margin = (float) (scale * (radiusSum + RELATIVE_ERROR * chord));
+        float scale = 2 / (squaredChord - squaredRadiusSum);
+        a = (dx * frame.firstX + dy * frame.firstY + dz * frame.firstZ) * scale;
+        b = (dx * frame.firstY + dy * frame.secondY + dz * frame.secondZ) * scale;
+        margin = ((float) Math.sqrt(squaredChord) * RELATIVE_ERROR + radiusSum) * scale;
     }
 }

@@ -50,7 +50,7 @@ final class Frame {
                 double scale = -1 / Math.abs(height);
                 float a = (float) (scale * projectOnFirstAxis(normal.x(), normal.y(), normal.z()));
                 float b = (float) (scale * projectOnSecondAxis(normal.x(), normal.y(), normal.z()));
-                Sectors.raiseBounds(a, b, 0, 0, height > 0 ? exits : negatedEntries);
+                Sectors.raiseBounds(a, b, height > 0 ? exits : negatedEntries);
             }
         }
     }

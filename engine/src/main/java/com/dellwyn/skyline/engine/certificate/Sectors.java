@@ -1,9 +1,11 @@
 package com.dellwyn.skyline.engine.certificate;
 
+import static com.dellwyn.skyline.engine.geometry.Species.FLOATS;
+
 import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Species;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * The 16 equal sectors around a truck, and vector operations on their bounds.
@@ -20,8 +22,6 @@ final class Sectors {
     static final int COUNT = 16;
     static final int BOUNDS_SIZE = 2 * COUNT;
     static final int ALL = (1 << COUNT) - 1;
-    static final VectorSpecies<Float> FLOATS =
-            FloatVector.SPECIES_PREFERRED.length() > COUNT ? FloatVector.SPECIES_512 : FloatVector.SPECIES_PREFERRED;
 
     private static final float[] COSINES = new float[COUNT + 1];
     private static final float[] SINES = new float[COUNT + 1];
@@ -49,9 +49,22 @@ final class Sectors {
         return a * COSINES[ray] + b * SINES[ray];
     }
 
-    /** Returns the lowest nearness of a sector's bound, if that is positive. */
-    static float getFloor(float[] bounds, int sector) {
-        return bounds[sector] < bounds[COUNT + sector] ? bounds[sector] : bounds[COUNT + sector];
+    /** Sets the <em>floor</em> of each sector: the lowest nearness of its bound, if that is positive. */
+    static void computeFloors(float[] bounds, float[] floors) {
+        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
+            FloatVector first = FloatVector.fromArray(FLOATS, bounds, sector);
+            FloatVector second = FloatVector.fromArray(FLOATS, bounds, COUNT + sector);
+            first.blend(second, second.lt(first)).intoArray(floors, sector);
+        }
+    }
+
+    /** Returns the sectors whose entry of {@code values} is not negative. */
+    static int matchNonNegative(float[] values) {
+        long mask = 0;
+        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
+            mask |= FloatVector.fromArray(FLOATS, values, sector).lt(0).toLong() << sector;
+        }
+        return (int) mask ^ ALL;
     }
 
     /** Returns the sectors in which {@code (a, b) . e - margin} exceeds the bound for every direction e. */
@@ -65,11 +78,39 @@ final class Sectors {
     }
 
     /**
-     * Makes {@code (a, b) . e - loweringMargin} the bound of the sectors in which that raises the floor. Returns those,
-     * and shifted by COUNT the sectors in which {@code (a, b) . e + margin} may reach the old floor.
+     * Makes each of the lines {@code (a, b) . e - offset} in [from, to) the bound of the sectors in which it has the highest
+     * floor, if that is above the entry of {@code floors}. Sets that entry, and the line's index in {@code lineIndices}.
      */
-    static int raiseBounds(float a, float b, float loweringMargin, float margin, float[] bounds) {
-        long mask = 0;
+    static void raiseBounds(
+            float[] a, float[] b, float[] offsets, int from, int to, float[] bounds, float[] floors, float[] lineIndices) {
+        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
+            FloatVector firstCosines = FloatVector.fromArray(FLOATS, COSINES, sector);
+            FloatVector firstSines = FloatVector.fromArray(FLOATS, SINES, sector);
+            FloatVector secondCosines = FloatVector.fromArray(FLOATS, COSINES, sector + 1);
+            FloatVector secondSines = FloatVector.fromArray(FLOATS, SINES, sector + 1);
+            FloatVector firstBound = FloatVector.fromArray(FLOATS, bounds, sector);
+            FloatVector secondBound = FloatVector.fromArray(FLOATS, bounds, COUNT + sector);
+            FloatVector floor = FloatVector.fromArray(FLOATS, floors, sector);
+            FloatVector lineIndex = FloatVector.fromArray(FLOATS, lineIndices, sector);
+            for (int line = from; line < to; line++) {
+                FloatVector first = firstCosines.mul(a[line]).add(firstSines.mul(b[line])).sub(offsets[line]);
+                FloatVector second = secondCosines.mul(a[line]).add(secondSines.mul(b[line])).sub(offsets[line]);
+                FloatVector lower = first.blend(second, second.lt(first));
+                VectorMask<Float> raises = floor.lt(lower);
+                floor = floor.blend(lower, raises);
+                firstBound = firstBound.blend(first, raises);
+                secondBound = secondBound.blend(second, raises);
+                lineIndex = lineIndex.blend((float) line, raises);
+            }
+            firstBound.intoArray(bounds, sector);
+            secondBound.intoArray(bounds, COUNT + sector);
+            floor.intoArray(floors, sector);
+            lineIndex.intoArray(lineIndices, sector);
+        }
+    }
+
+    /** Makes {@code (a, b) . e} the bound of the sectors in which that raises the floor. */
+    static void raiseBounds(float a, float b, float[] bounds) {
         for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
             FloatVector first = FloatVector.fromArray(FLOATS, COSINES, sector)
                     .mul(a)
@@ -80,22 +121,28 @@ final class Sectors {
             FloatVector firstBound = FloatVector.fromArray(FLOATS, bounds, sector);
             FloatVector secondBound = FloatVector.fromArray(FLOATS, bounds, COUNT + sector);
             FloatVector floor = firstBound.blend(secondBound, secondBound.lt(firstBound));
-            long below = first.add(margin)
-                    .lt(floor)
-                    .and(second.add(margin).lt(floor))
-                    .toLong();
-            FloatVector firstLowered = first.sub(loweringMargin);
-            FloatVector secondLowered = second.sub(loweringMargin);
-            VectorMask<Float> raises = floor.lt(firstLowered).and(floor.lt(secondLowered));
-            long raised = raises.toLong();
-            // Without a store, the next call need not wait for this one.
-            if (raised != 0) {
-                firstBound.blend(firstLowered, raises).intoArray(bounds, sector);
-                secondBound.blend(secondLowered, raises).intoArray(bounds, COUNT + sector);
-            }
-            mask |= (raised | below << COUNT) << sector;
+            VectorMask<Float> raises = floor.lt(first).and(floor.lt(second));
+            firstBound.blend(first, raises).intoArray(bounds, sector);
+            secondBound.blend(second, raises).intoArray(bounds, COUNT + sector);
         }
-        return (int) mask ^ ALL << COUNT;
+    }
+
+    /** Adds to each of the first {@code count} {@code matches} the result of {@link #matchSomewhere} for its curve. */
+    static void matchAllSomewhere(float[] a, float[] b, float[] margins, int count, float[] bounds, int sectors, int[] matches) {
+        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
+            FloatVector firstCosines = FloatVector.fromArray(FLOATS, COSINES, sector);
+            FloatVector firstSines = FloatVector.fromArray(FLOATS, SINES, sector);
+            FloatVector secondCosines = FloatVector.fromArray(FLOATS, COSINES, sector + 1);
+            FloatVector secondSines = FloatVector.fromArray(FLOATS, SINES, sector + 1);
+            FloatVector firstBound = FloatVector.fromArray(FLOATS, bounds, sector);
+            FloatVector secondBound = FloatVector.fromArray(FLOATS, bounds, COUNT + sector);
+            int lanes = sectors >>> sector & (int) Species.maskLanes(COUNT);
+            for (int curve = 0; curve < count; curve++) {
+                FloatVector first = firstCosines.mul(a[curve]).add(firstSines.mul(b[curve])).add(margins[curve]);
+                FloatVector second = secondCosines.mul(a[curve]).add(secondSines.mul(b[curve])).add(margins[curve]);
+                matches[curve] |= ~(int) first.lt(firstBound).and(second.lt(secondBound)).toLong() & lanes;
+            }
+        }
     }
 
     /** Returns the sectors in which {@code left + right} is negative for some direction. */

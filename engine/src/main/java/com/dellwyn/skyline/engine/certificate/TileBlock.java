@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.certificate;
 
-import static com.dellwyn.skyline.engine.certificate.Sectors.FLOATS;
+import static com.dellwyn.skyline.engine.geometry.Species.FLOATS;
+import static com.dellwyn.skyline.engine.geometry.Species.maskLanes;
 
 import com.dellwyn.skyline.engine.geometry.Direction;
 import jdk.incubator.vector.FloatVector;

@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.engine.index;
 
+import static com.dellwyn.skyline.engine.geometry.Species.FLOATS;
 import static jdk.incubator.vector.VectorOperators.LE;
 
 import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.VectorSpecies;
 
 /** A monotonic map from the finite values of one dimension to ranks, each of which has an equal share of a sample. */
 final class Quantizer {
@@ -12,9 +12,6 @@ final class Quantizer {
 
     private static final int GROUP_SIZE = 16;
     private static final int GROUP_ENDS = GROUP_SIZE * GROUP_SIZE;
-    private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED.length() > GROUP_SIZE
-            ? FloatVector.SPECIES_512
-            : FloatVector.SPECIES_PREFERRED;
 
     /** Element {@code r} is the lowest value above rank {@code r}. The last element of each group follows again. */
     private final float[] boundaries = new float[GROUP_ENDS + GROUP_SIZE];

@@ -68,7 +68,7 @@ final class Router {
             this.values = values;
             this.keysBySlot = keysBySlot;
             this.assignments = assignments;
-            spatialPeriod = Integer.getInteger("period", estimateDominanceShare() > COMMON_DOMINANCE_SHARE ? 2 : 3);
+            spatialPeriod = estimateDominanceShare() > COMMON_DOMINANCE_SHARE ? 2 : 3;
         }
 
         void split(int firstLeaf, int endLeaf, int from, int to) {

@@ -20,7 +20,13 @@ public final class TruckIndex {
     /** Rows are read in groups of this size, so that their cache misses overlap. */
     private static final int VISIT_GROUP_SIZE = 48;
 
-    /** Receives the trucks that a search finds. */
+    /** Receives the trucks that a search finds, in groups. */
+    public interface GroupVisitor {
+        /** Visits {@code slots[from, to)}, and returns whether the search should go on. */
+        boolean visitDominators(int[] slots, int from, int to);
+    }
+
+    /** Receives the trucks that a search finds, one at a time. */
     public interface Visitor {
         /** Returns whether the search should go on. */
         boolean visitDominator(int slot);
@@ -117,6 +123,18 @@ public final class TruckIndex {
 
     /** Visits, once, the result of {@link #searchDominators} for {@code criteria}. */
     public void visitDominators(Frontier frontier, long criteria, Visitor visitor) {
+        visitDominatorGroups(frontier, criteria, (slots, from, to) -> {
+            for (int position = from; position < to; position++) {
+                if (!visitor.visitDominator(slots[position])) {
+                    return false;
+                }
+            }
+            return true;
+        });
+    }
+
+    /** Like {@link #visitDominators}, for a visitor that handles many trucks at once. */
+    public void visitDominatorGroups(Frontier frontier, long criteria, GroupVisitor visitor) {
         frontier.visitedBound = frontier.bound;
         int[] items = frontier.items;
         for (int first = 0; first < frontier.size; first += VISIT_GROUP_SIZE) {
@@ -131,7 +149,7 @@ public final class TruckIndex {
     }
 
     /** Visits those of {@code slots} that hold a truck no worse than {@code criteria}. */
-    public void visitDominatorsAmong(Frontier frontier, IntArrayList slots, long criteria, Visitor visitor) {
+    public void visitDominatorsAmong(Frontier frontier, IntArrayList slots, long criteria, GroupVisitor visitor) {
         frontier.reserve(slots.size() + 1);
         int presentCount = 0;
         for (int position = 0; position < slots.size(); position++) {
@@ -151,7 +169,7 @@ public final class TruckIndex {
         result.addElements(result.size(), frontier.items, 0, frontier.size);
     }
 
-    private boolean visitSlots(Frontier frontier, int first, int end, long criteria, Visitor visitor) {
+    private boolean visitSlots(Frontier frontier, int first, int end, long criteria, GroupVisitor visitor) {
         int[] slots = frontier.items;
         int keptEnd = first;
         long sum = 0;
@@ -164,12 +182,7 @@ public final class TruckIndex {
             slots[keptEnd] = slot;
             keptEnd += Criteria.isNoWorse(trucks.getCriteria(slot), criteria) ? 1 : 0;
         }
-        for (int position = first; position < keptEnd; position++) {
-            if (!visitor.visitDominator(slots[position])) {
-                return false;
-            }
-        }
-        return true;
+        return visitor.visitDominators(slots, first, keptEnd);
     }
 
     private void markUnindexed(int slot) {

@@ -1,0 +1,107 @@
+package com.dellwyn.skyline.engine.certificate;
+
+import static com.dellwyn.skyline.engine.geometry.Species.FLOATS;
+
+import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.geometry.Species;
+import com.dellwyn.skyline.engine.index.TruckTable;
+import java.util.Arrays;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorMask;
+
+/**
+ * The rivals that the searches for one certificate found, by column, so that loops without branches fit and test their
+ * {@link Curve}s. Mutable and reused.
+ */
+final class FoundRivals {
+    /** Bounds leave a witness room to move by this share of its distance, up to MAX_SLACK, before they expire. */
+    private static final float SLACK_SHARE = 0.15f;
+
+    private static final float MAX_SLACK = (float) (1_000 * Direction.METRE);
+
+    /** Keeps a witness strictly beyond its own bound also where it is at the antipode, and so has no direction. */
+    private static final float MARGIN_SLACK_SHARE = 0.001f;
+
+    int count;
+    int[] slots = {};
+    float[] a = {};
+    float[] b = {};
+    float[] margins = {};
+
+    /** The margin plus the slack: the offset of the line that a witness gives as a bound. */
+    float[] boundOffsets = {};
+
+    /** Not 0 for the rivals that the certificate lists. */
+    int[] marks = {};
+
+    private float[] xs = {};
+    private float[] ys = {};
+    private float[] zs = {};
+    private float[] radii = {};
+
+    /** Appends {@code newSlots[from, to)} except {@code ownSlot}, without their curves. */
+    void addRivals(TruckTable trucks, int[] newSlots, int from, int to, int ownSlot) {
+        reserve(count + to - from + Species.MAX_FLOAT_COUNT);
+        int end = count;
+        for (int position = from; position < to; position++) {
+            int slot = newSlots[position];
+            if (slot != ownSlot) {
+                Ball ball = trucks.getBall(slot);
+                slots[end] = slot;
+                xs[end] = ball.x();
+                ys[end] = ball.y();
+                zs[end] = ball.z();
+                radii[end++] = ball.radius();
+            }
+        }
+        count = end;
+    }
+
+    /** Computes {@link Curve#fit} and the bound offset for the rivals from index {@code from} on. */
+    void fitCurves(int from, Frame frame, float ownRadius) {
+        for (int index = from; index < count; index += FLOATS.length()) {
+            FloatVector dx = FloatVector.fromArray(FLOATS, xs, index).sub(frame.centreX);
+            FloatVector dy = FloatVector.fromArray(FLOATS, ys, index).sub(frame.centreY);
+            FloatVector dz = FloatVector.fromArray(FLOATS, zs, index).sub(frame.centreZ);
+            FloatVector squaredChord = dx.mul(dx).add(dy.mul(dy)).add(dz.mul(dz));
+            FloatVector chord = squaredChord.sqrt();
+            FloatVector radiusSum =
+                    FloatVector.fromArray(FLOATS, radii, index).add(ownRadius).mul(Curve.RADIUS_FACTOR);
+            FloatVector squaredRadiusSum = radiusSum.mul(radiusSum);
+            VectorMask<Float> isApart = squaredRadiusSum.mul(Curve.MIN_SQUARED_SEPARATION).lt(squaredChord).and(radiusSum.lt(1));
+            FloatVector scale = FloatVector.zero(FLOATS)
+                    .blend(FloatVector.broadcast(FLOATS, 2f).div(squaredChord.sub(squaredRadiusSum)), isApart);
+            FloatVector newA = dx.mul(frame.firstX).add(dy.mul(frame.firstY)).add(dz.mul(frame.firstZ)).mul(scale);
+            FloatVector newB = dx.mul(frame.firstY).add(dy.mul(frame.secondY)).add(dz.mul(frame.secondZ)).mul(scale);
+            FloatVector margin = FloatVector.broadcast(FLOATS, Curve.OVERLAP_MARGIN)
+                    .blend(chord.mul(Curve.RELATIVE_ERROR).add(radiusSum).mul(scale), isApart);
+            FloatVector slack = chord.mul(SLACK_SHARE);
+            slack = FloatVector.broadcast(FLOATS, MAX_SLACK).blend(slack, slack.lt(MAX_SLACK));
+            newA.intoArray(a, index);
+            newB.intoArray(b, index);
+            margin.intoArray(margins, index);
+            margin.mul(1 + MARGIN_SLACK_SHARE).add(slack.mul(scale)).intoArray(boundOffsets, index);
+        }
+    }
+
+    Ball getBall(int index) {
+        return new Ball(xs[index], ys[index], zs[index], radii[index]);
+    }
+
+    private void reserve(int minCapacity) {
+        if (slots.length < minCapacity) {
+            int capacity = 2 * minCapacity;
+            slots = Arrays.copyOf(slots, capacity);
+            marks = new int[capacity];
+            a = Arrays.copyOf(a, capacity);
+            b = Arrays.copyOf(b, capacity);
+            margins = Arrays.copyOf(margins, capacity);
+            boundOffsets = new float[capacity];
+            xs = Arrays.copyOf(xs, capacity);
+            ys = Arrays.copyOf(ys, capacity);
+            zs = Arrays.copyOf(zs, capacity);
+            radii = Arrays.copyOf(radii, capacity);
+        }
+    }
+}
