@@ -142,23 +142,9 @@ public final class Certificate {
         return tiles.project(frame, getReach(), blocks, offset);
     }
 
-    /** Returns the verdicts for the projected {@code tiles}, of which those of {@code neededLanes} are valid. */
-    public int classifyTiles(TileBlock tiles, int neededLanes) {
-        int verdicts = TileBlock.ALL_CERTAIN;
-        for (int index = 0; index < rivalCount && (neededLanes & ~verdicts) != 0; index++) {
-            verdicts = TileBlock.combineVerdicts(verdicts, decideRival(index, tiles));
-        }
-        return verdicts;
-    }
-
-    /** Returns whether the rival at {@code index} of the list is undecided for every pickup. */
-    boolean isOverlapping(int index) {
-        return data[HEADER_SIZE + 2 * capacity + index] == Curve.OVERLAP_MARGIN;
-    }
-
-    int decideRival(int index, TileBlock tiles) {
-        int offset = HEADER_SIZE + index;
-        return tiles.decideCurve(data[offset], data[offset + capacity], data[offset + 2 * capacity]);
+    /** Returns the verdicts of the first {@code count} rivals for the projected {@code tiles}. Those of {@code lanes} are valid. */
+    public int classifyTiles(TileBlock tiles, int count, int lanes) {
+        return tiles.decideCurves(data, HEADER_SIZE, capacity, count, lanes);
     }
 
     /** Starts an empty certificate. */
@@ -230,12 +216,7 @@ public final class Certificate {
 
     /** Returns whether listed rivals guard all of {@code sectors}. */
     boolean isGuarded(int sectors) {
-        int unguarded = sectors;
-        for (int offset = HEADER_SIZE; offset < HEADER_SIZE + rivalCount && unguarded != 0; offset++) {
-            unguarded &= ~Sectors.matchEverywhere(
-                    data[offset], data[offset + capacity], data[offset + 2 * capacity], data, trailer);
-        }
-        return unguarded == 0;
+        return sectors == 0 || (sectors & ~Sectors.matchAnyEverywhere(data, HEADER_SIZE, capacity, rivalCount, trailer)) == 0;
     }
 
     /** The first half of the invariant, for assertions. */

@@ -72,6 +72,18 @@ final class Sectors {
         return matchBothRays(a, b, -margin, bounds, offset, 1);
     }
 
+    /**
+     * Returns the union of {@link #matchEverywhere} over {@code count} curves, whose columns a, b and margin start at {@code offset}
+     * and lie {@code stride} apart.
+     */
+    static int matchAnyEverywhere(float[] data, int offset, int stride, int count, int boundsOffset) {
+        int sectors = 0;
+        for (int curve = offset; curve < offset + count; curve++) {
+            sectors |= matchEverywhere(data[curve], data[curve + stride], data[curve + 2 * stride], data, boundsOffset);
+        }
+        return sectors;
+    }
+
     /** Returns the sectors in which {@code (a, b) . e + margin} may reach the bound for some direction e. */
     static int matchSomewhere(float a, float b, float margin, float[] bounds, int offset) {
         return ALL ^ matchBothRays(-a, -b, -margin, bounds, offset, -1);

@@ -16,7 +16,7 @@ import jdk.incubator.vector.VectorOperators;
 public final class TileBlock {
     public static final int WIDTH = Sectors.COUNT;
     public static final int FLOAT_COUNT = 4 * WIDTH;
-    static final int ALL = (1 << WIDTH) - 1;
+    public static final int ALL = (1 << WIDTH) - 1;
 
     /** The verdicts of a truck without rivals. */
     static final int ALL_CERTAIN = ALL << WIDTH;
@@ -75,6 +75,30 @@ public final class TileBlock {
             mask |= squaredChord.lt(limit.mul(limit)).toLong() << lane;
         }
         return (int) mask;
+    }
+
+    /**
+     * Returns the verdicts that {@code count} rivals give, of which those of {@code lanes} are valid. Their columns a, b and
+     * margin start at {@code offset} and lie {@code stride} apart. Few tiles are needed at a time, so the rivals fill the vectors.
+     */
+    int decideCurves(float[] curves, int offset, int stride, int count, int lanes) {
+        int pruned = 0;
+        int uncertain = 0;
+        for (int first = offset, rest = count; rest > 0; first += FLOATS.length(), rest -= FLOATS.length()) {
+            FloatVector a = FloatVector.fromArray(FLOATS, curves, first);
+            FloatVector b = FloatVector.fromArray(FLOATS, curves, first + stride);
+            FloatVector margin = FloatVector.fromArray(FLOATS, curves, first + 2 * stride);
+            FloatVector slope = a.mul(a).add(b.mul(b)).add(1).sqrt();
+            int valid = (int) maskLanes(rest);
+            for (int tiles = lanes; tiles != 0; tiles &= tiles - 1) {
+                int lane = Integer.numberOfTrailingZeros(tiles) & (WIDTH - 1);
+                FloatVector side = a.mul(local[X + lane]).add(b.mul(local[Y + lane])).sub(local[Z + lane]);
+                FloatVector tolerance = margin.mul(local[SINE + lane]).add(slope.mul(local[RADIUS + lane]));
+                pruned |= -((int) tolerance.lt(side).toLong() & valid) >>> 31 << lane;
+                uncertain |= -(~(int) side.lt(tolerance.neg()).toLong() & valid) >>> 31 << lane;
+            }
+        }
+        return pruned | ~uncertain << WIDTH;
     }
 
     /** Returns the verdicts that one rival gives. */

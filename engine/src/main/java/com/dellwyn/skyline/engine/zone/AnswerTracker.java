@@ -6,7 +6,6 @@ import static com.dellwyn.skyline.engine.certificate.TileBlock.WIDTH;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
-import com.dellwyn.skyline.engine.certificate.TileDescent;
 import com.dellwyn.skyline.engine.certificate.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +18,8 @@ final class AnswerTracker {
     private final Evaluator evaluator;
     private final QuerySet queries;
     private final ChangeLog changes;
-    private final TileDescent descentBefore = new TileDescent();
-    private final TileDescent descentAfter = new TileDescent();
+    private final TileBlock tilesBefore = new TileBlock();
+    private final TileBlock tilesAfter = new TileBlock();
 
     // The comparison in progress.
     private int slot;
@@ -45,56 +44,49 @@ final class AnswerTracker {
         }
         slot = newSlot;
         isTruckChanged = events == null && trucks.isChanged(slot);
-        if (events != null && !events.isRebuilt()) {
-            descentAfter.reset(after, events.getCommonRivalCount());
-            compareChangedRivals(queries.getTree(), 0, events);
+        if (events != null && !events.isRebuilt() && after != null) {
+            compareChangedRivals(queries.getTree(), 0, after, events);
         } else {
-            descentBefore.reset(before, before == null ? 0 : before.getRivalCount());
-            descentAfter.reset(after, after == null ? 0 : after.getRivalCount());
             compareAllRivals(queries.getTree(), 0, events);
         }
     }
 
-    /** The two certificates differ only by {@code events}, so one descent over their common rivals serves both. */
-    private void compareChangedRivals(TileTree tree, int block, Events events) {
-        int lanes = tree.usedLanes[block] & descentAfter.projectTiles(tree.balls, block * FLOAT_COUNT);
-        if (lanes != 0) {
-            lanes &= events.matchAffected(descentAfter.tiles);
-        }
+    /** The two certificates differ only by {@code events}, so one test of their common rivals serves both. */
+    private void compareChangedRivals(TileTree tree, int block, Certificate certificate, Events events) {
+        int lanes = tree.usedLanes[block] & certificate.projectTiles(tilesAfter, tree.balls, block * FLOAT_COUNT);
+        lanes &= events.matchAffected(tilesAfter);
         if (lanes == 0) {
             return;
         }
-        int common = descentAfter.classifyTiles(lanes);
+        int common = certificate.classifyTiles(tilesAfter, events.getCommonRivalCount(), lanes);
         int verdictsBefore = TileBlock.combineVerdicts(common, events.getVerdictsBefore());
         int verdictsAfter = TileBlock.combineVerdicts(common, events.getVerdictsAfter());
         for (lanes = compareTiles(tree, block, lanes, verdictsBefore, verdictsAfter); lanes != 0; lanes &= lanes - 1) {
-            int lane = Integer.numberOfTrailingZeros(lanes);
-            long parent = descentAfter.enterTile(common, lane);
-            compareChangedRivals(tree, tree.childBlocks[block * WIDTH + lane], events);
-            descentAfter.leaveTile(parent);
+            compareChangedRivals(tree, tree.childBlocks[block * WIDTH + Integer.numberOfTrailingZeros(lanes)], certificate, events);
         }
     }
 
     private void compareAllRivals(TileTree tree, int block, @Nullable Events events) {
-        int reachedBefore = descentBefore.projectTiles(tree.balls, block * FLOAT_COUNT);
-        int reachedAfter = descentAfter.projectTiles(tree.balls, block * FLOAT_COUNT);
+        int reachedBefore = before == null ? 0 : before.projectTiles(tilesBefore, tree.balls, block * FLOAT_COUNT);
+        int reachedAfter = after == null ? 0 : after.projectTiles(tilesAfter, tree.balls, block * FLOAT_COUNT);
         int lanes = tree.usedLanes[block] & (reachedBefore | reachedAfter);
-        if (lanes != 0 && events != null) {
-            lanes &= events.matchAffected(reachedBefore != 0 ? descentBefore.tiles : descentAfter.tiles);
+        if (events != null) {
+            lanes &= events.matchAffected(before != null ? tilesBefore : tilesAfter);
         }
         if (lanes == 0) {
             return;
         }
-        int verdictsBefore = descentBefore.classifyTiles(lanes);
-        int verdictsAfter = descentAfter.classifyTiles(lanes);
+        int verdictsBefore = classifyTiles(before, tilesBefore, lanes & reachedBefore);
+        int verdictsAfter = classifyTiles(after, tilesAfter, lanes & reachedAfter);
         for (lanes = compareTiles(tree, block, lanes, verdictsBefore, verdictsAfter); lanes != 0; lanes &= lanes - 1) {
-            int lane = Integer.numberOfTrailingZeros(lanes);
-            long parentBefore = descentBefore.enterTile(verdictsBefore, lane);
-            long parentAfter = descentAfter.enterTile(verdictsAfter, lane);
-            compareAllRivals(tree, tree.childBlocks[block * WIDTH + lane], events);
-            descentBefore.leaveTile(parentBefore);
-            descentAfter.leaveTile(parentAfter);
+            compareAllRivals(tree, tree.childBlocks[block * WIDTH + Integer.numberOfTrailingZeros(lanes)], events);
         }
+    }
+
+    /** Returns verdicts in which the truck is pruned outside {@code lanes}. */
+    private static int classifyTiles(@Nullable Certificate certificate, TileBlock tiles, int lanes) {
+        return (certificate == null ? 0 : certificate.classifyTiles(tiles, certificate.getRivalCount(), lanes))
+                | (~lanes & TileBlock.ALL);
     }
 
     /** Records the changes in the decided tiles and single pickups of {@code lanes}, and returns the other lanes. */

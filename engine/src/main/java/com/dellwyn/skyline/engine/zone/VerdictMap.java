@@ -83,7 +83,7 @@ final class VerdictMap {
         if (certificate != null && !certificate.isClosed()) {
             for (int block = 0; block < FixedTiles.BLOCK_COUNT; block++) {
                 int reached = certificate.projectTiles(scratch, tiles.balls, block * FLOAT_COUNT);
-                int verdicts = reached == 0 || isLocal(certificate) ? 0 : certificate.classifyTiles(scratch, reached);
+                int verdicts = reached == 0 || isLocal(certificate) ? 0 : certificate.classifyTiles(scratch, certificate.getRivalCount(), reached);
                 int certainLanes = reached & ~verdicts & verdicts >>> WIDTH;
                 certain |= (certainLanes & BLOCK_MASK) << (block * WIDTH);
                 undecided |= (reached & ~verdicts & ~certainLanes & BLOCK_MASK) << (block * WIDTH);
