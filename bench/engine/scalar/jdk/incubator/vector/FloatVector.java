@@ -8,6 +8,14 @@ public record FloatVector(float lane) implements Vector<Float> {
         return new FloatVector(array[offset]);
     }
 
+    public static FloatVector broadcast(VectorSpecies<Float> species, float value) {
+        return new FloatVector(value);
+    }
+
+    public static FloatVector zero(VectorSpecies<Float> species) {
+        return new FloatVector(0);
+    }
+
     public void intoArray(float[] array, int offset) {
         array[offset] = lane;
     }
@@ -36,6 +44,10 @@ public record FloatVector(float lane) implements Vector<Float> {
         return new FloatVector(lane * ((FloatVector) other).lane);
     }
 
+    public FloatVector div(Vector<Float> other) {
+        return new FloatVector(lane / ((FloatVector) other).lane);
+    }
+
     public FloatVector neg() {
         return new FloatVector(-lane);
     }
@@ -46,6 +58,10 @@ public record FloatVector(float lane) implements Vector<Float> {
 
     public FloatVector blend(Vector<Float> other, VectorMask<Float> mask) {
         return new FloatVector(mask.isSet() ? ((FloatVector) other).lane : lane);
+    }
+
+    public FloatVector blend(float other, VectorMask<Float> mask) {
+        return new FloatVector(mask.isSet() ? other : lane);
     }
 
     public VectorMask<Float> eq(float other) {

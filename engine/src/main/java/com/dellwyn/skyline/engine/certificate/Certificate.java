@@ -17,7 +17,8 @@ import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reusable copy of the certificate of one truck, which is one block of floats.
+ * A reusable copy or a read-only view of the certificate of one truck, which is one block of floats. An instance is only
+ * ever used as one of the two.
  *
  * <p>A certificate lists rivals, each with its {@link Curve}, and has a bound for each of the {@link Sectors}. Its
  * invariant, for every pickup of interest: beyond the bound of its sector, a listed rival is a witness; within the
@@ -46,6 +47,10 @@ public final class Certificate {
     private final float[] exits = new float[Sectors.BOUNDS_SIZE];
     private final float[] negatedEntries = new float[Sectors.BOUNDS_SIZE];
     private float[] data = new float[HEADER_SIZE + TRAILER_SIZE];
+
+    /** The offset of the block in data, which is 0 in a copy. */
+    private int start;
+
     private int capacity;
     private int trailer = HEADER_SIZE;
     private int rivalCount;
@@ -53,8 +58,23 @@ public final class Certificate {
     void load(float[] source, int offset, int size) {
         resize(size);
         System.arraycopy(source, offset, data, 0, size);
-        rivalCount = (int) source[offset + RIVAL_COUNT];
-        frame.centreOn(source[offset + CENTRE], source[offset + CENTRE + 1], source[offset + CENTRE + 2]);
+        readHeader();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A store of a reference costs a write barrier.
+    void view(float[] source, int offset, int size) {
+        if (data != source) {
+            data = source;
+        }
+        start = offset;
+        capacity = computeCapacity(size);
+        trailer = offset + size - TRAILER_SIZE;
+        readHeader();
+    }
+
+    private void readHeader() {
+        rivalCount = (int) data[start + RIVAL_COUNT];
+        frame.centreOn(data[start + CENTRE], data[start + CENTRE + 1], data[start + CENTRE + 2]);
     }
 
     public int getRivalCount() {
@@ -66,10 +86,11 @@ public final class Certificate {
         return data[trailer + REACH];
     }
 
-    /** Writes the x, y and z of the truck's centre, and its reach. */
-    public void writeReach(float[] target, int offset) {
-        System.arraycopy(data, CENTRE, target, offset, 3);
-        target[offset + 3] = getReach();
+    /** Returns the chord from the truck's centre beyond which it is pruned in {@code sector}. */
+    float getSectorReach(int sector) {
+        float first = data[trailer + sector];
+        float second = data[trailer + Sectors.COUNT + sector];
+        return (getOpenSectors() >>> sector & 1) * Sectors.convertToChord(Math.min(first, second));
     }
 
     /** Returns whether the truck is pruned for every pickup of interest. */
@@ -79,7 +100,7 @@ public final class Certificate {
 
     /** Returns a ball that contains the truck's cloud and every pickup within its reach. */
     public Ball encloseReach() {
-        return new Ball(frame.centreX, frame.centreY, frame.centreZ, getReach() + data[RADIUS]);
+        return new Ball(frame.centreX, frame.centreY, frame.centreZ, getReach() + data[start + RADIUS]);
     }
 
     /** Returns whether {@code area} may have a pickup within the bounds. */
@@ -98,23 +119,23 @@ public final class Certificate {
 
     /** Unless the truck is pruned for {@code pickup}, adds to {@code undecidedSlots} the rivals that may dominate a fix. */
     public Verdict classify(Direction pickup, IntArrayList undecidedSlots) {
-        return classify(data, 0, getSize(), pickup, undecidedSlots);
+        return Verdict.fromOrdinal(classify(data, start, getSize(), pickup, undecidedSlots));
     }
 
-    /** The same for the certificate of {@code size} floats at {@code offset}. */
-    static Verdict classify(
-            float[] data, int offset, int size, Direction pickup, @Nullable IntArrayList undecidedSlots) {
+    /** The same for the certificate of {@code size} floats at {@code offset}. Returns the ordinal, without a branch on it. */
+    static int classify(float[] data, int offset, int size, Direction pickup, @Nullable IntArrayList undecidedSlots) {
         Frame frame = new Frame();
         frame.centreOn(data[offset + CENTRE], data[offset + CENTRE + 1], data[offset + CENTRE + 2]);
         float dx = (float) (pickup.x() - frame.centreX);
         float dy = (float) (pickup.y() - frame.centreY);
         float dz = (float) (pickup.z() - frame.centreZ);
-        float pickupX = frame.firstX * dx + frame.firstY * dy + frame.firstZ * dz;
-        float pickupY = frame.firstY * dx + frame.secondY * dy + frame.secondZ * dz;
+        float pickupX = frame.projectOnFirstAxis(dx, dy, dz);
+        float pickupY = frame.projectOnSecondAxis(dx, dy, dz);
         float pickupZ = 1 - (dx * dx + dy * dy + dz * dz) / 2;
         // The constant keeps an overlapping rival undecided at the truck's very centre.
         float sine = (float) Math.sqrt(pickupX * pickupX + pickupY * pickupY) + 1e-12f;
-        int capacity = (size - HEADER_SIZE - TRAILER_SIZE) / COLUMN_COUNT;
+        int capacity = computeCapacity(size);
+        long anyWitness = 0;
         long anyUndecided = 0;
         int first = offset + HEADER_SIZE;
         for (int count = (int) data[offset + RIVAL_COUNT]; count > 0; count -= FLOATS.length()) {
@@ -124,9 +145,7 @@ public final class Certificate {
                     .sub(pickupZ);
             FloatVector tolerance =
                     FloatVector.fromArray(FLOATS, data, first + 2 * capacity).mul(sine);
-            if ((side.compare(VectorOperators.GT, tolerance).toLong() & maskLanes(count)) != 0) {
-                return Verdict.PRUNED;
-            }
+            anyWitness |= side.compare(VectorOperators.GT, tolerance).toLong() & maskLanes(count);
             long undecided = side.compare(VectorOperators.GE, tolerance.neg()).toLong() & maskLanes(count);
             anyUndecided |= undecided;
             for (; undecidedSlots != null && undecided != 0; undecided &= undecided - 1) {
@@ -134,7 +153,8 @@ public final class Certificate {
             }
             first += FLOATS.length();
         }
-        return anyUndecided != 0 ? Verdict.UNDECIDED : Verdict.CERTAIN;
+        // Each witness counts as undecided too.
+        return Long.signum(anyWitness) + Long.signum(anyUndecided);
     }
 
     /** Loads {@code tiles} from a block of {@code blocks}, and returns those that may be within the reach. */
@@ -144,7 +164,7 @@ public final class Certificate {
 
     /** Returns the verdicts of the first {@code count} rivals for the projected {@code tiles}. Those of {@code lanes} are valid. */
     public int classifyTiles(TileBlock tiles, int count, int lanes) {
-        return tiles.decideCurves(data, HEADER_SIZE, capacity, count, lanes);
+        return tiles.decideCurves(data, start + HEADER_SIZE, capacity, count, lanes);
     }
 
     /** Starts an empty certificate. */
@@ -182,7 +202,7 @@ public final class Certificate {
     }
 
     int getSize() {
-        return trailer + TRAILER_SIZE;
+        return trailer + TRAILER_SIZE - start;
     }
 
     /** Returns a box, in the plane of the index, that meets the cloud of every listed or listable rival. */
@@ -201,7 +221,7 @@ public final class Certificate {
     }
 
     void fitCurve(Curve curve, Ball rival) {
-        curve.fit(frame, rival.x(), rival.y(), rival.z(), rival.radius() + data[RADIUS]);
+        curve.fit(frame, rival.x(), rival.y(), rival.z(), rival.radius() + data[start + RADIUS]);
     }
 
     /** Returns whether the invariant requires that the rival of {@code curve} be listed. */
@@ -216,7 +236,9 @@ public final class Certificate {
 
     /** Returns whether listed rivals guard all of {@code sectors}. */
     boolean isGuarded(int sectors) {
-        return sectors == 0 || (sectors & ~Sectors.matchAnyEverywhere(data, HEADER_SIZE, capacity, rivalCount, trailer)) == 0;
+        return sectors == 0
+                || (sectors & ~Sectors.matchAnyEverywhere(data, start + HEADER_SIZE, capacity, rivalCount, trailer))
+                        == 0;
     }
 
     /** The first half of the invariant, for assertions. */
@@ -230,13 +252,13 @@ public final class Certificate {
     }
 
     int getRivalSlot(int index) {
-        return (int) data[HEADER_SIZE + 3 * capacity + index];
+        return (int) data[start + HEADER_SIZE + 3 * capacity + index];
     }
 
     /** Returns the index of {@code slot} in the list, or -1. */
     int findRival(int slot) {
         for (int first = 0; first < rivalCount; first += FLOATS.length()) {
-            long mask = FloatVector.fromArray(FLOATS, data, HEADER_SIZE + 3 * capacity + first)
+            long mask = FloatVector.fromArray(FLOATS, data, start + HEADER_SIZE + 3 * capacity + first)
                             .eq((float) slot)
                             .toLong()
                     & maskLanes(rivalCount - first);
@@ -291,7 +313,7 @@ public final class Certificate {
         if (data.length < size) {
             data = Arrays.copyOf(data, 2 * size);
         }
-        capacity = (size - HEADER_SIZE - TRAILER_SIZE) / COLUMN_COUNT;
+        capacity = computeCapacity(size);
         trailer = size - TRAILER_SIZE;
     }
 
@@ -308,6 +330,10 @@ public final class Certificate {
 
     private int getGuardedSectors() {
         return (int) data[trailer + GUARDED_SECTORS];
+    }
+
+    private static int computeCapacity(int size) {
+        return (size - HEADER_SIZE - TRAILER_SIZE) / COLUMN_COUNT;
     }
 
     private static int computeSize(int minCapacity) {

@@ -106,7 +106,13 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
                 listsRivals && openSectors != 0 ? rings.getNeededBox() : plane.enclose(ball));
         for (int position = 0; position < keptCount; position++) {
             int rival = rivals.marks[position];
-            result.addRival(rivals.slots[rival], rivals.a[rival], rivals.b[rival], rivals.margins[rival], plane, rivals.getBall(rival));
+            result.addRival(
+                    rivals.slots[rival],
+                    rivals.a[rival],
+                    rivals.b[rival],
+                    rivals.margins[rival],
+                    plane,
+                    rivals.getBall(rival));
         }
     }
 

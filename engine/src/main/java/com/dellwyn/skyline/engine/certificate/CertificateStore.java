@@ -18,8 +18,13 @@ public final class CertificateStore {
         result.load(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot));
     }
 
-    /** Like {@link Certificate#classify} for the certificate of a present truck, without loading it. */
-    public Verdict classify(int slot, Direction pickup) {
+    /** Makes {@code result} a read-only view of a present truck's certificate, which is valid until that is replaced. */
+    void view(int slot, Certificate result) {
+        result.view(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot));
+    }
+
+    /** Returns the ordinal of {@link Certificate#classify} for the certificate of a present truck, without loading it. */
+    public int classify(int slot, Direction pickup) {
         return Certificate.classify(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot), pickup, null);
     }
 

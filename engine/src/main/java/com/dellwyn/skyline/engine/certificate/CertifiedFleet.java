@@ -8,7 +8,6 @@ import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +58,10 @@ public final class CertifiedFleet {
 
     final BitSet isChanged = new BitSet();
 
-    /** By slot, whether some certificate may list the truck, and whether its own is closed. Workers write these. */
-    boolean[] isListed = {};
+    /** By slot, whether some certificate may list the truck, and whether its own is closed. Workers write these when flushed. */
+    final BitSet isListed = new BitSet();
 
-    boolean[] isClosed = {};
+    final BitSet isClosed = new BitSet();
 
     private final Scope scope;
     private final Parallelism parallelism;
@@ -155,17 +154,13 @@ public final class CertifiedFleet {
     }
 
     private void markChanged(int slot) {
-        if (slot < isListed.length && isListed[slot]) {
-            isListed[slot] = false;
+        if (isListed.get(slot)) {
+            isListed.clear(slot);
             listedTrucks.put(
                     slot,
                     new Previous(getTrucks().getCriteria(slot), getTrucks().getBall(slot)));
         }
-        if (slot >= isListed.length) {
-            certificates.blocks.reserveSlots(slot + 1);
-            isListed = Arrays.copyOf(isListed, certificates.blocks.getSlotLimit());
-            isClosed = Arrays.copyOf(isClosed, isListed.length);
-        }
+        certificates.blocks.reserveSlots(slot + 1);
         if (!isChanged.get(slot)) {
             isChanged.set(slot);
             changedSlots.add(slot);
@@ -174,7 +169,7 @@ public final class CertifiedFleet {
 
     private void replaceAll(List<? extends Listener> listeners) {
         certifiedPlane = index.getPlane();
-        Arrays.fill(isListed, false);
+        isListed.clear();
         for (int slot = getTrucks().findNextSlot(0);
                 slot >= 0;
                 slot = getTrucks().findNextSlot(slot + 1)) {

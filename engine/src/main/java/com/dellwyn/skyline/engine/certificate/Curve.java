@@ -39,8 +39,8 @@ final class Curve {
             return;
         }
         float scale = 2 / (squaredChord - squaredRadiusSum);
-        a = (dx * frame.firstX + dy * frame.firstY + dz * frame.firstZ) * scale;
-        b = (dx * frame.firstY + dy * frame.secondY + dz * frame.secondZ) * scale;
+        a = frame.projectOnFirstAxis(dx, dy, dz) * scale;
+        b = frame.projectOnSecondAxis(dx, dy, dz) * scale;
         margin = ((float) Math.sqrt(squaredChord) * RELATIVE_ERROR + radiusSum) * scale;
     }
 }

@@ -69,11 +69,20 @@ final class FoundRivals {
             FloatVector radiusSum =
                     FloatVector.fromArray(FLOATS, radii, index).add(ownRadius).mul(Curve.RADIUS_FACTOR);
             FloatVector squaredRadiusSum = radiusSum.mul(radiusSum);
-            VectorMask<Float> isApart = squaredRadiusSum.mul(Curve.MIN_SQUARED_SEPARATION).lt(squaredChord).and(radiusSum.lt(1));
+            VectorMask<Float> isApart = squaredRadiusSum
+                    .mul(Curve.MIN_SQUARED_SEPARATION)
+                    .lt(squaredChord)
+                    .and(radiusSum.lt(1));
             FloatVector scale = FloatVector.zero(FLOATS)
                     .blend(FloatVector.broadcast(FLOATS, 2f).div(squaredChord.sub(squaredRadiusSum)), isApart);
-            FloatVector newA = dx.mul(frame.firstX).add(dy.mul(frame.firstY)).add(dz.mul(frame.firstZ)).mul(scale);
-            FloatVector newB = dx.mul(frame.firstY).add(dy.mul(frame.secondY)).add(dz.mul(frame.secondZ)).mul(scale);
+            FloatVector newA = dx.mul(frame.firstX)
+                    .add(dy.mul(frame.firstY))
+                    .add(dz.mul(frame.firstZ))
+                    .mul(scale);
+            FloatVector newB = dx.mul(frame.firstY)
+                    .add(dy.mul(frame.secondY))
+                    .add(dz.mul(frame.secondZ))
+                    .mul(scale);
             FloatVector margin = FloatVector.broadcast(FLOATS, Curve.OVERLAP_MARGIN)
                     .blend(chord.mul(Curve.RELATIVE_ERROR).add(radiusSum).mul(scale), isApart);
             FloatVector slack = chord.mul(SLACK_SHARE);

@@ -29,6 +29,14 @@ final class Frame {
         secondZ = z < 0 ? y : -y;
     }
 
+    float projectOnFirstAxis(float x, float y, float z) {
+        return firstX * x + firstY * y + firstZ * z;
+    }
+
+    float projectOnSecondAxis(float x, float y, float z) {
+        return firstY * x + secondY * y + secondZ * z;
+    }
+
     double projectOnFirstAxis(double x, double y, double z) {
         return firstX * x + firstY * y + firstZ * z;
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #flush}.
  */
 final class Recertifier {
-    private static final int RETAINED_FLOAT_COUNT = 1 << 15;
+    private static final int RETAINED_ELEMENT_COUNT = 1 << 15;
 
     /** For the fleet: the closed trucks that this worker's events opened. */
     final IntArrayList openedSlots = new IntArrayList();
@@ -34,7 +34,10 @@ final class Recertifier {
     private final CertificateStore certificates;
     private final boolean listsAllRivals;
     private final CertificateBuilder builder;
+
+    /** A view of the store, so it is invalid once its truck's new certificate is stored. */
     private final Certificate before = new Certificate();
+
     private final Certificate after = new Certificate();
     private final Curve curve = new Curve();
     private final Events events = new Events();
@@ -45,6 +48,11 @@ final class Recertifier {
     // The writes that are held back.
     private final EventQueue closedEvents = new EventQueue();
     private final EventQueue openEvents = new EventQueue();
+
+    private final IntArrayList listedSlots = new IntArrayList();
+
+    /** The trucks that opened or closed. */
+    private final IntArrayList flippedSlots = new IntArrayList();
 
     /** Pairs of a slot and its encoded influence. */
     private final LongArrayList influences = new LongArrayList();
@@ -72,28 +80,34 @@ final class Recertifier {
             certificates.blocks.put(resizedSlots.getInt(position), resizedData.elements(), offset, size);
             offset += size;
         }
+        listedSlots.forEach(fleet.isListed::set);
+        flippedSlots.forEach(fleet.isClosed::flip);
+        listedSlots.clear();
+        listedSlots.trim(RETAINED_ELEMENT_COUNT);
+        flippedSlots.clear();
         closedEvents.moveTo(closedQueue);
         openEvents.moveTo(openQueue);
         influences.clear();
         resizedSlots.clear();
         resizedData.clear();
-        resizedData.trim(RETAINED_FLOAT_COUNT);
+        resizedData.trim(RETAINED_ELEMENT_COUNT);
     }
 
     /** Builds the certificate of a truck, or drops that of an absent one. */
     void replaceCertificate(int slot, Listener listener) {
         Certificate previous = certificates.contains(slot) ? before : null;
         if (previous != null) {
-            certificates.load(slot, previous);
+            certificates.view(slot, previous);
         }
         if (trucks.contains(slot)) {
             builder.build(slot, previous, fleet.isChanged.get(slot), after);
+            listener.onReplaced(slot, previous, after);
             storeNewCertificate(slot);
         } else {
+            listener.onReplaced(slot, previous, null);
             resizedSlots.add(slot);
             resizedSlots.add(0);
         }
-        listener.onReplaced(slot, previous, trucks.contains(slot) ? after : null);
     }
 
     /**
@@ -102,7 +116,7 @@ final class Recertifier {
      */
     void fireEvents(int rivalSlot, CertifiedFleet.@Nullable Previous previous) {
         boolean mayLeave = previous != null;
-        boolean mayEnter = listsAllRivals && trucks.contains(rivalSlot) && !fleet.isClosed[rivalSlot];
+        boolean mayEnter = listsAllRivals && trucks.contains(rivalSlot) && !fleet.isClosed.get(rivalSlot);
         if (!mayLeave && !mayEnter) {
             return;
         }
@@ -119,7 +133,7 @@ final class Recertifier {
             if (fleet.isChanged.get(slot)) {
                 continue;
             }
-            if (!fleet.isClosed[slot]) {
+            if (!fleet.isClosed.get(slot)) {
                 openEvents.addEvent(slot, rivalSlot, mayLeave, mayEnter);
             } else if (mayLeave) {
                 closedEvents.addEvent(slot, rivalSlot, true, false);
@@ -133,7 +147,7 @@ final class Recertifier {
      */
     boolean applyEvents(EventQueue queue, int position, Listener listener) {
         int slot = queue.slots.getInt(position);
-        certificates.load(slot, after);
+        certificates.view(slot, before);
         rivalSlots.clear();
         for (int event = queue.getFirstIndex(position); event < queue.getFirstIndex(position + 1); event++) {
             if (isAffectedBy(queue.getEvent(event))) {
@@ -143,7 +157,7 @@ final class Recertifier {
         if (rivalSlots.isEmpty()) {
             return false;
         }
-        certificates.load(slot, before);
+        certificates.load(slot, after);
         eventCount += rivalSlots.size();
         events.reset(rivalSlots.size());
         int lostSectors = 0;
@@ -157,25 +171,28 @@ final class Recertifier {
         if (!after.isGuarded(lostSectors) || after.isOvergrown()) {
             events.commonRivalCount = -1;
             builder.build(slot, before, false, after);
+        }
+        assert after.hasAllWitnesses() : "an event left a sector of slot " + slot + " unguarded";
+        listener.onRivalsChanged(slot, before, after, events);
+        boolean hasOpened = listsAllRivals && before.isClosed() && !after.isClosed();
+        if (events.isRebuilt()) {
             storeNewCertificate(slot);
         } else {
             storeCertificate(slot, !after.hasSameInfluence(before));
         }
-        assert after.hasAllWitnesses() : "an event left a sector of slot " + slot + " unguarded";
-        listener.onRivalsChanged(slot, before, after, events);
-        return listsAllRivals && before.isClosed() && !after.isClosed();
+        return hasOpened;
     }
 
     private boolean isAffectedBy(long event) {
         int rivalSlot = EventQueue.getRivalSlot(event);
-        if (after.findRival(rivalSlot) >= 0) {
+        if (before.findRival(rivalSlot) >= 0) {
             return EventQueue.mayLeave(event);
         }
-        if (!EventQueue.mayEnter(event) || !Criteria.isNoWorse(trucks.getCriteria(rivalSlot), after.getCriteria())) {
+        if (!EventQueue.mayEnter(event) || !Criteria.isNoWorse(trucks.getCriteria(rivalSlot), before.getCriteria())) {
             return false;
         }
-        after.fitCurve(curve, trucks.getBall(rivalSlot));
-        return after.needsRival(curve);
+        before.fitCurve(curve, trucks.getBall(rivalSlot));
+        return before.needsRival(curve);
     }
 
     /** Records the first side of an event, and returns the sectors that the rival guarded. */
@@ -197,7 +214,7 @@ final class Recertifier {
             after.fitCurve(curve, trucks.getBall(rivalSlot));
             int guarded = after.matchGuarded(curve);
             if (guarded != 0 || (listsAllRivals && after.needsRival(curve))) {
-                fleet.isListed[rivalSlot] = true;
+                markListed(rivalSlot);
                 after.addRival(rivalSlot, curve.a, curve.b, curve.margin, index.getPlane(), trucks.getBall(rivalSlot));
                 events.setSide(event, true, curve);
                 return guarded;
@@ -210,10 +227,18 @@ final class Recertifier {
     private void storeNewCertificate(int slot) {
         assert after.hasAllWitnesses() : "a new certificate of slot " + slot + " has an unguarded sector";
         for (int listIndex = 0; listIndex < after.getRivalCount(); listIndex++) {
-            fleet.isListed[after.getRivalSlot(listIndex)] = true;
+            markListed(after.getRivalSlot(listIndex));
         }
-        fleet.isClosed[slot] = after.isClosed();
+        if (fleet.isClosed.get(slot) != after.isClosed()) {
+            flippedSlots.add(slot);
+        }
         storeCertificate(slot, true);
+    }
+
+    private void markListed(int slot) {
+        if (!fleet.isListed.get(slot)) {
+            listedSlots.add(slot);
+        }
     }
 
     private void storeCertificate(int slot, boolean hasNewInfluence) {

@@ -33,6 +33,8 @@ final class Sectors {
         }
     }
 
+    private static final float TANGENT = SINES[1] / COSINES[1];
+
     /** A chord beyond the whole sphere. */
     static final float UNBOUNDED = 4;
 
@@ -42,6 +44,19 @@ final class Sectors {
     static float convertToChord(float nearness) {
         // A chord is shorter than the tangent of its angle.
         return nearness > 1 / UNBOUNDED ? 1 / nearness + Ball.MARGIN : UNBOUNDED;
+    }
+
+    /** Returns the sector of the direction {@code (x, y)}. It has no branch, since each outcome would be random. */
+    static int findSector(float x, float y) {
+        float across = Math.abs(x);
+        float up = Math.abs(y);
+        int inQuadrant =
+                getSignBit(TANGENT * across - up) + getSignBit(across - up) + getSignBit(across - TANGENT * up);
+        return inQuadrant ^ (-getSignBit(x) & (COUNT / 2 - 1)) ^ (-getSignBit(y) & (COUNT - 1));
+    }
+
+    private static int getSignBit(float value) {
+        return Float.floatToRawIntBits(value) >>> 31;
     }
 
     /** Returns {@code (a, b) . e} for the direction e at which sector {@code ray} starts. */
@@ -94,7 +109,14 @@ final class Sectors {
      * floor, if that is above the entry of {@code floors}. Sets that entry, and the line's index in {@code lineIndices}.
      */
     static void raiseBounds(
-            float[] a, float[] b, float[] offsets, int from, int to, float[] bounds, float[] floors, float[] lineIndices) {
+            float[] a,
+            float[] b,
+            float[] offsets,
+            int from,
+            int to,
+            float[] bounds,
+            float[] floors,
+            float[] lineIndices) {
         for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
             FloatVector firstCosines = FloatVector.fromArray(FLOATS, COSINES, sector);
             FloatVector firstSines = FloatVector.fromArray(FLOATS, SINES, sector);
@@ -105,8 +127,10 @@ final class Sectors {
             FloatVector floor = FloatVector.fromArray(FLOATS, floors, sector);
             FloatVector lineIndex = FloatVector.fromArray(FLOATS, lineIndices, sector);
             for (int line = from; line < to; line++) {
-                FloatVector first = firstCosines.mul(a[line]).add(firstSines.mul(b[line])).sub(offsets[line]);
-                FloatVector second = secondCosines.mul(a[line]).add(secondSines.mul(b[line])).sub(offsets[line]);
+                FloatVector first =
+                        firstCosines.mul(a[line]).add(firstSines.mul(b[line])).sub(offsets[line]);
+                FloatVector second =
+                        secondCosines.mul(a[line]).add(secondSines.mul(b[line])).sub(offsets[line]);
                 FloatVector lower = first.blend(second, second.lt(first));
                 VectorMask<Float> raises = floor.lt(lower);
                 floor = floor.blend(lower, raises);
@@ -139,8 +163,9 @@ final class Sectors {
         }
     }
 
-    /** Adds to each of the first {@code count} {@code matches} the result of {@link #matchSomewhere} for its curve. */
-    static void matchAllSomewhere(float[] a, float[] b, float[] margins, int count, float[] bounds, int sectors, int[] matches) {
+    /** Makes each of the first {@code count} {@code matches} positive if {@link #matchSomewhere} has one of {@code sectors}. */
+    static void matchAllSomewhere(
+            float[] a, float[] b, float[] margins, int count, float[] bounds, int sectors, int[] matches) {
         for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
             FloatVector firstCosines = FloatVector.fromArray(FLOATS, COSINES, sector);
             FloatVector firstSines = FloatVector.fromArray(FLOATS, SINES, sector);
@@ -150,9 +175,14 @@ final class Sectors {
             FloatVector secondBound = FloatVector.fromArray(FLOATS, bounds, COUNT + sector);
             int lanes = sectors >>> sector & (int) Species.maskLanes(COUNT);
             for (int curve = 0; curve < count; curve++) {
-                FloatVector first = firstCosines.mul(a[curve]).add(firstSines.mul(b[curve])).add(margins[curve]);
-                FloatVector second = secondCosines.mul(a[curve]).add(secondSines.mul(b[curve])).add(margins[curve]);
-                matches[curve] |= ~(int) first.lt(firstBound).and(second.lt(secondBound)).toLong() & lanes;
+                FloatVector first =
+                        firstCosines.mul(a[curve]).add(firstSines.mul(b[curve])).add(margins[curve]);
+                FloatVector second = secondCosines
+                        .mul(a[curve])
+                        .add(secondSines.mul(b[curve]))
+                        .add(margins[curve]);
+                matches[curve] |=
+                        ~(int) first.lt(firstBound).and(second.lt(secondBound)).toLong() & lanes;
             }
         }
     }

@@ -43,11 +43,26 @@ public final class TileBlock {
 
     /** Writes tile {@code block * WIDTH + lane} of {@code blocks}, enlarged to cover the rounding to floats. */
     public static void writeTile(float[] blocks, int tile, Direction centre, double radius) {
-        int offset = tile / WIDTH * FLOAT_COUNT + tile % WIDTH;
+        int offset = locateTile(tile);
         blocks[offset + X] = (float) centre.x();
         blocks[offset + Y] = (float) centre.y();
         blocks[offset + Z] = (float) centre.z();
-        blocks[offset + RADIUS] = (float) (radius * 1.0001 + Direction.METRE);
+        blocks[offset + RADIUS] = padRadius(radius);
+    }
+
+    /** Raises the radius of a tile as far as it takes to contain {@code pickup}. */
+    public static void enlargeTile(float[] blocks, int tile, Direction pickup) {
+        int offset = locateTile(tile);
+        float radius = padRadius(pickup.computeChord(blocks[offset + X], blocks[offset + Y], blocks[offset + Z]));
+        blocks[offset + RADIUS] = Math.max(blocks[offset + RADIUS], radius);
+    }
+
+    private static int locateTile(int tile) {
+        return tile / WIDTH * FLOAT_COUNT + tile % WIDTH;
+    }
+
+    private static float padRadius(double radius) {
+        return (float) (radius * 1.0001 + Direction.METRE);
     }
 
     /**
@@ -92,7 +107,8 @@ public final class TileBlock {
             int valid = (int) maskLanes(rest);
             for (int tiles = lanes; tiles != 0; tiles &= tiles - 1) {
                 int lane = Integer.numberOfTrailingZeros(tiles) & (WIDTH - 1);
-                FloatVector side = a.mul(local[X + lane]).add(b.mul(local[Y + lane])).sub(local[Z + lane]);
+                FloatVector side =
+                        a.mul(local[X + lane]).add(b.mul(local[Y + lane])).sub(local[Z + lane]);
                 FloatVector tolerance = margin.mul(local[SINE + lane]).add(slope.mul(local[RADIUS + lane]));
                 pruned |= -((int) tolerance.lt(side).toLong() & valid) >>> 31 << lane;
                 uncertain |= -(~(int) side.lt(tolerance.neg()).toLong() & valid) >>> 31 << lane;

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.index;
 
+import com.dellwyn.skyline.engine.storage.Bits;
 import java.util.Arrays;
 
 /** The state of a breadth-first search of a {@link TruckIndex}, and then its result. Mutable and reused. */
@@ -50,16 +51,7 @@ public final class Frontier {
             if (itemCount + KeyTable.WIDTH > spare.length) {
                 spare = Arrays.copyOf(spare, 2 * spare.length);
             }
-            int firstItem = items[position] * KeyTable.WIDTH;
-            long mask = masks[position];
-            // Groups of four make the loop's end predictable. What is written past the last match is not counted.
-            int next = itemCount;
-            itemCount += Long.bitCount(mask);
-            do {
-                for (int index = 0; index < 4; index++, mask &= mask - 1) {
-                    spare[next++] = firstItem + Long.numberOfTrailingZeros(mask);
-                }
-            } while (mask != 0);
+            itemCount = Bits.appendIndices(masks[position], items[position] * KeyTable.WIDTH, spare, itemCount);
         }
         reserve(itemCount);
         System.arraycopy(spare, 0, items, 0, itemCount);

@@ -3,14 +3,17 @@ package com.dellwyn.skyline.engine.index;
 import com.dellwyn.skyline.engine.model.Criteria;
 
 /**
- * A k-d tree that assigns trucks to the leaves of a {@link KeyTable} by their keys. Trucks with few dominators are found
- * fastest by their static criteria, and the others by position. So every third split is by a coordinate, or every second
- * if dominance is common. Splits fall on powers of two, so that each aligned run of 64 leaves is a subtree. The slot
+ * A k-d tree that assigns trucks to the leaves of a {@link KeyTable} by their keys. A search ends after about the same
+ * number of dominators everywhere, so the more dominators a truck has in the whole fleet, the smaller its box, and the more
+ * levels split by position instead of by static criteria. Splits fall on powers of two, so that each aligned run of 64 leaves is a subtree. The slot
  * breaks ties.
  */
 final class Router {
-    private static final int DOMINANCE_SAMPLE_COUNT = 500;
-    private static final double COMMON_DOMINANCE_SHARE = 0.04;
+    private static final int DOMINANCE_SAMPLE_COUNT = 8_000;
+
+    /** The dominators that an average truck has in each cell of the splits by position. */
+    private static final double DOMINATORS_PER_CELL = 400;
+
     private static final int SPREAD_SAMPLE_COUNT = 24;
     private static final int SLOT_BITS = 24;
     private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
@@ -62,13 +65,15 @@ final class Router {
 
         private final long[] keysBySlot;
         private final Assignments assignments;
-        private final int spatialPeriod;
+
+        /** A bit for each level, from the leaves up, that splits by position. */
+        private final int spatialLevels;
 
         Builder(long[] values, long[] keysBySlot, Assignments assignments) {
             this.values = values;
             this.keysBySlot = keysBySlot;
             this.assignments = assignments;
-            spatialPeriod = estimateDominanceShare() > COMMON_DOMINANCE_SHARE ? 2 : 3;
+            spatialLevels = selectSpatialLevels();
         }
 
         void split(int firstLeaf, int endLeaf, int from, int to) {
@@ -80,7 +85,7 @@ final class Router {
             }
             int middleLeaf = findMiddle(firstLeaf, endLeaf);
             int middle = from + (int) ((long) (to - from) * (middleLeaf - firstLeaf) / (endLeaf - firstLeaf));
-            int dimension = selectDimension(Integer.numberOfTrailingZeros(middleLeaf) % spatialPeriod != 0, from, to);
+            int dimension = selectDimension((Integer.lowestOneBit(middleLeaf) & spatialLevels) == 0, from, to);
             for (int index = from; index < to; index++) {
                 int slot = (int) values[index] & SLOT_MASK;
                 values[index] = packValue(keysBySlot[slot], dimension, slot);
@@ -90,6 +95,19 @@ final class Router {
             splitValues[middleLeaf] = middle < to ? values[middle] : 0;
             split(firstLeaf, middleLeaf, from, middle);
             split(middleLeaf, endLeaf, middle, to);
+        }
+
+        /** Takes every second level from the leaves up, and then the levels between those. */
+        private int selectSpatialLevels() {
+            double cellCount = estimateDominanceShare() * values.length / 2 / DOMINATORS_PER_CELL;
+            int levels = 0;
+            for (int parity = 0; parity < 2; parity++) {
+                for (int level = parity; 1 << level < leafCount && cellCount > Math.sqrt(2); level += 2) {
+                    levels |= 1 << level;
+                    cellCount /= 2;
+                }
+            }
+            return levels;
         }
 
         /** Returns the share of pairs in which one truck is no worse than the other on the static criteria. */

@@ -14,7 +14,10 @@ public final class Prefetcher {
     private static final int CACHE_LINE_BYTES = 64;
 
     /** Longer blocks are long enough for the hardware's prefetcher. */
-    private static final int MAX_LINE_COUNT = 16;
+    private static final int MAX_LINE_COUNT = 32;
+
+    /** Offsets are written in steps of this many, which makes the end of that loop predictable. */
+    private static final int STEP_LINE_COUNT = 4;
 
     /** Keeps the compiler from removing the reads. */
     int sum;
@@ -61,11 +64,17 @@ public final class Prefetcher {
         int limit = Math.min(maxLength, (MAX_LINE_COUNT - 1) * lineLength);
         int count = 0;
         for (int index = 0; index < slotCount; index++) {
-            int last = ranges[2 * index] + Math.max(0, Math.min(ranges[2 * index + 1] - skippedLength, limit) - 1);
-            for (int offset = ranges[2 * index]; offset < last; offset += lineLength) {
-                offsets[count++] = offset;
-            }
-            offsets[count++] = last;
+            int first = ranges[2 * index];
+            int span = Math.max(0, Math.min(ranges[2 * index + 1] - skippedLength, limit) - 1);
+            int lineCount = ((span + lineLength - 1) >> Integer.numberOfTrailingZeros(lineLength)) + 1;
+            int line = 0;
+            do {
+                for (int step = 0; step < STEP_LINE_COUNT; step++, line++) {
+                    offsets[count + line] = first + line * lineLength;
+                }
+            } while (line < lineCount);
+            count += lineCount;
+            offsets[count - 1] = first + span;
         }
         return count;
     }

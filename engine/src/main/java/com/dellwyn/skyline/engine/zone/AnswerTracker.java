@@ -62,7 +62,8 @@ final class AnswerTracker {
         int verdictsBefore = TileBlock.combineVerdicts(common, events.getVerdictsBefore());
         int verdictsAfter = TileBlock.combineVerdicts(common, events.getVerdictsAfter());
         for (lanes = compareTiles(tree, block, lanes, verdictsBefore, verdictsAfter); lanes != 0; lanes &= lanes - 1) {
-            compareChangedRivals(tree, tree.childBlocks[block * WIDTH + Integer.numberOfTrailingZeros(lanes)], certificate, events);
+            compareChangedRivals(
+                    tree, tree.childBlocks[block * WIDTH + Integer.numberOfTrailingZeros(lanes)], certificate, events);
         }
     }
 

@@ -27,6 +27,7 @@ final class BatchObserver implements CertifiedFleet.Listener {
     @Override
     public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
         tracker.compareCertificates(slot, before, after, null);
+        verdictMap.updateReach(slot, after);
         verdictMap.classifyTruck(slot, after, scratch, verdictRecords);
         if (after != null && after.isClosed()) {
             prunedSlots.add(slot);
@@ -36,6 +37,9 @@ final class BatchObserver implements CertifiedFleet.Listener {
     @Override
     public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events) {
         tracker.compareCertificates(slot, before, after, events);
+        if (events.isRebuilt()) {
+            verdictMap.updateReach(slot, after);
+        }
         if (events.isRebuilt() || verdictMap.isOutdated(slot, after, events, scratch)) {
             verdictMap.classifyTruck(slot, after, scratch, verdictRecords);
         }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -45,19 +46,21 @@ final class ChangeLog {
         byte[][] ids = log.copyIds(trucks, prefetcher);
         int[] ends = new int[queries.length + 1];
         int[] entries = log.sortByQuery(ends);
+        // A loop of its own, so that the cache misses for the queries overlap.
+        AnswerSink[] sinks = new AnswerSink[queries.length];
+        Arrays.setAll(sinks, index -> queries[index].sink);
         for (int index = 0, position = 0; index < queries.length; index++) {
             if (position < ends[index]) {
-                Query query = queries[index];
                 for (; position < ends[index]; position++) {
                     int entry = entries[position];
                     evaluator.sendChange(
-                            query.sink,
-                            query.includesDetails,
+                            sinks[index],
+                            queries[index].includesDetails,
                             log.slots.getInt(entry),
                             ids[entry],
                             log.values.getDouble(entry));
                 }
-                query.sink.onChangesComplete();
+                sinks[index].onChangesComplete();
             }
         }
         log.clear();

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes a first answer, or the difference after a move, from the verdicts of the tiles that hold the pickups. */
 final class PickupScanner {
-    private static final Verdict[] VERDICTS = Verdict.values();
+    @SuppressWarnings("EnumOrdinal") // A list of references would cost a write barrier per truck.
+    private static final int PRUNED = Verdict.PRUNED.ordinal();
 
     /** A tile leaves about one truck in this many undecided. */
     private static final int LIMITED_SCAN_DIVISOR = 16;
@@ -50,8 +51,8 @@ final class PickupScanner {
         for (int position = 0; position < slots.size(); position++) {
             trucks.current.prefetch(prefetcher, slots, position, prefetchedBytes);
             int slot = slots.getInt(position);
-            Verdict verdictBefore = VERDICTS[verdicts.getInt(2 * position)];
-            Verdict verdictAfter = VERDICTS[verdicts.getInt(2 * position + 1)];
+            Verdict verdictBefore = Verdict.fromOrdinal(verdicts.getInt(2 * position));
+            Verdict verdictAfter = Verdict.fromOrdinal(verdicts.getInt(2 * position + 1));
             if (verdictBefore == Verdict.UNDECIDED || verdictAfter == Verdict.UNDECIDED) {
                 certificates.load(slot, certificate);
             }
@@ -82,11 +83,6 @@ final class PickupScanner {
         return true;
     }
 
-    @SuppressWarnings("EnumOrdinal") // A list of references would cost a write barrier per truck.
-    private void addVerdict(Verdict verdict) {
-        verdicts.add(verdict.ordinal());
-    }
-
     private void selectChangingSlots(@Nullable QueryParameters previous, QueryParameters parameters) {
         Direction to = parameters.pickup().toDirection();
         Direction from = previous == null ? to : previous.pickup().toDirection();
@@ -99,25 +95,32 @@ final class PickupScanner {
         if (!isComplete) {
             verdictMap.collectUndecided(fromTile, from, toTile, to, slots);
         }
-        int keptCount = 0;
+        verdicts.size(2 * slots.size());
+        int[] ordinals = verdicts.elements();
         for (int position = 0; position < slots.size(); position++) {
             certificates.prefetchCurves(prefetcher, slots, position);
             int slot = slots.getInt(position);
-            Verdict before = previous == null ? Verdict.PRUNED : certificates.classify(slot, from);
-            Verdict after = certificates.classify(slot, to);
-            if (before != after || after == Verdict.UNDECIDED || (!isPlain && after == Verdict.CERTAIN)) {
-                slots.set(keptCount++, slot);
-                addVerdict(before);
-                addVerdict(after);
-            }
+            ordinals[2 * position] = previous == null ? PRUNED : certificates.classify(slot, from);
+            ordinals[2 * position + 1] = certificates.classify(slot, to);
+        }
+        int keptCount = 0;
+        for (int position = 0; position < slots.size(); position++) {
+            int before = ordinals[2 * position];
+            int after = ordinals[2 * position + 1];
+            slots.set(keptCount, slots.getInt(position));
+            ordinals[2 * keptCount] = before;
+            ordinals[2 * keptCount + 1] = after;
+            // Not 0 if the verdicts differ, are undecided, or are certain for a query that is not plain.
+            keptCount += Integer.signum((before ^ after) | (isPlain ? after & 1 : after ^ PRUNED));
         }
         slots.size(keptCount);
+        verdicts.size(2 * keptCount);
         if (!isComplete) {
             verdictMap.collectCertain(fromTile, toTile, !isPlain, slots);
         }
         for (int position = keptCount; position < slots.size(); position++) {
-            addVerdict(previous == null ? Verdict.PRUNED : verdictMap.getVerdict(slots.getInt(position), fromTile));
-            addVerdict(verdictMap.getVerdict(slots.getInt(position), toTile));
+            verdicts.add(previous == null ? PRUNED : verdictMap.getVerdictOrdinal(slots.getInt(position), fromTile));
+            verdicts.add(verdictMap.getVerdictOrdinal(slots.getInt(position), toTile));
         }
     }
 }

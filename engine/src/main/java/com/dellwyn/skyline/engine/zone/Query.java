@@ -15,8 +15,11 @@ public final class Query {
     boolean includesDetails;
     double cutoff;
 
-    /** The position in the zone's list of queries. */
+    /** The position in the zone's list of queries, or -1 after its removal. */
     int listIndex;
+
+    /** The tile of the current tile tree that holds only this query's pickup, or -1 if the tree lacks the query. */
+    int leafTile = -1;
 
     public Query(QueryParameters parameters, AnswerSink sink) {
         this.sink = sink;

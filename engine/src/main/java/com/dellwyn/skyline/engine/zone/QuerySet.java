@@ -4,16 +4,25 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The queries of a zone, and their tile tree, which is built again after any change. */
+/** The queries of a zone and their tile tree. The tree follows a few moves, and is built again after other changes. */
 final class QuerySet {
     private final List<Query> queries = new ArrayList<>();
+
+    /** The queries that were added or removed since the tree was current. A move is both. */
+    private final List<Query> changedQueries = new ArrayList<>();
+
     private @Nullable TileTree tree;
 
     int getQueryCount() {
         return queries.size();
     }
 
+    /** Calls may be concurrent once one has followed the last change. */
     TileTree getTree() {
+        if (!changedQueries.isEmpty()) {
+            tree = tree != null && changedQueries.stream().allMatch(tree::tryUpdateQuery) ? tree : null;
+            changedQueries.clear();
+        }
         if (tree == null) {
             tree = new TileTree(queries);
         }
@@ -23,7 +32,7 @@ final class QuerySet {
     void addQuery(Query query) {
         query.listIndex = queries.size();
         queries.add(query);
-        tree = null;
+        markChanged(query);
     }
 
     void removeQuery(Query query) {
@@ -32,6 +41,16 @@ final class QuerySet {
             last.listIndex = query.listIndex;
             queries.set(last.listIndex, last);
         }
-        tree = null;
+        query.listIndex = -1;
+        markChanged(query);
+    }
+
+    private void markChanged(Query query) {
+        if (changedQueries.size() > queries.size()) {
+            changedQueries.clear();
+            tree = null;
+        } else if (tree != null && (changedQueries.isEmpty() || changedQueries.getLast() != query)) {
+            changedQueries.add(query);
+        }
     }
 }

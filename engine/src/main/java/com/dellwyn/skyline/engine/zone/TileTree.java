@@ -10,10 +10,13 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * An immutable 16-ary tree of round tiles around the pickups of a zone, down to single pickups. The children of a tile
+ * A 16-ary tree of round tiles around the pickups of a zone, down to single pickups. The children of a tile
  * are one block, and block 0 is the top. Tile {@code block * WIDTH + lane} holds a range of {@link #queries}.
  */
 final class TileTree {
+    /** Each move may enlarge tiles, so a tree follows at most one for this many queries. */
+    private static final int QUERIES_PER_MOVE = 16;
+
     final Query[] queries;
 
     /** The blocks, in the layout of {@link TileBlock}. */
@@ -34,6 +37,10 @@ final class TileTree {
     /** By query index, the first index from there on whose query is not plain, or the number of queries. */
     final int[] nextSpecialQueries;
 
+    /** By block, the tile whose children it holds. */
+    private int[] parentTiles = new int[1];
+
+    private int moveCount;
     private final double[][] coordinates;
     private final long[] keys;
     private final boolean[] isPlainUnordered;
@@ -61,6 +68,32 @@ final class TileTree {
             nextSpecial = isPlainUnordered[(int) keys[index]] ? nextSpecial : index;
             nextSpecialQueries[index] = nextSpecial;
         }
+        for (int tile = 0; tile < blockCount * WIDTH; tile++) {
+            for (int index = firstQueries[tile]; index < endQueries[tile] && childBlocks[tile] == 0; index++) {
+                queries[index].leafTile = tile;
+            }
+        }
+    }
+
+    /** Follows a query that was added, moved or removed, and returns false if that needs a new tree. */
+    boolean tryUpdateQuery(Query query) {
+        int leaf = query.leafTile;
+        if (leaf < 0 || query.listIndex < 0) {
+            return leaf < 0 && query.listIndex < 0;
+        }
+        int index = firstQueries[leaf];
+        if (endQueries[leaf] > index + 1
+                || query.isPlain == (nextSpecialQueries[index] == index)
+                || ++moveCount > queries.length / QUERIES_PER_MOVE + 1) {
+            return false;
+        }
+        Direction pickup = new Direction(query.x, query.y, query.z);
+        TileBlock.writeTile(balls, leaf, pickup, 0);
+        for (int tile = leaf; tile >= WIDTH; ) {
+            tile = parentTiles[tile / WIDTH];
+            TileBlock.enlargeTile(balls, tile, pickup);
+        }
+        return true;
     }
 
     /** Uses as few tiles as keep the blocks of single pickups full, but all lanes of a block above those. */
@@ -127,6 +160,7 @@ final class TileTree {
             innerLanes[block] |= 1 << lane;
             int childBlock = allocateBlock();
             childBlocks[block * WIDTH + lane] = childBlock;
+            parentTiles[childBlock] = block * WIDTH + lane;
             fillBlock(childBlock, from, to);
         }
     }
@@ -138,6 +172,7 @@ final class TileTree {
             childBlocks = Arrays.copyOf(childBlocks, capacity * WIDTH);
             firstQueries = Arrays.copyOf(firstQueries, capacity * WIDTH);
             endQueries = Arrays.copyOf(endQueries, capacity * WIDTH);
+            parentTiles = Arrays.copyOf(parentTiles, capacity);
             usedLanes = Arrays.copyOf(usedLanes, capacity);
             innerLanes = Arrays.copyOf(innerLanes, capacity);
             specialLanes = Arrays.copyOf(specialLanes, capacity);

@@ -5,6 +5,7 @@ import static com.dellwyn.skyline.engine.certificate.TileBlock.WIDTH;
 
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.Events;
+import com.dellwyn.skyline.engine.certificate.ReachTable;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.certificate.Verdict;
 import com.dellwyn.skyline.engine.geometry.Ball;
@@ -12,6 +13,7 @@ import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.index.TruckTable;
+import com.dellwyn.skyline.engine.storage.Bits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -39,8 +41,7 @@ final class VerdictMap {
     /** The same by slot: its undecided tiles, then its certain tiles. */
     private long[] tileSets = {};
 
-    /** By slot, the x, y and z of the truck's centre, and its reach. */
-    private float[] reaches = {};
+    private final ReachTable reaches = new ReachTable();
 
     VerdictMap(Tile zone, TruckTable trucks) {
         this.zone = zone;
@@ -83,16 +84,24 @@ final class VerdictMap {
         if (certificate != null && !certificate.isClosed()) {
             for (int block = 0; block < FixedTiles.BLOCK_COUNT; block++) {
                 int reached = certificate.projectTiles(scratch, tiles.balls, block * FLOAT_COUNT);
-                int verdicts = reached == 0 || isLocal(certificate) ? 0 : certificate.classifyTiles(scratch, certificate.getRivalCount(), reached);
+                int verdicts = reached == 0 || isLocal(certificate)
+                        ? 0
+                        : certificate.classifyTiles(scratch, certificate.getRivalCount(), reached);
                 int certainLanes = reached & ~verdicts & verdicts >>> WIDTH;
                 certain |= (certainLanes & BLOCK_MASK) << (block * WIDTH);
                 undecided |= (reached & ~verdicts & ~certainLanes & BLOCK_MASK) << (block * WIDTH);
             }
-            certificate.writeReach(reaches, 4 * slot);
         }
         records.add(slot);
         records.add(undecided);
         records.add(certain);
+    }
+
+    /** Must follow each build of a certificate. Calls for different slots may be concurrent. */
+    void updateReach(int slot, @Nullable Certificate certificate) {
+        if (certificate != null && !certificate.isClosed()) {
+            reaches.put(slot, certificate);
+        }
     }
 
     void applyRecords(LongArrayList records) {
@@ -128,17 +137,12 @@ final class VerdictMap {
 
     /** Adds the trucks that are undecided in one of two tiles and reach one of two pickups. */
     void collectUndecided(int firstTile, Direction first, int secondTile, Direction second, IntArrayList result) {
-        for (int word = 0; word < slotSets[0].length; word++) {
-            addSlots(word, slotSets[firstTile][word] | slotSets[secondTile][word], result);
+        long[] selection = new long[slotSets[0].length];
+        for (int word = 0; word < selection.length; word++) {
+            selection[word] = slotSets[firstTile][word] | slotSets[secondTile][word];
         }
-        int[] slots = result.elements();
-        int keptCount = 0;
-        for (int position = 0; position < result.size(); position++) {
-            int slot = slots[position];
-            slots[keptCount] = slot;
-            keptCount += (measureExcess(slot, first) | measureExcess(slot, second)) >>> 31;
-        }
-        result.size(keptCount);
+        addSlots(selection, result);
+        reaches.retainReaching(result, first, second);
     }
 
     /**
@@ -146,17 +150,19 @@ final class VerdictMap {
      * any.
      */
     void collectCertain(int firstTile, int secondTile, boolean includesBoth, IntArrayList result) {
-        for (int word = 0; word < slotSets[0].length; word++) {
+        long[] selection = new long[slotSets[0].length];
+        for (int word = 0; word < selection.length; word++) {
             long first = slotSets[FixedTiles.COUNT + firstTile][word];
             long second = slotSets[FixedTiles.COUNT + secondTile][word];
             long undecided = slotSets[firstTile][word] | slotSets[secondTile][word];
-            addSlots(word, (includesBoth ? first | second : first ^ second) & ~undecided, result);
+            selection[word] = (includesBoth ? first | second : first ^ second) & ~undecided;
         }
+        addSlots(selection, result);
     }
 
-    /** Returns the verdict of a truck that is not undecided in {@code tile}. */
-    Verdict getVerdict(int slot, int tile) {
-        return (slotSets[FixedTiles.COUNT + tile][slot >>> 6] & 1L << slot) != 0 ? Verdict.CERTAIN : Verdict.PRUNED;
+    /** Returns the ordinal of the {@link Verdict} of a truck that is not undecided in {@code tile}. */
+    int getVerdictOrdinal(int slot, int tile) {
+        return 2 * (~(int) (slotSets[FixedTiles.COUNT + tile][slot >>> 6] >>> slot) & 1);
     }
 
     /** A truck whose reach is smaller than any tile is undecided wherever it reaches, which no event changes. */
@@ -164,19 +170,18 @@ final class VerdictMap {
         return certificate.getReach() < 2 * tiles.getMinRadius();
     }
 
-    /** Returns a negative number if the pickup is within the truck's reach. */
-    private int measureExcess(int slot, Direction pickup) {
-        float dx = (float) pickup.x() - reaches[4 * slot];
-        float dy = (float) pickup.y() - reaches[4 * slot + 1];
-        float dz = (float) pickup.z() - reaches[4 * slot + 2];
-        float reach = reaches[4 * slot + 3];
-        return Float.floatToRawIntBits(dx * dx + dy * dy + dz * dz - reach * reach);
-    }
-
-    private static void addSlots(int word, long bits, IntArrayList result) {
-        for (long rest = bits; rest != 0; rest &= rest - 1) {
-            result.add(word * Long.SIZE + Long.numberOfTrailingZeros(rest));
+    private static void addSlots(long[] selection, IntArrayList result) {
+        int count = result.size();
+        int newCount = count;
+        for (long word : selection) {
+            newCount += Long.bitCount(word);
         }
+        result.size(newCount + Long.SIZE);
+        int[] slots = result.elements();
+        for (int word = 0; word < selection.length; word++) {
+            count = Bits.appendIndices(selection[word], word * Long.SIZE, slots, count);
+        }
+        result.size(newCount);
     }
 
     private void replaceTiles(int slot, int kind, long newTiles) {
@@ -188,7 +193,7 @@ final class VerdictMap {
 
     private void growColumns(int slotLimit) {
         tileSets = Arrays.copyOf(tileSets, 2 * slotLimit);
-        reaches = Arrays.copyOf(reaches, 4 * slotLimit);
+        reaches.reserveSlots(slotLimit);
         Arrays.setAll(slotSets, set -> Arrays.copyOf(slotSets[set], Math.ceilDiv(slotLimit, Long.SIZE)));
     }
 }

@@ -1,0 +1,95 @@
+package com.dellwyn.skyline.engine.certificate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.engine.geometry.Area;
+import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.index.TruckTable;
+import com.dellwyn.skyline.engine.model.Criteria;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares the verdicts of certificates and of a {@link ReachTable} with a scan, in fleets whose searches take many groups. */
+final class CertifiedFleetTest {
+    private static final int TRUCK_COUNT = 1_500;
+
+    private SplittableRandom random;
+    private CertifiedFleet fleet;
+    private double extent;
+
+    @ParameterizedTest
+    @CsvSource({"1, 0.0002", "2, 0.01", "3, 1"})
+    void verdictsMatchScan(long seed, double newExtent) {
+        random = new SplittableRandom(seed);
+        extent = newExtent;
+        Area area = new Area(new Tile(0, -extent, extent, -extent, extent));
+        fleet = new CertifiedFleet(new Scope.Inside(area), Parallelism.NONE);
+        for (int round = 0; round < 6; round++) {
+            for (int slot = 0; slot < TRUCK_COUNT; slot += round == 0 ? 1 : random.nextInt(1, 30)) {
+                long criteria = Criteria.packCosts(random.nextInt(50), random.nextInt(50), random.nextInt(50));
+                float radius = (float) (random.nextDouble(150) * Direction.METRE);
+                fleet.put(
+                        slot,
+                        criteria,
+                        Ball.encloseDirection(drawDirection(2 * extent)).withRadius(radius));
+            }
+            fleet.recertify(List.of(CertifiedFleet.Listener.NONE), false);
+            verifyPickup(drawDirection(extent));
+        }
+    }
+
+    private void verifyPickup(Direction pickup) {
+        TruckTable trucks = fleet.getTrucks();
+        double[] angles = IntStream.range(0, TRUCK_COUNT)
+                .mapToDouble(slot -> measureAngle(trucks.getBall(slot), pickup))
+                .toArray();
+        Certificate certificate = new Certificate();
+        ReachTable reaches = new ReachTable();
+        reaches.reserveSlots(TRUCK_COUNT);
+        int skippedCount = 0;
+        for (int slot = 0; slot < TRUCK_COUNT; slot++) {
+            boolean hasWitness = false;
+            IntArrayList expectedRivals = new IntArrayList();
+            for (int rival = 0; rival < TRUCK_COUNT; rival++) {
+                if (rival != slot && Criteria.isNoWorse(trucks.getCriteria(rival), trucks.getCriteria(slot))) {
+                    double radiusSum = trucks.getBall(slot).radius()
+                            + trucks.getBall(rival).radius();
+                    hasWitness |= angles[rival] + radiusSum < angles[slot];
+                    if (angles[rival] - radiusSum <= angles[slot]) {
+                        expectedRivals.add(rival);
+                    }
+                }
+            }
+            fleet.getCertificates().load(slot, certificate);
+            reaches.put(slot, certificate);
+            IntArrayList reachingSlots = IntArrayList.of(slot);
+            reaches.retainReaching(reachingSlots, pickup, pickup);
+            skippedCount += 1 - reachingSlots.size();
+            IntArrayList undecidedRivals = new IntArrayList();
+            if (certificate.classify(pickup, undecidedRivals) == Verdict.PRUNED || reachingSlots.isEmpty()) {
+                assertThat(hasWitness).as("slot %d has a witness", slot).isTrue();
+            } else {
+                expectedRivals.removeAll(undecidedRivals);
+                assertThat(expectedRivals.toIntArray())
+                        .as("the unlisted rivals of slot %d", slot)
+                        .isEmpty();
+            }
+        }
+        assertThat(skippedCount).isGreaterThan(TRUCK_COUNT / 2);
+    }
+
+    private static double measureAngle(Ball ball, Direction pickup) {
+        return 2 * Math.asin(pickup.computeChord(ball.x(), ball.y(), ball.z()) / 2);
+    }
+
+    private Direction drawDirection(double limit) {
+        return new FacePoint(0, random.nextDouble(-limit, limit), random.nextDouble(-limit, limit)).toDirection();
+    }
+}
