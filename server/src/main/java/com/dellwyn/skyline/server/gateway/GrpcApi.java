@@ -30,7 +30,6 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The gRPC form of the API. */
@@ -75,14 +74,12 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
 
     @Override
     public StreamObserver<WatchCommand> watch(StreamObserver<WatchFrame> responses) {
-        return new GrpcWatchStream(
-                queries, responses, batch -> PlainEncoder.writeBatch(batch, Function.identity(), responses::onNext));
+        return new GrpcWatchStream(queries, responses, PlainEncoder.createForGrpc());
     }
 
     @Override
     public StreamObserver<WatchCommand> watchPacked(StreamObserver<PackedFrames> responses) {
-        PackedEncoder encoder = new PackedEncoder();
-        return new GrpcWatchStream(queries, responses, batch -> responses.onNext(encoder.encodeBatch(batch)));
+        return new GrpcWatchStream(queries, responses, new PackedEncoder());
     }
 
     @Override

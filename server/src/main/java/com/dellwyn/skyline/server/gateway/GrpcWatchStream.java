@@ -1,29 +1,30 @@
 package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.WatchCommand;
-import com.dellwyn.skyline.server.gateway.watch.FrameBatch;
-import com.dellwyn.skyline.server.gateway.watch.FrameSink;
+import com.dellwyn.skyline.server.gateway.watch.ClientStream;
+import com.dellwyn.skyline.server.gateway.watch.MessageEncoder;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.gateway.watch.WatchSession;
+import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.util.function.Consumer;
 
 /** Connects a Watch or WatchPacked call to a session. Armeria calls it on the connection's event loop. */
-final class GrpcWatchStream implements StreamObserver<WatchCommand>, FrameSink {
+final class GrpcWatchStream implements StreamObserver<WatchCommand>, ClientStream {
     private final ServerCallStreamObserver<?> responses;
-    private final Consumer<FrameBatch> writer;
+    private final GrpcWatchResponse output;
+    private final SendQueue sendQueue;
     private final WatchSession session;
 
-    GrpcWatchStream(QueryService queries, StreamObserver<?> responses, Consumer<FrameBatch> writer) {
+    GrpcWatchStream(QueryService queries, StreamObserver<?> responses, MessageEncoder encoder) {
+        ServiceRequestContext context = ServiceRequestContext.current();
         this.responses = (ServerCallStreamObserver<?>) responses;
-        this.writer = writer;
-        this.session =
-                queries.openSession(ServiceRequestContext.current().eventLoop().withoutContext(), this);
-        this.responses.setOnReadyHandler(session::onReady);
+        this.output = GrpcWatchResponse.startResponse(context);
+        this.sendQueue = new SendQueue(context);
+        this.session = queries.openSession(context.eventLoop().withoutContext(), encoder, this);
         this.responses.setOnCancelHandler(session::close);
         this.responses.setOnCloseHandler(session::close);
     }
@@ -52,13 +53,18 @@ final class GrpcWatchStream implements StreamObserver<WatchCommand>, FrameSink {
     }
 
     @Override
-    public boolean isReady() {
-        return responses.isReady();
+    public int getWindowBytes() {
+        return output.hasDemand() ? sendQueue.getWindowBytes() : 0;
     }
 
     @Override
-    public void write(FrameBatch batch) {
-        writer.accept(batch);
+    public boolean isCongested() {
+        return sendQueue.isCongested();
+    }
+
+    @Override
+    public void writeBytes(byte[] message, int startOffset, int endOffset) {
+        output.writeData(HttpData.wrap(message, startOffset, endOffset - startOffset));
     }
 
     @Override

@@ -32,16 +32,13 @@ final class MeteredGrpcService extends SimpleDecoratingHttpService {
 
     @Override
     public HttpResponse serve(ServiceRequestContext context, HttpRequest request) throws Exception {
-        HttpResponse response;
         if (context.path().startsWith("/" + SkylineGrpc.getWatchMethod().getFullMethodName())) {
             // The limits on a request would bound the sum of a stream's commands. gRPC limits each one.
             context.setMaxRequestLength(0);
-            response = delegate.serve(context, request);
-        } else {
-            response = budget.serve(delegate, context, request);
+            return GrpcWatchResponse.serveCall(delegate, context, request);
         }
         // Armeria aborts a response with a status when the client disconnects, and would log that as unexpected.
-        return response.mapError(
-                failure -> failure instanceof StatusRuntimeException ? ClosedStreamException.get() : failure);
+        return budget.serve(delegate, context, request)
+                .mapError(failure -> failure instanceof StatusRuntimeException ? ClosedStreamException.get() : failure);
     }
 }

@@ -2,9 +2,7 @@ package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.server.gateway.json.JsonReader;
-import com.dellwyn.skyline.server.gateway.json.JsonWriter;
-import com.dellwyn.skyline.server.gateway.watch.FrameBatch;
-import com.dellwyn.skyline.server.gateway.watch.FrameSink;
+import com.dellwyn.skyline.server.gateway.watch.ClientStream;
 import com.dellwyn.skyline.server.gateway.watch.PlainEncoder;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.gateway.watch.WatchSession;
@@ -19,27 +17,32 @@ import com.linecorp.armeria.server.websocket.WebSocketService;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.netty.channel.EventLoop;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
 
 /** Connects a WebSocket to a session. Confined to the connection's event loop. */
-final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, FrameSink {
+final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientStream {
     private static final int MAX_COMMAND_BYTES = 64 << 10;
 
     /** Larger commands end the connection instead of getting an error frame. */
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
+    private static final int MAX_FRAME_HEADER_BYTES = 10;
+
     private final WebSocketWriter output = WebSocket.streaming();
     private final WatchSession session;
-    private boolean isReady = true;
+    private final SendQueue sendQueue;
+    private boolean isPongInFlight;
 
     /** The answer to the latest ping, while the client does not read. */
     private @Nullable WebSocketFrame deferredPong;
 
-    private WebSocketWatchStream(QueryService queries, EventLoop eventLoop) {
-        this.session = queries.openSession(eventLoop, this);
+    private WebSocketWatchStream(QueryService queries, EventLoop eventLoop, SendQueue sendQueue) {
+        this.sendQueue = sendQueue;
+        this.session = queries.openSession(eventLoop, PlainEncoder.createForJson(), this);
         var _ = output.whenComplete().whenCompleteAsync((_, _) -> session.close(), eventLoop);
     }
 
@@ -58,7 +61,7 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, FrameSin
 
     private static WebSocket startStream(QueryService queries, ServiceRequestContext context, WebSocket input) {
         EventLoop eventLoop = context.eventLoop().withoutContext();
-        WebSocketWatchStream stream = new WebSocketWatchStream(queries, eventLoop);
+        WebSocketWatchStream stream = new WebSocketWatchStream(queries, eventLoop, new SendQueue(context));
         input.subscribe(stream, eventLoop);
         return stream.output;
     }
@@ -94,16 +97,23 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, FrameSin
     }
 
     @Override
-    public boolean isReady() {
-        return isReady;
+    public int getWindowBytes() {
+        return output.demand() > 0 ? Math.max(0, sendQueue.getWindowBytes() - MAX_FRAME_HEADER_BYTES) : 0;
     }
 
     @Override
-    public void write(FrameBatch batch) {
-        PlainEncoder.writeBatch(batch, JsonWriter::encodeMessage, json -> {
-            var _ = output.tryWrite(WebSocketFrame.ofText(json));
-        });
-        awaitConsumption();
+    public boolean isCongested() {
+        return sendQueue.isCongested();
+    }
+
+    @Override
+    public void writeBytes(byte[] message, int startOffset, int endOffset) {
+        boolean isFinal = endOffset == message.length;
+        byte[] fragment = isFinal && startOffset == 0 ? message : Arrays.copyOfRange(message, startOffset, endOffset);
+        var _ = output.tryWrite(
+                startOffset == 0
+                        ? WebSocketFrame.ofText(fragment, isFinal)
+                        : WebSocketFrame.ofContinuation(fragment, isFinal));
     }
 
     @Override
@@ -134,18 +144,13 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, FrameSin
 
     private void writeDeferredPong() {
         WebSocketFrame pong = deferredPong;
-        if (isReady && pong != null && output.tryWrite(pong)) {
+        if (!isPongInFlight && pong != null && output.tryWrite(pong)) {
             deferredPong = null;
-            awaitConsumption();
+            isPongInFlight = true;
+            var _ = output.whenConsumed().thenRun(() -> {
+                isPongInFlight = false;
+                writeDeferredPong();
+            });
         }
-    }
-
-    private void awaitConsumption() {
-        isReady = false;
-        var _ = output.whenConsumed().thenRun(() -> {
-            isReady = true;
-            writeDeferredPong();
-            session.onReady();
-        });
     }
 }

@@ -44,6 +44,7 @@ final class WatchClient {
         final Map<String, Double> members = new HashMap<>();
         final List<Integer> latitudesByRevision = new CopyOnWriteArrayList<>();
         volatile long sequence;
+        volatile long lastFreshSequence;
         volatile int revision;
         volatile int listingCount;
         volatile int resetCount;
@@ -54,6 +55,7 @@ final class WatchClient {
     final List<Error> errors = new CopyOnWriteArrayList<>();
     final List<String> texts = new CopyOnWriteArrayList<>();
     volatile boolean isEnded;
+    volatile boolean hasStoppedReading;
 
     /** The name of the gRPC status, or the WebSocket close code. */
     volatile String endCode = "";
@@ -220,6 +222,7 @@ final class WatchClient {
             held.staleCount += isStale ? 1 : 0;
             held.listingCount++;
         }
+        held.lastFreshSequence = isStale ? held.lastFreshSequence : sequence;
         held.isStale = isStale;
         held.sequence = sequence;
         held.revision = revision;
@@ -244,7 +247,10 @@ final class WatchClient {
             @Override
             public void onNext(T message) {
                 checkMessage(message, handler);
-                requestMessage();
+                hasStoppedReading = isPaused;
+                if (!hasStoppedReading) {
+                    commands.request(1);
+                }
             }
 
             @Override
@@ -274,7 +280,8 @@ final class WatchClient {
                 }
                 checkMessage(text, this::onJson);
             }
-            if (!isPaused) {
+            hasStoppedReading = isPaused;
+            if (!hasStoppedReading) {
                 socket.request(1);
             }
             return null;

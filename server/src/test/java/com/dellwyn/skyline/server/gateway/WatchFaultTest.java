@@ -158,6 +158,32 @@ class WatchFaultTest {
         assertThat(slow.resetCount).isGreaterThan(1);
     }
 
+    /** The large frame exceeds the HTTP/2 window and the receive buffer, so its end waits on the gateway's machine. */
+    @Test
+    void marksAFrameStaleThatExpiresWhileItWaitsForASlowClient() {
+        List<WatchClient> slowClients = Arrays.stream(Transport.values())
+                .map(transport -> new WatchClient(fixture, transport))
+                .toList();
+        List<HeldAnswer> slowAnswers =
+                slowClients.stream().map(client -> client.subscribe("q", 45)).toList();
+        WatchClient otherClient = new WatchClient(fixture, Transport.GRPC_PACKED);
+        HeldAnswer other = otherClient.subscribe("q", 45);
+        slowClients.forEach(WatchClient::waitUntilCurrent);
+        slowClients.forEach(client -> client.setPaused(true));
+        fleet.commitChanges(Map.of("A", 1.0));
+        waitUntilAsserted(() -> assertThat(slowClients).allMatch(client -> client.hasStoppedReading));
+
+        long sequence = fleet.commitChanges(
+                IntStream.range(0, 20_000).boxed().collect(Collectors.toMap("%060d"::formatted, _ -> 1.0)));
+        otherClient.waitUntilCurrent();
+        fleet.isPartitionOneReachable = false;
+        waitUntilAsserted(() -> assertThat(other.isStale).isTrue());
+
+        slowClients.forEach(client -> client.setPaused(false));
+        slowClients.forEach(WatchClient::waitUntilCurrent);
+        assertThat(slowAnswers).extracting(held -> held.lastFreshSequence).doesNotContain(sequence);
+    }
+
     /** The fixture's gRPC clients refuse messages above 4 MiB. */
     @ParameterizedTest
     @EnumSource(names = {"GRPC", "GRPC_PACKED"})

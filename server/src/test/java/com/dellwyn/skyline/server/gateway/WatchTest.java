@@ -108,8 +108,8 @@ class WatchTest {
         assertThat(client.texts.getFirst())
                 .matches("\\{\"error\":\\{\"code\":\"INVALID_ARGUMENT\",\"message\":\"[^\"]*\",\"query_id\":\"x\"}}");
         assertThat(client.texts.get(3)).isEqualTo("""
-                        {"cut":[0,7],"stale":false,"answers":[{"query_id":"q","revision":1,"reset":true,\
-                        "upserts":[{"truck_id":"lat:450000000","probability":1.0}],"removals":[]}]}""");
+                        {"cut":[0,7],"answers":[{"query_id":"q","revision":1,"reset":true,\
+                        "upserts":[{"truck_id":"lat:450000000","probability":1.0}],"removals":[]}],"stale":false}""");
     }
 
     @Test

@@ -63,6 +63,13 @@ public final class JsonWriter {
         } else if (message instanceof WatchFrame frame && frame.hasError()) {
             json.writeFieldName("error");
             writeMessage(json, frame.getError());
+        } else if (message instanceof WatchFrame frame) {
+            // The flag is last, because the gateway decides it after it has sent the answers.
+            json.writeFieldName("cut");
+            writeValue(json, frame.getCutList());
+            json.writeFieldName("answers");
+            writeValue(json, frame.getAnswersList());
+            json.writeBooleanField("stale", frame.getStale());
         } else {
             for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
                 if (!field.hasPresence() || message.hasField(field)) {
@@ -86,12 +93,6 @@ public final class JsonWriter {
                 writeValue(json, entry.getField(entryFields.get(1)));
             }
             json.writeEndObject();
-        } else if (field.isRepeated()) {
-            json.writeStartArray();
-            for (Object element : (List<?>) value) {
-                writeValue(json, element);
-            }
-            json.writeEndArray();
         } else {
             writeValue(json, value);
         }
@@ -100,6 +101,13 @@ public final class JsonWriter {
     private static void writeValue(JsonGenerator json, Object value) throws IOException {
         switch (value) {
             case Message message -> writeMessage(json, message);
+            case List<?> elements -> {
+                json.writeStartArray();
+                for (Object element : elements) {
+                    writeValue(json, element);
+                }
+                json.writeEndArray();
+            }
             case String text -> json.writeString(text);
             case Boolean flag -> json.writeBoolean(flag);
             case Double decimal -> json.writeNumber(decimal);

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The content of one write to one client: errors, then answers grouped by cut. A query appears at most once. */
-public final class FrameBatch {
+final class FrameBatch {
     private static final int ANSWER_OVERHEAD_BYTES = 16;
 
     record Frame(Cut cut, List<PackedAnswer> answers) {}
@@ -39,7 +39,6 @@ public final class FrameBatch {
         byteCount += error.getSerializedSize();
     }
 
-    /** Encoders ask for staleness as late as they can. */
     FreshnessMonitor getFreshness() {
         return freshness;
     }

@@ -3,15 +3,18 @@ package com.dellwyn.skyline.server.gateway.watch;
 import io.grpc.Status;
 
 /** The transport of a watch session. It is called on the session's event loop. */
-public interface FrameSink {
+interface FrameSink {
     /**
-     * Returns whether the transport has passed on all earlier writes. When that becomes true, the transport calls
-     * {@link WatchSession#onReady}.
+     * Returns whether all earlier writes have left this machine. After a result of false, the sink calls {@link
+     * WatchSession#onReady} once it is ready.
      */
     boolean isReady();
 
-    /** An empty batch is a keepalive, which only the packed encoding transmits. */
+    /** Follows a call of {@link #isReady} that returned true. An empty batch is a keepalive, which only the packed encoding transmits. */
     void write(FrameBatch batch);
+
+    /** The session has closed, and writes no more. */
+    default void close() {}
 
     /** Ends the stream with {@code status}. */
     void abort(Status status);

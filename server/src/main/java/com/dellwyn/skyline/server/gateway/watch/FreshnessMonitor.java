@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class FreshnessMonitor {
     static final long PROBE_INTERVAL_MS = 250;
 
-    /** The promised 2 s, less a margin for the time between a decision and the socket write. */
+    /** The promised 2 s, less a margin for the time between a decision and the transmission. */
     static final long VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(1_850);
 
     record Probe(long sentNanos, Cut confirmed) {}

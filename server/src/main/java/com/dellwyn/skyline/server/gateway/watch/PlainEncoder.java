@@ -1,28 +1,60 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.api.Answer;
+import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.WatchFrame;
+import com.dellwyn.skyline.server.gateway.json.JsonWriter;
+import com.dellwyn.skyline.server.gateway.watch.OutboundMessage.Flag;
+import com.dellwyn.skyline.server.gateway.watch.OutboundMessage.FlagFormat;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Expands packed changes into watch frames. The last change of a truck wins, so upserts and removals are disjoint. */
-public final class PlainEncoder {
+public final class PlainEncoder extends MessageEncoder {
     /** The expanded size past which a frame takes no further answer. */
     private static final int FRAME_SPLIT_BYTES = 1 << 20;
 
-    private PlainEncoder() {}
+    /** Protobuf fields may come in any order, so appending this sets {@code stale}. */
+    private static final byte[] PROTOBUF_SUFFIX =
+            WatchFrame.newBuilder().setStale(true).build().toByteArray();
 
-    /** Passes each frame of {@code batch} through {@code serializer} to {@code output}. */
-    public static <T> void writeBatch(FrameBatch batch, Function<WatchFrame, T> serializer, Consumer<T> output) {
-        batch.getErrors()
-                .forEach(error -> output.accept(
-                        serializer.apply(WatchFrame.newBuilder().setError(error).build())));
+    private final Function<WatchFrame, byte[]> serializer;
+    private final FlagFormat format;
+
+    /** The bytes of a message that follow its flag. */
+    private final int trailingByteCount;
+
+    private PlainEncoder(Function<WatchFrame, byte[]> serializer, FlagFormat format, int trailingByteCount) {
+        this.serializer = serializer;
+        this.format = format;
+        this.trailingByteCount = trailingByteCount;
+    }
+
+    public static PlainEncoder createForGrpc() {
+        return new PlainEncoder(PlainEncoder::serializeForGrpc, FlagFormat.PROTOBUF, 0);
+    }
+
+    public static PlainEncoder createForJson() {
+        return new PlainEncoder(JsonWriter::encodeMessage, FlagFormat.JSON, "}".length());
+    }
+
+    @Override
+    void encodeBatch(FrameBatch batch, int maxSharedBytes, Consumer<OutboundMessage> output) {
+        for (Error error : batch.getErrors()) {
+            byte[] bytes =
+                    serializer.apply(WatchFrame.newBuilder().setError(error).build());
+            output.accept(new OutboundMessage(bytes, format, List.of()));
+        }
         for (FrameBatch.Frame frame : batch.getFrames()) {
             WatchFrame.Builder builder =
                     WatchFrame.newBuilder().addAllCut(frame.cut().toList());
@@ -30,14 +62,14 @@ public final class PlainEncoder {
             for (PackedAnswer packed : frame.answers()) {
                 Answer answer = expandAnswer(packed);
                 if (byteCount > 0 && byteCount + answer.getSerializedSize() > FRAME_SPLIT_BYTES) {
-                    output.accept(serializeFrame(builder, frame.cut(), batch.getFreshness(), serializer));
+                    output.accept(encodeFrame(builder.build(), frame.cut()));
                     builder.clearAnswers();
                     byteCount = 0;
                 }
                 builder.addAnswers(answer);
                 byteCount += answer.getSerializedSize();
             }
-            output.accept(serializeFrame(builder, frame.cut(), batch.getFreshness(), serializer));
+            output.accept(encodeFrame(builder.build(), frame.cut()));
         }
     }
 
@@ -62,12 +94,23 @@ public final class PlainEncoder {
         return answer.build();
     }
 
-    /** Checks staleness again after {@code serializer}, which may take long enough for the cut to expire. */
-    private static <T> T serializeFrame(
-            WatchFrame.Builder frame, Cut cut, FreshnessMonitor freshness, Function<WatchFrame, T> serializer) {
-        T serialized = serializer.apply(frame.setStale(freshness.isStale(cut)).build());
-        return frame.getStale() || !freshness.isStale(cut)
-                ? serialized
-                : serializer.apply(frame.setStale(true).build());
+    private OutboundMessage encodeFrame(WatchFrame frame, Cut cut) {
+        byte[] bytes = serializer.apply(frame);
+        int flagOffset = bytes.length - trailingByteCount - format.getByteCount();
+        return new OutboundMessage(bytes, format, List.of(new Flag(flagOffset, cut)));
+    }
+
+    private static byte[] serializeForGrpc(WatchFrame frame) {
+        int suffixByteCount = frame.hasError() ? 0 : PROTOBUF_SUFFIX.length;
+        int payloadByteCount = frame.getSerializedSize() + suffixByteCount;
+        byte[] bytes = allocateGrpcMessage(payloadByteCount);
+        CodedOutputStream output = CodedOutputStream.newInstance(bytes, GRPC_PREFIX_BYTES, payloadByteCount);
+        try {
+            frame.writeTo(output);
+            output.writeRawBytes(PROTOBUF_SUFFIX, 0, suffixByteCount);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes;
     }
 }

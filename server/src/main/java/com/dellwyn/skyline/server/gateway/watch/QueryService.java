@@ -68,8 +68,14 @@ public final class QueryService implements AutoCloseable {
     }
 
     /** Must be called on {@code eventLoop}, as must every method of the session. */
-    public WatchSession openSession(EventLoop eventLoop, FrameSink sink) {
-        return getLoop(eventLoop).openSession(sink);
+    public WatchSession openSession(EventLoop eventLoop, MessageEncoder encoder, ClientStream stream) {
+        MessageWriter writer = new MessageWriter(
+                encoder, stream, services.freshness()::isStale, System::nanoTime, (task, delayNanos) -> {
+                    var _ = eventLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+                });
+        WatchSession session = getLoop(eventLoop).openSession(writer);
+        writer.setReadyHandler(session::onReady);
+        return session;
     }
 
     /** Cancelling the result closes the query. */

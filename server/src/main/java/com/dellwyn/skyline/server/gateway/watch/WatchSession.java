@@ -102,7 +102,7 @@ public final class WatchSession {
     }
 
     /** Continues a flush that the sink interrupted. */
-    public void onReady() {
+    void onReady() {
         if (hasUnwrittenOutput()) {
             loop.scheduleWrite(this);
         }
@@ -119,6 +119,7 @@ public final class WatchSession {
             isClosed = true;
             List.copyOf(queries).forEach(this::removeQuery);
             loop.removeSession(this);
+            sink.close();
             services.metrics().streamCount.decrementAndGet();
         }
     }

@@ -1,0 +1,18 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import io.grpc.Status;
+
+/** The outbound side of a gRPC call or a WebSocket. It is called on the connection's event loop. */
+public interface ClientStream {
+    /** Returns how many bytes a write would pass to the socket at once: 0 while an earlier write has not reached it. */
+    int getWindowBytes();
+
+    /** Returns whether new bytes would wait in the socket, behind bytes that are unsent or must be sent again. */
+    boolean isCongested();
+
+    /** Writes the next part of {@code message}. The stream may keep the array, so that part must not change. */
+    void writeBytes(byte[] message, int startOffset, int endOffset);
+
+    /** Ends the stream with {@code status}. */
+    void abort(Status status);
+}

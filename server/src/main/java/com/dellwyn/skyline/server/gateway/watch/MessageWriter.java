@@ -1,0 +1,161 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import io.grpc.Status;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+
+/**
+ * Writes the batches of one stream, and decides {@code stale}. Confined to the connection's event loop.
+ *
+ * <p>Invariant: no {@code stale: false} waits in a queue of this machine. A flag is set only when it and the rest of
+ * its message can be transmitted at once. A message that is too large for that is written up to its flag, and the flag
+ * follows when those bytes have left. See journal/gateway-staleness.md.
+ */
+final class MessageWriter implements FrameSink {
+    /** About TCP's initial congestion window, so an idle connection transmits it without waiting for a round trip. */
+    static final int MAX_IMMEDIATE_BYTES = 14_000;
+
+    /** Another call on the connection can keep the socket congested. After this time, frames queue as stale. */
+    static final long CONGESTION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    // No event reports that a socket has transmitted its bytes.
+    private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(64);
+
+    private final MessageEncoder encoder;
+    private final ClientStream stream;
+    private final Predicate<Cut> isStale;
+    private final LongSupplier nanoClock;
+    private final ObjLongConsumer<Runnable> scheduler;
+    private final Queue<OutboundMessage> messages = new ArrayDeque<>(1);
+    private Runnable readyHandler = () -> {};
+
+    /** The written bytes of the first message. */
+    private int messageOffset;
+
+    /** How many bytes the next write may have if it includes a flag. */
+    private int capacityBytes;
+
+    private boolean isCongested;
+    private long congestionStartNanos;
+    private long pollNanos = MIN_POLL_NANOS;
+    private boolean isPollScheduled;
+    private boolean isClosed;
+
+    /** {@code scheduler} runs a task on the event loop after a delay in nanoseconds. */
+    MessageWriter(
+            MessageEncoder encoder,
+            ClientStream stream,
+            Predicate<Cut> isStale,
+            LongSupplier nanoClock,
+            ObjLongConsumer<Runnable> scheduler) {
+        this.encoder = encoder;
+        this.stream = stream;
+        this.isStale = isStale;
+        this.nanoClock = nanoClock;
+        this.scheduler = scheduler;
+    }
+
+    void setReadyHandler(Runnable readyHandler) {
+        this.readyHandler = readyHandler;
+    }
+
+    @Override
+    public boolean isReady() {
+        return messages.isEmpty() && measureCapacity(1);
+    }
+
+    @Override
+    public void write(FrameBatch batch) {
+        encoder.encodeBatch(batch, capacityBytes, messages::add);
+        if (!messages.isEmpty()) {
+            writePart();
+            writeMessages();
+        }
+    }
+
+    @Override
+    public void close() {
+        // A client must not see the end of the stream within a message.
+        for (OutboundMessage message : messages) {
+            message.setFlags(_ -> true);
+            stream.writeBytes(message.bytes(), messageOffset, message.bytes().length);
+            messageOffset = 0;
+        }
+        messages.clear();
+        isClosed = true;
+    }
+
+    @Override
+    public void abort(Status status) {
+        stream.abort(status);
+    }
+
+    private void writeMessages() {
+        while (!messages.isEmpty() && measureCapacity(computeRequiredBytes(messages.element()))) {
+            writePart();
+        }
+    }
+
+    private int computeRequiredBytes(OutboundMessage message) {
+        return messageOffset == 0 ? 1 : message.bytes().length - messageOffset;
+    }
+
+    /** Writes the rest of the first message if it fits the capacity, else its bytes before the flag. */
+    private void writePart() {
+        OutboundMessage message = messages.element();
+        int length = message.bytes().length;
+        int startOffset = messageOffset;
+        int endOffset = length - startOffset <= capacityBytes ? length : message.getTailOffset();
+        if (endOffset == length) {
+            messages.remove();
+            messageOffset = 0;
+            message.setFlags(isCongested ? _ -> true : isStale);
+        } else {
+            messageOffset = endOffset;
+        }
+        pollNanos = MIN_POLL_NANOS;
+        stream.writeBytes(message.bytes(), startOffset, endOffset);
+    }
+
+    /** Returns whether {@code requiredBytes} may be written now, and schedules another attempt if not. */
+    private boolean measureCapacity(int requiredBytes) {
+        capacityBytes = Math.min(stream.getWindowBytes(), MAX_IMMEDIATE_BYTES);
+        if (capacityBytes >= requiredBytes && !shouldAwaitTransmission()) {
+            return true;
+        }
+        if (!isPollScheduled) {
+            isPollScheduled = true;
+            scheduler.accept(this::onPoll, pollNanos);
+            pollNanos = Math.min(2 * pollNanos, MAX_POLL_NANOS);
+        }
+        return false;
+    }
+
+    private boolean shouldAwaitTransmission() {
+        if (!stream.isCongested()) {
+            isCongested = false;
+            return false;
+        }
+        long nowNanos = nanoClock.getAsLong();
+        if (!isCongested) {
+            isCongested = true;
+            congestionStartNanos = nowNanos;
+        }
+        return nowNanos - congestionStartNanos < CONGESTION_TIMEOUT_NANOS;
+    }
+
+    private void onPoll() {
+        isPollScheduled = false;
+        if (!isClosed) {
+            writeMessages();
+            if (messages.isEmpty()) {
+                readyHandler.run();
+            }
+        }
+    }
+}
