@@ -20,6 +20,7 @@ public final class ClientOptions {
     Duration timeout = Duration.ofSeconds(30);
     Duration attemptTimeout = Duration.ofSeconds(5);
     Duration silenceTimeout = Duration.ofSeconds(3);
+    Duration frameWaitTimeout = Duration.ofMillis(500);
     Duration batchInterval = Duration.ofMillis(5);
     int maxPendingUpdates = 100_000;
 
@@ -38,6 +39,7 @@ public final class ClientOptions {
         timeout = other.timeout;
         attemptTimeout = other.attemptTimeout;
         silenceTimeout = other.silenceTimeout;
+        frameWaitTimeout = other.frameWaitTimeout;
         batchInterval = other.batchInterval;
         maxPendingUpdates = other.maxPendingUpdates;
     }
@@ -69,9 +71,18 @@ public final class ClientOptions {
         return this;
     }
 
-    /** Sets for how long a watch stream may carry no message before it reconnects. */
+    /**
+     * Sets for how long a watch stream may carry no message before it reconnects. A gateway that sends nothing at all
+     * while another responds is left sooner.
+     */
     public ClientOptions setSilenceTimeout(Duration silenceTimeout) {
         this.silenceTimeout = requirePositive("silenceTimeout", silenceTimeout);
+        return this;
+    }
+
+    /** Sets for how long a frame may wait in this process. One that may have waited longer is delivered as stale. */
+    public ClientOptions setFrameWaitTimeout(Duration frameWaitTimeout) {
+        this.frameWaitTimeout = requirePositive("frameWaitTimeout", frameWaitTimeout);
         return this;
     }
 

@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.client;
 
+import com.dellwyn.skyline.api.SkylineGrpc;
+import com.dellwyn.skyline.api.SkylineGrpc.SkylineBlockingStub;
+import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -12,13 +15,16 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Selects gateways in rotation, skips those that failed recently, and opens channels to them. */
+/** Selects gateways in rotation, skips those that are silent or failed recently, and opens channels to them. */
 final class GatewayPool implements AutoCloseable {
     private static final int MAX_MESSAGE_BYTES = 1 << 30;
     private static final long EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -30,19 +36,13 @@ final class GatewayPool implements AutoCloseable {
     private final List<Gateway> gateways;
     private final Metadata headers = new Metadata();
     private final @Nullable SslContext sslContext;
+    private final Map<Gateway, ManagedChannel> sharedChannels = new HashMap<>();
+    private final Map<Gateway, Long> exclusionEndsNanos = new HashMap<>();
+    private final EventLoops eventLoops = new EventLoops();
+    private final Thread monitor;
     private int streamIndex;
     private int requestIndex;
     private boolean closed;
-
-    static final class Gateway {
-        final URI url;
-        private @Nullable ManagedChannel sharedChannel;
-        private long excludedUntilNanos = System.nanoTime();
-
-        private Gateway(URI url) {
-            this.url = url;
-        }
-    }
 
     GatewayPool(ClientOptions options) {
         gateways = options.urls.stream().map(Gateway::new).toList();
@@ -52,6 +52,17 @@ final class GatewayPool implements AutoCloseable {
             headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + options.token);
         }
         sslContext = options.urls.stream().anyMatch(GatewayPool::usesTls) ? createSslContext(options) : null;
+        monitor = Thread.ofVirtual()
+                .name("skyline-gateway-monitor")
+                .unstarted(new GatewayMonitor(
+                        gateways,
+                        eventLoops,
+                        gateway -> openChannel(gateway, selectLoop()),
+                        this::abandonConnection,
+                        options.silenceTimeout));
+        if (gateways.size() > 1) {
+            monitor.start();
+        }
     }
 
     synchronized Gateway selectForRequest() {
@@ -67,61 +78,102 @@ final class GatewayPool implements AutoCloseable {
     /** Returns a few gateways other than {@code gateway}, at random. */
     List<Gateway> listAlternatives(Gateway gateway) {
         List<Gateway> others = new ArrayList<>(gateways);
-        others.remove(gateway);
+        others.removeIf(other -> other == gateway || other.isSilent);
         Collections.shuffle(others);
         return others.subList(0, Math.min(others.size(), MAX_ALTERNATIVE_COUNT));
     }
 
     synchronized void recordFailure(Gateway gateway, Status status) {
         boolean timedOut = status.getCode() == Status.Code.DEADLINE_EXCEEDED;
-        gateway.excludedUntilNanos = System.nanoTime() + (timedOut ? TIMEOUT_EXCLUSION_NANOS : EXCLUSION_NANOS);
+        exclusionEndsNanos.put(gateway, System.nanoTime() + (timedOut ? TIMEOUT_EXCLUSION_NANOS : EXCLUSION_NANOS));
         resetConnectBackoff(gateway);
     }
 
     synchronized void resetConnectBackoff(Gateway gateway) {
-        if (gateway.sharedChannel != null) {
+        ManagedChannel channel = sharedChannels.get(gateway);
+        if (channel != null) {
             // Callers apply their own backoff. That of gRPC grows to two minutes.
-            gateway.sharedChannel.resetConnectBackoff();
+            channel.resetConnectBackoff();
         }
     }
 
-    /** Returns the channel that all requests to {@code gateway} share. */
-    synchronized ManagedChannel getSharedChannel(Gateway gateway) {
-        if (closed) {
-            throw new IllegalStateException("the client is closed");
+    /** Runs {@code call} on the channel that all requests share. It fails with UNAVAILABLE if the gateway falls silent. */
+    <T> T callGateway(Gateway gateway, long timeoutNanos, Function<SkylineBlockingStub, T> call) {
+        SkylineBlockingStub stub = SkylineGrpc.newBlockingStub(getSharedChannel(gateway))
+                .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
+        // The context stays open after a success, because the result can be a stream.
+        Context.CancellableContext context = Context.current().withCancellation();
+        Consumer<Status> cancelHandler = status -> context.cancel(status.asException());
+        gateway.addCall(cancelHandler);
+        Context previous = context.attach();
+        try {
+            T result = call.apply(stub);
+            gateway.recordResponse();
+            return result;
+        } finally {
+            context.detach(previous);
+            gateway.removeCall(cancelHandler);
         }
-        if (gateway.sharedChannel == null) {
-            gateway.sharedChannel = configureChannel(gateway.url)
-                    .keepAliveTime(KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
-                    .build();
-        }
-        return gateway.sharedChannel;
     }
 
-    /** Opens a connection that the caller shuts down. All channels of the process share one event loop group. */
-    ManagedChannel openChannel(Gateway gateway, Executor callbackExecutor) {
-        return configureChannel(gateway.url).executor(callbackExecutor).build();
+    EventLoops.Loop selectLoop() {
+        return eventLoops.selectLoop();
+    }
+
+    /** Opens a connection that the caller shuts down. Its callbacks run on {@code loop}. */
+    ManagedChannel openChannel(Gateway gateway, EventLoops.Loop loop) {
+        return loop.configureChannel(configureChannel(gateway.url))
+                .directExecutor()
+                .build();
     }
 
     @Override
     public synchronized void close() {
         closed = true;
-        for (Gateway gateway : gateways) {
-            if (gateway.sharedChannel != null) {
-                gateway.sharedChannel.shutdownNow();
-            }
+        monitor.interrupt();
+        sharedChannels.values().forEach(ManagedChannel::shutdownNow);
+        eventLoops.close();
+    }
+
+    synchronized void requireOpen() {
+        if (closed) {
+            throw new IllegalStateException("the client is closed");
         }
     }
 
+    private synchronized ManagedChannel getSharedChannel(Gateway gateway) {
+        requireOpen();
+        return sharedChannels.computeIfAbsent(
+                gateway,
+                _ -> selectLoop()
+                        .configureChannel(configureChannel(gateway.url))
+                        .keepAliveTime(KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
+                        .build());
+    }
+
+    /** Later calls open a new connection, because TCP retries the old one less and less often. An export continues. */
+    private synchronized void abandonConnection(Gateway gateway) {
+        ManagedChannel channel = sharedChannels.get(gateway);
+        if (channel != null) {
+            channel.enterIdle();
+        }
+    }
+
+    /** Prefers a gateway without a recent failure, and then one that is not silent. */
     private int findNextIndex(int previousIndex) {
         long nowNanos = System.nanoTime();
+        int fallbackIndex = -1;
         for (int offset = 1; offset <= gateways.size(); offset++) {
             int index = (previousIndex + offset) % gateways.size();
-            if (nowNanos - gateways.get(index).excludedUntilNanos >= 0) {
+            Gateway gateway = gateways.get(index);
+            if (!gateway.isSilent && nowNanos - exclusionEndsNanos.getOrDefault(gateway, nowNanos) >= 0) {
                 return index;
             }
+            if (!gateway.isSilent && fallbackIndex < 0) {
+                fallbackIndex = index;
+            }
         }
-        return (previousIndex + 1) % gateways.size();
+        return fallbackIndex < 0 ? (previousIndex + 1) % gateways.size() : fallbackIndex;
     }
 
     private NettyChannelBuilder configureChannel(URI url) {

@@ -41,10 +41,11 @@ public final class PackedStream implements AutoCloseable {
     private final GatewayPool gateways;
     private final Executor listenerExecutor;
     private final long silenceNanos;
+    private final long frameWaitNanos;
     private final Consumer<PackedStream> closeHandler;
     private final AtomicLong receivedByteCount = new AtomicLong();
     private volatile @Nullable WatchConnection connection;
-    private final AtomicReference<GatewayPool.@Nullable Gateway> freshGateway = new AtomicReference<>();
+    private final AtomicReference<@Nullable Gateway> freshGateway = new AtomicReference<>();
     private volatile boolean closed;
     private boolean connecting;
     private long nextWireId;
@@ -58,6 +59,7 @@ public final class PackedStream implements AutoCloseable {
         this.listenerExecutor = listenerExecutor;
         this.closeHandler = closeHandler;
         silenceNanos = options.silenceTimeout.toNanos();
+        frameWaitNanos = options.frameWaitTimeout.toNanos();
     }
 
     /** Starts a standing query. The listener can be called before this method returns. */
@@ -119,9 +121,9 @@ public final class PackedStream implements AutoCloseable {
         int silenceCount = 0;
         try {
             while (shouldConnect()) {
-                GatewayPool.Gateway gateway =
+                Gateway gateway =
                         Objects.requireNonNullElseGet(freshGateway.getAndSet(null), gateways::selectForStream);
-                var current = new WatchConnection(gateways.openChannel(gateway, listenerExecutor), this::onMessage);
+                var current = new WatchConnection(gateways, gateway, listenerExecutor, this::onMessage);
                 resumeQueries(current);
                 // A first answer can take longer than the timeout, so the timeout grows until one arrives.
                 long timeoutNanos = silenceNanos << Math.min(silenceCount, MAX_SILENCE_DOUBLING_COUNT);
@@ -146,7 +148,7 @@ public final class PackedStream implements AutoCloseable {
     }
 
     /** Ends {@code current} once it is stale and another gateway is not. Searches grow rarer while none succeeds. */
-    private void monitorStaleness(WatchConnection current, GatewayPool.Gateway gateway) {
+    private void monitorStaleness(WatchConnection current, Gateway gateway) {
         try {
             for (int searchCount = 0; ; ) {
                 TimeUnit.NANOSECONDS.sleep(
@@ -158,7 +160,7 @@ public final class PackedStream implements AutoCloseable {
                     continue;
                 }
                 searchCount++;
-                Optional<GatewayPool.Gateway> found = subscriptions.values().stream()
+                Optional<Gateway> found = subscriptions.values().stream()
                         .findAny()
                         .flatMap(query -> FreshGatewaySearch.findFreshGateway(
                                 gateways, gateway, query.createProbe(), silenceNanos));
@@ -214,7 +216,7 @@ public final class PackedStream implements AutoCloseable {
         }
     }
 
-    private void onMessage(WatchConnection source, PackedFrames message) {
+    private void onMessage(WatchConnection source, PackedFrames message, long arrivalNanos) {
         receivedByteCount.addAndGet(message.getSerializedSize());
         synchronized (deliveryLock) {
             if (source != connection) {
@@ -223,7 +225,7 @@ public final class PackedStream implements AutoCloseable {
             for (PackedFrame frame : message.getFramesList()) {
                 long[] cut = source.decodeCut(frame);
                 for (PackedAnswer answer : frame.getAnswersList()) {
-                    deliverAnswer(answer, cut, frame.getStale());
+                    deliverAnswer(answer, cut, frame.getStale() || System.nanoTime() - arrivalNanos > frameWaitNanos);
                 }
             }
             message.getErrorsList().forEach(error -> onQueryError(source, error));

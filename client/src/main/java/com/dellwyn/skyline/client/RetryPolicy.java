@@ -3,6 +3,7 @@ package com.dellwyn.skyline.client;
 import com.dellwyn.skyline.api.Error;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.StatusException;
 import io.grpc.netty.shaded.io.netty.handler.ssl.NotSslRecordException;
 import java.net.URI;
 import java.security.cert.CertificateException;
@@ -57,7 +58,8 @@ final class RetryPolicy {
             return status.withDescription(url + " closed the connection"
                     + (url.getScheme().equals("http") ? "; if it uses TLS, expected an https URL" : ""));
         }
-        if (cause == null && status.getCode() != Status.Code.DEADLINE_EXCEEDED) {
+        // The cause of a call that this library cancelled is its status.
+        if ((cause == null || cause instanceof StatusException) && status.getCode() != Status.Code.DEADLINE_EXCEEDED) {
             return status;
         }
         if (cause == null) {

@@ -10,7 +10,6 @@ import com.dellwyn.skyline.api.ExportRequest;
 import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.Pickup;
-import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.SkylineGrpc.SkylineBlockingStub;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
@@ -18,6 +17,7 @@ import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -29,7 +29,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -74,7 +73,7 @@ public final class SkylineClient implements AutoCloseable {
 
     /** Opens a connection for standing queries with their current answers. */
     public Watcher openWatcher() {
-        return new Watcher(openStream(Thread::startVirtualThread));
+        return new Watcher(openStream(MoreExecutors.newSequentialExecutor(Thread::startVirtualThread)));
     }
 
     /**
@@ -151,6 +150,7 @@ public final class SkylineClient implements AutoCloseable {
     }
 
     private PackedStream openStream(Executor listenerExecutor) {
+        gateways.requireOpen();
         var stream = new PackedStream(options, gateways, listenerExecutor, streams::remove);
         streams.add(stream);
         return stream;
@@ -161,11 +161,10 @@ public final class SkylineClient implements AutoCloseable {
         // With one gateway there is no other to fail over to.
         long attemptNanos = (options.urls.size() == 1 ? options.timeout : options.attemptTimeout).toNanos();
         for (int attemptCount = 1; ; attemptCount++) {
-            GatewayPool.Gateway gateway = gateways.selectForRequest();
+            Gateway gateway = gateways.selectForRequest();
             long timeoutNanos = Math.min(attemptNanos, deadlineNanos - System.nanoTime());
             try {
-                return call.apply(SkylineGrpc.newBlockingStub(gateways.getSharedChannel(gateway))
-                        .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS));
+                return gateways.callGateway(gateway, timeoutNanos, call);
             } catch (StatusRuntimeException e) {
                 Status status = RetryPolicy.classifyFailure(e);
                 long backoffNanos = RetryPolicy.computeBackoffNanos(attemptCount);

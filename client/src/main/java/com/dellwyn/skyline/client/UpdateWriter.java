@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.client;
 
 import com.dellwyn.skyline.api.Error;
-import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
@@ -17,7 +16,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -221,16 +219,14 @@ public final class UpdateWriter implements AutoCloseable {
 
     /** The attempt timeout doubles with each earlier timeout, so that a slow gateway can still answer. */
     private List<UpdateResult> callGateway(UpdateRequest request, int timeoutCount) {
-        GatewayPool.Gateway gateway = gateways.selectForRequest();
+        Gateway gateway = gateways.selectForRequest();
         Error error;
         try {
             long timeoutNanos = Math.min(
                     LongMath.saturatedMultiply(
                             options.attemptTimeout.toNanos(), 1L << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLING_COUNT)),
                     options.timeout.toNanos());
-            UpdateResponse response = SkylineGrpc.newBlockingStub(gateways.getSharedChannel(gateway))
-                    .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS)
-                    .applyUpdates(request);
+            UpdateResponse response = gateways.callGateway(gateway, timeoutNanos, stub -> stub.applyUpdates(request));
             if (response.getResultsCount() == request.getUpdatesCount()) {
                 return response.getResultsList();
             }

@@ -12,33 +12,60 @@ import io.grpc.Status;
 import java.util.Arrays;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
-/** One WatchPacked call on a connection of its own. It decodes cuts and detects silence. */
+/** One WatchPacked call on a connection of its own. It decodes cuts, and measures silence and the wait of messages. */
 final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     /** A request passes through two threads. With only one open, a busy process would fall behind without bound. */
     private static final int PREFETCHED_MESSAGE_COUNT = 16;
 
+    @FunctionalInterface
+    interface Receiver {
+        /** {@code arrivalNanos} is the earliest time at which {@code message} can have reached this machine. */
+        void onMessage(WatchConnection source, PackedFrames message, long arrivalNanos);
+    }
+
+    private final Gateway gateway;
+    private final EventLoops.Loop loop;
     private final ManagedChannel channel;
     private final ClientCall<WatchCommand, PackedFrames> call;
-    private final BiConsumer<WatchConnection, PackedFrames> receiver;
+    private final Executor receiverExecutor;
+    private final Receiver receiver;
+    private final Consumer<Status> cancelHandler = this::endCall;
     private final BlockingQueue<Status> endStatus = new ArrayBlockingQueue<>(1);
+    private final AtomicInteger undeliveredCount = new AtomicInteger();
     private volatile long lastActivityNanos = System.nanoTime();
-    private volatile boolean delivering;
     private volatile boolean receivedFrame;
     private volatile long lastFreshNanos = System.nanoTime();
     private volatile boolean lastFrameStale;
-    private long[] cut = {};
 
-    WatchConnection(ManagedChannel channel, BiConsumer<WatchConnection, PackedFrames> receiver) {
-        this.channel = channel;
+    // Confined to the receiver's executor.
+    private long[] cut = {};
+    private boolean failed;
+
+    // Confined to the event loop.
+    private long arrivalNanos = System.nanoTime();
+    private boolean connected;
+
+    /** Whether the prefetch was exhausted since the receiver was last idle, so that messages may wait inside gRPC. */
+    private boolean backlogged;
+
+    /** {@code receiverExecutor} must run its tasks one at a time and in order. */
+    WatchConnection(GatewayPool gateways, Gateway gateway, Executor receiverExecutor, Receiver receiver) {
+        this.gateway = gateway;
+        this.receiverExecutor = receiverExecutor;
         this.receiver = receiver;
+        loop = gateways.selectLoop();
+        channel = gateways.openChannel(gateway, loop);
         call = channel.newCall(SkylineGrpc.getWatchPackedMethod(), CallOptions.DEFAULT);
     }
 
     void startCall() {
+        gateway.addCall(cancelHandler);
         call.start(this, new Metadata());
         call.request(PREFETCHED_MESSAGE_COUNT);
     }
@@ -88,33 +115,64 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
             if (status != null) {
                 return status;
             }
-            if (delivering || !expectsMessages.getAsBoolean()) {
+            if (undeliveredCount.get() > 0 || !expectsMessages.getAsBoolean()) {
                 lastActivityNanos = System.nanoTime();
-            } else if (System.nanoTime() - lastActivityNanos > (receivedFrame ? silenceNanos : initialSilenceNanos)) {
+            } else if (loop.getReadUntilNanos() - lastActivityNanos
+                    > (receivedFrame ? silenceNanos : initialSilenceNanos)) {
                 return Status.DEADLINE_EXCEEDED;
             }
         }
     }
 
     void shutDown() {
+        gateway.removeCall(cancelHandler);
         channel.shutdownNow();
     }
 
     @Override
+    public void onReady() {
+        if (!connected) {
+            connected = true;
+            arrivalNanos = System.nanoTime();
+        }
+    }
+
+    @Override
     public void onMessage(PackedFrames message) {
-        delivering = true;
-        receiver.accept(this, message);
-        lastActivityNanos = System.nanoTime();
-        delivering = false;
-        // A slow listener exerts backpressure, and the gateway conflates.
-        call.request(1);
+        gateway.recordResponse();
+        int earlierCount = undeliveredCount.getAndIncrement();
+        backlogged &= earlierCount > 0;
+        if (!backlogged && loop.getReadUntilNanos() - arrivalNanos > 0) {
+            arrivalNanos = loop.getReadUntilNanos();
+        }
+        backlogged |= earlierCount + 1 >= PREFETCHED_MESSAGE_COUNT;
+        long messageArrivalNanos = arrivalNanos;
+        receiverExecutor.execute(() -> deliverMessage(message, messageArrivalNanos));
     }
 
     @Override
     public void onClose(Status status, Metadata trailers) {
-        endCall(
-                status.isOk()
-                        ? Status.UNAVAILABLE.withDescription("the gateway ended the stream")
-                        : RetryPolicy.classifyFailure(status.asException(trailers)));
+        Status failure = status.isOk()
+                ? Status.UNAVAILABLE.withDescription("the gateway ended the stream")
+                : RetryPolicy.classifyFailure(status.asException(trailers));
+        receiverExecutor.execute(() -> endCall(failure));
+    }
+
+    private void deliverMessage(PackedFrames message, long messageArrivalNanos) {
+        try {
+            if (!failed) {
+                receiver.onMessage(this, message, messageArrivalNanos);
+            }
+        } catch (RuntimeException | Error e) {
+            // The rest of the message is lost, so the queries must start again with whole answers.
+            endCall(Status.INTERNAL
+                    .withDescription("a message could not be delivered")
+                    .withCause(e));
+            failed = true;
+        }
+        lastActivityNanos = System.nanoTime();
+        undeliveredCount.decrementAndGet();
+        // A slow listener exerts backpressure, and the gateway conflates.
+        call.request(1);
     }
 }

@@ -5,10 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.api.UpdateResult;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,6 +45,35 @@ final class SkylineClientTest {
             healthy.queryHandler = _ -> ANSWER;
             for (int index = 0; index < 3; index++) {
                 assertThat(client.querySkyline(QUERY)).isEqualTo(ANSWER);
+            }
+        }
+    }
+
+    /** The operating system accepts connections to the silent port, and nothing reads them. */
+    @Test
+    void leavesASilentGatewayBeforeAnyAttemptTimesOut() throws Exception {
+        try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                var healthy = new FakeGateway();
+                var client = new SkylineClient(
+                        new ClientOptions(List.of("http://127.0.0.1:" + silent.getLocalPort(), healthy.getUrl()))
+                                .setTimeout(Duration.ofHours(1))
+                                .setAttemptTimeout(Duration.ofHours(1))
+                                .setSilenceTimeout(Duration.ofMillis(800)))) {
+            healthy.queryHandler = _ -> ANSWER;
+            healthy.updateHandler = _ -> UpdateResponse.newBuilder()
+                    .addResults(UpdateResult.newBuilder().setApplied(true))
+                    .build();
+            List<Callable<Boolean>> calls = List.of(
+                    () -> client.querySkyline(QUERY).equals(ANSWER),
+                    () -> client.applyUpdates(List.of(Update.getDefaultInstance()))
+                            .getFirst()
+                            .getApplied());
+            try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (Future<Boolean> result : threads.invokeAll(Collections.nCopies(4, calls).stream()
+                        .flatMap(List::stream)
+                        .toList())) {
+                    assertThat(result.get()).isTrue();
+                }
             }
         }
     }

@@ -20,9 +20,11 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -143,6 +145,54 @@ final class WatcherTest {
         assertThat(nextCall.gateway()).isNotSameAs(call.gateway());
     }
 
+    /** The listener of a packed stream blocks the event loop, so its frames wait in the socket. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deliversFramesAsStaleThatWaitedForASlowListener(boolean blocksEventLoop) throws Exception {
+        Duration frameWaitTimeout = Duration.ofMillis(300);
+        client.close();
+        client = new SkylineClient(new ClientOptions(List.of(firstGateway.getUrl()))
+                .setSilenceTimeout(TIMEOUT)
+                .setFrameWaitTimeout(frameWaitTimeout));
+        BlockingQueue<Boolean> staleFlags = new LinkedBlockingQueue<>();
+        var release = new CompletableFuture<Void>();
+        Consumer<Boolean> listener = stale -> {
+            staleFlags.add(stale);
+            release.join();
+        };
+        if (blocksEventLoop) {
+            client.openPackedStream().subscribe(QUERY, new PackedListener() {
+                @Override
+                public void onAnswer(PackedAnswer answer, int revision, long[] cut, boolean stale) {
+                    listener.accept(stale);
+                }
+
+                @Override
+                public void onError(Error error) {}
+            });
+        } else {
+            client.openWatcher().subscribe(QUERY, (_, change) -> listener.accept(change.stale()));
+        }
+        WatchCall call = firstGateway.takeWatchCall();
+        Subscribe subscribe = call.takeCommand().getSubscribe();
+        sendAnswer(call, subscribe, 1, true, List.of(1L, 2L));
+        staleFlags.take();
+
+        int waitingCount = 40;
+        for (int index = 0; index < waitingCount; index++) {
+            sendAnswer(call, subscribe, 1, false, List.of(1L, 0L));
+        }
+        Thread.sleep(frameWaitTimeout.multipliedBy(2));
+        release.complete(null);
+        assertThat(staleFlags.take()).isTrue();
+        for (int index = 1; index < waitingCount; index++) {
+            staleFlags.take();
+        }
+        do {
+            sendAnswer(call, subscribe, 1, false, List.of(1L, 0L));
+        } while (staleFlags.take());
+    }
+
     @Test
     void refusalEndsOnlyItsQuery() throws Exception {
         Watcher watcher = client.openWatcher();
@@ -227,7 +277,8 @@ final class WatcherTest {
 
     private SkylineClient createClient(Duration silenceTimeout) {
         return new SkylineClient(new ClientOptions(List.of(firstGateway.getUrl(), secondGateway.getUrl()))
-                .setSilenceTimeout(silenceTimeout));
+                .setSilenceTimeout(silenceTimeout)
+                .setFrameWaitTimeout(TIMEOUT));
     }
 
     /** Each change is a truck id after + for an upsert or - for a removal. */

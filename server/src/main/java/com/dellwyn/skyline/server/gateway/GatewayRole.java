@@ -107,7 +107,7 @@ public final class GatewayRole implements AutoCloseable {
         return server.activeLocalPort();
     }
 
-    /** Ends the watch streams with UNAVAILABLE, so that their clients reconnect elsewhere, and closes the port. */
+    /** Ends the watch streams over up to 4 s, so that their clients reconnect elsewhere, and closes the port. */
     @Override
     public void close() {
         if (isClosed.getAndSet(true)) {

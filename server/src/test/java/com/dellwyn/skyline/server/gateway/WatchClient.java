@@ -55,6 +55,7 @@ final class WatchClient {
     final List<Error> errors = new CopyOnWriteArrayList<>();
     final List<String> texts = new CopyOnWriteArrayList<>();
     volatile boolean isEnded;
+    volatile long endNanos;
     volatile boolean hasStoppedReading;
 
     /** The name of the gRPC status, or the WebSocket close code. */
@@ -256,6 +257,7 @@ final class WatchClient {
             @Override
             public void onError(Throwable failure) {
                 endCode = Status.fromThrowable(failure).getCode().name();
+                endNanos = System.nanoTime();
                 isEnded = true;
             }
 

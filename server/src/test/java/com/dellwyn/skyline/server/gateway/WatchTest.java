@@ -11,7 +11,11 @@ import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.server.gateway.WatchClient.HeldAnswer;
 import com.dellwyn.skyline.server.gateway.WatchClient.Transport;
 import com.dellwyn.skyline.server.proto.OpenQuery;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -162,5 +166,21 @@ class WatchTest {
         fixture.coordinators.forEach(lagging -> lagging.lagSequenceCount = 1);
         fleet.commitChanges(Map.of("B", 1.0));
         waitUntilAsserted(() -> assertThat(held.isStale).isTrue());
+    }
+
+    @Test
+    void spreadsTheEndsOfManyQueriesOverTime() {
+        List<WatchClient> clients = Stream.generate(() -> new WatchClient(fixture, Transport.GRPC_PACKED))
+                .limit(4)
+                .toList();
+        clients.forEach(client -> IntStream.range(0, 200).forEach(index -> client.subscribe("q" + index, 45)));
+        clients.forEach(WatchClient::waitUntilCurrent);
+
+        long startNanos = System.nanoTime();
+        fixture.gateway.close();
+
+        waitUntilAsserted(() -> assertThat(clients).allMatch(client -> client.isEnded));
+        // 800 queries take 400 ms. A slow machine can only delay the last stream's end.
+        assertThat(clients).anyMatch(client -> client.endNanos - startNanos >= TimeUnit.MILLISECONDS.toNanos(200));
     }
 }

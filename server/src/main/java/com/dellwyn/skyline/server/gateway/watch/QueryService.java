@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.peer.Ticks;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
@@ -28,12 +29,18 @@ public final class QueryService implements AutoCloseable {
     /** Why a gateway that lacks nothing else is not ready. */
     public static final String NOT_FRESH_REASON = "the queries have not been fresh for 2 seconds since an outage";
 
+    /** The other gateways and the coordinators send each moved query its whole answer. */
+    private static final long DRAIN_NANOS_PER_QUERY = TimeUnit.MICROSECONDS.toNanos(500);
+
+    private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(4);
+
     private final EventLoopGroup eventLoops;
     private final Executor workers;
     private final WatchServices services;
     private final Explainer explainer;
     private final Map<EventExecutor, WatchLoop> loops = new HashMap<>();
     private final Future<?> prober;
+    private volatile boolean isClosing;
 
     /** {@code eventLoops} serve the client connections. Tasks on {@code workers} may block. */
     public QueryService(
@@ -90,12 +97,19 @@ public final class QueryService implements AutoCloseable {
 
     /** Returns OK, or the reason why this gateway cannot keep the freshness promise yet. */
     public Status checkReadiness() {
-        return services.readiness().checkStatus(services.freshness().isEveryPartitionConfirmed(), System.nanoTime());
+        return isClosing
+                ? WatchLoop.SHUTDOWN_STATUS
+                : services.readiness().checkStatus(services.freshness().isEveryPartitionConfirmed(), System.nanoTime());
     }
 
-    /** Ends every stream with UNAVAILABLE. */
+    /** Ends every stream with UNAVAILABLE, gradually. Until its turn, a stream keeps getting frames. */
     @Override
     public void close() {
+        isClosing = true;
+        long durationNanos =
+                Math.min(MAX_DRAIN_NANOS, services.metrics().queryCount.get() * DRAIN_NANOS_PER_QUERY);
+        loops.forEach((eventLoop, loop) -> eventLoop.execute(() -> loop.drainSessions(durationNanos)));
+        Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(durationNanos));
         prober.cancel(false);
         loops.forEach((eventLoop, loop) -> eventLoop.submit(loop::close).awaitUninterruptibly());
     }

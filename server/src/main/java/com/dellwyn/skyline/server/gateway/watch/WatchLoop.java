@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 final class WatchLoop {
     private static final Logger LOGGER = LoggerFactory.getLogger(WatchLoop.class);
+    static final Status SHUTDOWN_STATUS = Status.UNAVAILABLE.withDescription("the gateway is shutting down");
     private static final long TICK_MS = 10;
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(TICK_MS);
 
@@ -38,6 +39,7 @@ final class WatchLoop {
     private final Set<WatchSession> retriedSessions = new LinkedHashSet<>();
     private final Future<?> ticker;
 
+    private boolean isDraining;
     private int flushSlotIndex;
     private int assignedSlotIndex;
     private long lastTickNanos = System.nanoTime();
@@ -57,6 +59,9 @@ final class WatchLoop {
         WatchSession session = new WatchSession(this, services, router, sink);
         assignedSlotIndex = (assignedSlotIndex + 1) % slots.size();
         slots.get(assignedSlotIndex).add(session);
+        if (isDraining) {
+            eventLoop.execute(() -> session.abort(SHUTDOWN_STATUS));
+        }
         return session;
     }
 
@@ -76,10 +81,22 @@ final class WatchLoop {
         retriedSessions.add(session);
     }
 
+    /** Refuses new sessions, and ends the others at even intervals over {@code durationNanos}. */
+    void drainSessions(long durationNanos) {
+        isDraining = true;
+        List<WatchSession> sessions = slots.stream().flatMap(Set::stream).toList();
+        for (int index = 0; index < sessions.size(); index++) {
+            WatchSession session = sessions.get(index);
+            var _ = eventLoop.schedule(
+                    () -> session.abort(SHUTDOWN_STATUS),
+                    durationNanos * index / sessions.size(),
+                    TimeUnit.NANOSECONDS);
+        }
+    }
+
     void close() {
         ticker.cancel(false);
-        Status status = Status.UNAVAILABLE.withDescription("the gateway is shutting down");
-        slots.forEach(slot -> List.copyOf(slot).forEach(session -> session.abort(status)));
+        slots.forEach(slot -> List.copyOf(slot).forEach(session -> session.abort(SHUTDOWN_STATUS)));
         router.close();
     }
 

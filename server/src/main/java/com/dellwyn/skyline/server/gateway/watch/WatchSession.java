@@ -32,7 +32,9 @@ public final class WatchSession {
     private static final int BACKLOG_BYTES = 4 << 20;
     private static final int MAX_PENDING_BYTES = 16 << 20;
     private static final int MAX_ERROR_BYTES = 4 << 20;
-    private static final long KEEPALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(850);
+
+    /** The client library suspects a gateway after 400 ms of silence. */
+    private static final long KEEPALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final WatchLoop loop;
     private final WatchServices services;
