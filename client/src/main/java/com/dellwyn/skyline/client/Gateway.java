@@ -4,18 +4,23 @@ import io.grpc.Status;
 import java.net.URI;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** One gateway's calls in progress and its signs of life. Thread-safe. */
 final class Gateway {
+    private static final long RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
     final URI url;
 
     /** Written by the {@link GatewayMonitor}. */
     volatile boolean isSilent;
 
     private final Set<Consumer<Status>> cancelHandlers = ConcurrentHashMap.newKeySet();
-    private final AtomicBoolean hasResponded = new AtomicBoolean();
+    private volatile long lastResponseNanos = System.nanoTime();
+
+    /** Confined to the monitor's thread. */
+    private long takenResponseNanos = lastResponseNanos;
 
     Gateway(URI url) {
         this.url = url;
@@ -41,13 +46,21 @@ final class Gateway {
 
     void recordResponse() {
         // Every message of every stream comes here, and a read does not contend.
-        if (!hasResponded.get()) {
-            hasResponded.set(true);
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastResponseNanos > RESOLUTION_NANOS) {
+            lastResponseNanos = nowNanos;
         }
+    }
+
+    /** Returns the time of creation before the first response. */
+    long getLastResponseNanos() {
+        return lastResponseNanos;
     }
 
     /** Returns whether a response was recorded since the last call. */
     boolean takeResponse() {
-        return hasResponded.getAndSet(false);
+        long previousNanos = takenResponseNanos;
+        takenResponseNanos = lastResponseNanos;
+        return takenResponseNanos != previousNanos;
     }
 }

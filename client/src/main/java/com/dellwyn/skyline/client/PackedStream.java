@@ -153,7 +153,7 @@ public final class PackedStream implements AutoCloseable {
             for (int searchCount = 0; ; ) {
                 TimeUnit.NANOSECONDS.sleep(
                         searchCount == 0
-                                ? silenceNanos / 4
+                                ? Math.max(silenceNanos / 16, silenceNanos - current.getStaleNanos())
                                 : silenceNanos << Math.min(searchCount - 1, MAX_SILENCE_DOUBLING_COUNT));
                 if (current.getStaleNanos() < silenceNanos) {
                     searchCount = 0;

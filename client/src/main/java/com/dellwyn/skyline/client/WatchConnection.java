@@ -23,6 +23,9 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     /** A request passes through two threads. With only one open, a busy process would fall behind without bound. */
     private static final int PREFETCHED_MESSAGE_COUNT = 16;
 
+    /** A gateway that serves other streams is busy, and a reconnect of a new stream would only add to its load. */
+    private static final int BUSY_GATEWAY_TIMEOUT_FACTOR = 4;
+
     @FunctionalInterface
     interface Receiver {
         /** {@code arrivalNanos} is the earliest time at which {@code message} can have reached this machine. */
@@ -110,17 +113,25 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
      */
     Status awaitEnd(long silenceNanos, long initialSilenceNanos, BooleanSupplier expectsMessages)
             throws InterruptedException {
+        long pollNanos = silenceNanos;
         while (true) {
-            Status status = endStatus.poll(silenceNanos / 4, TimeUnit.NANOSECONDS);
+            Status status = endStatus.poll(pollNanos, TimeUnit.NANOSECONDS);
             if (status != null) {
                 return status;
             }
             if (undeliveredCount.get() > 0 || !expectsMessages.getAsBoolean()) {
                 lastActivityNanos = System.nanoTime();
-            } else if (loop.getReadUntilNanos() - lastActivityNanos
-                    > (receivedFrame ? silenceNanos : initialSilenceNanos)) {
+            }
+            long readUntilNanos = loop.getReadUntilNanos();
+            long timeoutNanos = receivedFrame ? silenceNanos : initialSilenceNanos;
+            if (!receivedFrame && readUntilNanos - gateway.getLastResponseNanos() < silenceNanos / 2) {
+                timeoutNanos = Math.max(timeoutNanos, BUSY_GATEWAY_TIMEOUT_FACTOR * silenceNanos);
+            }
+            long remainingNanos = lastActivityNanos + timeoutNanos - readUntilNanos;
+            if (remainingNanos < 0) {
                 return Status.DEADLINE_EXCEEDED;
             }
+            pollNanos = Math.clamp(remainingNanos, silenceNanos / 16, silenceNanos);
         }
     }
 

@@ -118,7 +118,7 @@ final class FanOutBenchmark extends CoordinatorGrpc.CoordinatorImplBase {
                 return CompletableFuture.supplyAsync(response::build);
             }
         };
-        GatewayFixture.View view = new GatewayFixture.View(1, 0, List.of(0));
+        GatewayFixture.View view = new GatewayFixture.View(1, 0, List.of(0), PARTITION_COUNT);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         GatewayRole gateway = new GatewayRole(
                 GatewayOptions.createPlaintext(GatewayFixture.HOST, 0),

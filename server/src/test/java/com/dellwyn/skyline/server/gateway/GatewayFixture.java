@@ -38,7 +38,11 @@ final class GatewayFixture implements AutoCloseable {
     static final String HOST = "127.0.0.1";
 
     /** Splits each cube face at v = {@code splitV}. On face 0, v is about 0 at latitude 39. */
-    record View(long version, double splitV, List<Integer> nodeIds) implements ClusterView {
+    record View(long version, double splitV, List<Integer> nodeIds, int partitionCount) implements ClusterView {
+        View(long version, double splitV, List<Integer> nodeIds) {
+            this(version, splitV, nodeIds, 2);
+        }
+
         @Override
         public boolean isNodeDown(int nodeId) {
             return false;
@@ -51,7 +55,7 @@ final class GatewayFixture implements AutoCloseable {
 
         @Override
         public int getPartitionCount() {
-            return 2;
+            return partitionCount;
         }
 
         @Override

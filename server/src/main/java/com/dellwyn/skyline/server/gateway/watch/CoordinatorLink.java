@@ -304,9 +304,10 @@ final class CoordinatorLink {
             if (message.getCutOff()) {
                 onCutOff();
             }
-            // Each request wakes the transport's thread, so requests are batched.
+            // Each request wakes the transport's thread, so requests are batched. gRPC delivers messages in one task
+            // for as long as any arrive, so a request waits for the writes that the earlier messages caused.
             if (++consumedMessageCount == PREFETCHED_MESSAGE_COUNT / 2) {
-                call.request(consumedMessageCount);
+                eventLoop.execute(() -> call.request(PREFETCHED_MESSAGE_COUNT / 2));
                 consumedMessageCount = 0;
             }
         }

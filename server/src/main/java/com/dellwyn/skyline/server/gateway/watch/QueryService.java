@@ -76,11 +76,10 @@ public final class QueryService implements AutoCloseable {
 
     /** Must be called on {@code eventLoop}, as must every method of the session. */
     public WatchSession openSession(EventLoop eventLoop, MessageEncoder encoder, ClientStream stream) {
-        MessageWriter writer = new MessageWriter(
-                encoder, stream, services.freshness()::isStale, System::nanoTime, (task, delayNanos) -> {
-                    var _ = eventLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
-                });
-        WatchSession session = getLoop(eventLoop).openSession(writer);
+        WatchLoop loop = getLoop(eventLoop);
+        MessageWriter writer =
+                new MessageWriter(encoder, stream, services.freshness()::isStale, System::nanoTime, loop::scheduleTask);
+        WatchSession session = loop.openSession(writer);
         writer.setReadyHandler(session::onReady);
         return session;
     }

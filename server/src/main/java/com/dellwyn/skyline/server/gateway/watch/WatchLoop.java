@@ -5,10 +5,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,14 +32,16 @@ final class WatchLoop {
     private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final ScheduledExecutorService eventLoop;
+    private final Executor tasks;
     private final WatchServices services;
     private final QueryRouter router;
     private final List<Set<WatchSession>> slots = new ArrayList<>();
-    private final Set<WatchSession> writableSessions = new LinkedHashSet<>();
     private final Set<WatchSession> retriedSessions = new LinkedHashSet<>();
     private final Future<?> ticker;
 
     private boolean isDraining;
+    private boolean isMaintenanceScheduled;
+    private boolean isClosed;
     private int flushSlotIndex;
     private int assignedSlotIndex;
     private long lastTickNanos = System.nanoTime();
@@ -48,7 +50,8 @@ final class WatchLoop {
     WatchLoop(ScheduledExecutorService eventLoop, WatchServices services) {
         this.eventLoop = eventLoop;
         this.services = services;
-        this.router = new QueryRouter(services, eventLoop);
+        this.tasks = new SlicedExecutor(eventLoop);
+        this.router = new QueryRouter(services, tasks);
         for (long slot = 0; slot < FLUSH_INTERVAL_MS / TICK_MS; slot++) {
             slots.add(new LinkedHashSet<>());
         }
@@ -71,10 +74,15 @@ final class WatchLoop {
 
     /** Lets {@code session} write after the current task, which may still be applying a zone's frame. */
     void scheduleWrite(WatchSession session) {
-        if (writableSessions.isEmpty()) {
-            eventLoop.execute(() -> writeBatches(writableSessions));
+        if (!session.isWriteScheduled) {
+            session.isWriteScheduled = true;
+            tasks.execute(() -> writeBatch(session));
         }
-        writableSessions.add(session);
+    }
+
+    /** Runs {@code task} after {@code delayNanos}, in turn with this loop's other work. */
+    void scheduleTask(Runnable task, long delayNanos) {
+        var _ = eventLoop.schedule(() -> tasks.execute(task), delayNanos, TimeUnit.NANOSECONDS);
     }
 
     void retryWriteAtNextTick(WatchSession session) {
@@ -87,14 +95,12 @@ final class WatchLoop {
         List<WatchSession> sessions = slots.stream().flatMap(Set::stream).toList();
         for (int index = 0; index < sessions.size(); index++) {
             WatchSession session = sessions.get(index);
-            var _ = eventLoop.schedule(
-                    () -> session.abort(SHUTDOWN_STATUS),
-                    durationNanos * index / sessions.size(),
-                    TimeUnit.NANOSECONDS);
+            scheduleTask(() -> session.abort(SHUTDOWN_STATUS), durationNanos * index / sessions.size());
         }
     }
 
     void close() {
+        isClosed = true;
         ticker.cancel(false);
         slots.forEach(slot -> List.copyOf(slot).forEach(session -> session.abort(SHUTDOWN_STATUS)));
         router.close();
@@ -108,35 +114,33 @@ final class WatchLoop {
         }
         lastTickNanos = nowNanos;
         flushSlotIndex = (flushSlotIndex + 1) % slots.size();
-        visitSessions(List.copyOf(slots.get(flushSlotIndex)), WatchSession::flush);
-        writeBatches(retriedSessions);
-        long elapsedNanos = nowNanos - lastMaintenanceNanos;
-        if (elapsedNanos >= MAINTENANCE_INTERVAL_NANOS) {
-            lastMaintenanceNanos = nowNanos;
-            try {
-                // A stall of this thread does not count as silence of the coordinators.
-                router.maintainLinks(Math.min(elapsedNanos, 2 * MAINTENANCE_INTERVAL_NANOS));
-            } catch (RuntimeException e) {
-                LOGGER.error("Failed to maintain the coordinator streams", e);
-            }
+        slots.get(flushSlotIndex).forEach(WatchSession::startFlush);
+        retriedSessions.forEach(this::scheduleWrite);
+        retriedSessions.clear();
+        if (!isMaintenanceScheduled && nowNanos - lastMaintenanceNanos >= MAINTENANCE_INTERVAL_NANOS) {
+            isMaintenanceScheduled = true;
+            tasks.execute(this::maintainLinks);
         }
     }
 
-    private static void writeBatches(Set<WatchSession> sessions) {
-        List<WatchSession> batch = List.copyOf(sessions);
-        sessions.clear();
-        visitSessions(batch, WatchSession::writeBatch);
+    /** Queues with the coordinators' messages, so neither a backlog nor a stall of this thread counts as their silence. */
+    private void maintainLinks() {
+        isMaintenanceScheduled = false;
+        long elapsedNanos = System.nanoTime() - lastMaintenanceNanos;
+        lastMaintenanceNanos += elapsedNanos;
+        if (!isClosed) {
+            router.maintainLinks(Math.min(elapsedNanos, 2 * MAINTENANCE_INTERVAL_NANOS));
+        }
     }
 
     /** A session that fails is closed: it may have lost changes, and must not stop the others. */
-    private static void visitSessions(List<WatchSession> sessions, Consumer<WatchSession> action) {
-        for (WatchSession session : sessions) {
-            try {
-                action.accept(session);
-            } catch (RuntimeException e) {
-                LOGGER.error("Failed to write to a watch stream", e);
-                session.abort(Status.INTERNAL.withDescription("the gateway failed to write a frame"));
-            }
+    private static void writeBatch(WatchSession session) {
+        session.isWriteScheduled = false;
+        try {
+            session.writeBatch();
+        } catch (RuntimeException e) {
+            LOGGER.error("Failed to write to a watch stream", e);
+            session.abort(Status.INTERNAL.withDescription("the gateway failed to write a frame"));
         }
     }
 }

@@ -36,6 +36,8 @@ public final class WatchSession {
     /** The client library suspects a gateway after 400 ms of silence. */
     private static final long KEEPALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    boolean isWriteScheduled;
+
     private final WatchLoop loop;
     private final WatchServices services;
     private final QueryRouter router;
@@ -143,10 +145,9 @@ public final class WatchSession {
         router.routeQuery(query, priority);
     }
 
-    /** Starts the periodic flush. */
-    void flush() {
+    void startFlush() {
         unflushedQueryCount = queries.size();
-        writeBatch();
+        loop.scheduleWrite(this);
     }
 
     /** Writes errors, first answers, and the rest of the periodic flush, up to the size of one batch. */

@@ -1,0 +1,58 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs tasks in order on an event loop, which reads its sockets after each millisecond of them. Netty itself runs tasks
+ * for up to a second, so a burst of first answers would delay updates, probes and window updates. Thread-safe.
+ */
+final class SlicedExecutor implements Executor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SlicedExecutor.class);
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final ScheduledExecutorService eventLoop;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isScheduled = new AtomicBoolean();
+
+    SlicedExecutor(ScheduledExecutorService eventLoop) {
+        this.eventLoop = eventLoop;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+        if (!isScheduled.get() && !isScheduled.getAndSet(true)) {
+            scheduleSlice();
+        }
+    }
+
+    /** Netty takes due scheduled tasks only after it has polled the sockets, unlike those of {@code execute}. */
+    private void scheduleSlice() {
+        var _ = eventLoop.schedule(this::runSlice, 0, TimeUnit.NANOSECONDS);
+    }
+
+    private void runSlice() {
+        long endNanos = System.nanoTime() + SLICE_NANOS;
+        try {
+            for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+                task.run();
+                if (System.nanoTime() - endNanos >= 0) {
+                    break;
+                }
+            }
+        } catch (RuntimeException | Error e) {
+            LOGGER.error("A task of the watch loop failed", e);
+        }
+        isScheduled.set(false);
+        if (!tasks.isEmpty() && !isScheduled.getAndSet(true)) {
+            scheduleSlice();
+        }
+    }
+}
