@@ -181,6 +181,7 @@ public final class ControlAgent implements AutoCloseable {
                 .addAllReplicas(replicaReports)
                 .addAllPartitionLoads(roles.getPartitionLoads())
                 .addAllZoneLoads(roles.getZoneLoads())
+                .setWarmingUp(roles.isWarmingUp())
                 .putAllMetrics(roles.getMetrics());
         ReportResponse response = client.sendReport(report.build());
         if (response.getRequestsState()) {

@@ -19,5 +19,7 @@ public interface LocalRoles {
 
     List<ZoneLoad> getZoneLoads();
 
+    boolean isWarmingUp();
+
     Map<String, Double> getMetrics();
 }

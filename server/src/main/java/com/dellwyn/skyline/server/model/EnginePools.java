@@ -31,7 +31,7 @@ public final class EnginePools implements AutoCloseable {
     private final List<ThreadPoolExecutor> pools = List.of(partitionPool, zonePool, loadingPool, backgroundPool);
 
     /** Starts all threads: one that a loading thread started could not raise its inherited priority without privilege. */
-    public EnginePools() {
+    public void startThreads() {
         pools.forEach(ThreadPoolExecutor::prestartAllCoreThreads);
     }
 

@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,10 @@ import org.slf4j.LoggerFactory;
 final class BackendRoles implements LocalRoles {
     private static final Logger LOG = LoggerFactory.getLogger(BackendRoles.class);
 
+    /** On a saturated machine the warm-up gets little CPU time, and the node must still take its share of the load. */
+    private static final long WARMUP_TIMEOUT_SECONDS = 45;
+
+    private final CompletableFuture<?> warmup;
     private final NodeMetrics metrics;
     private final List<BindableService> services = new ArrayList<>();
     private final RaftHost raftHost;
@@ -52,9 +57,15 @@ final class BackendRoles implements LocalRoles {
         int nodeId = config.getNodeId();
         EnginePools pools = resources.addResource(new EnginePools());
         boolean runsEngines = config.hasRole(Roles.PARTITION) || config.hasRole(Roles.COORDINATOR);
-        if (runsEngines && !CompilerDirectives.hasFewCores(config.getSettings().getNodesPerMachine())) {
-            pools.getBackgroundPool().execute(BackendRoles::warmUpEngines);
+        if (runsEngines) {
+            pools.startThreads();
         }
+        boolean hasOwnCore = Runtime.getRuntime().availableProcessors()
+                >= config.getSettings().getNodesPerMachine();
+        warmup = runsEngines && hasOwnCore
+                ? CompletableFuture.runAsync(BackendRoles::warmUpEngines, pools.getBackgroundPool())
+                        .orTimeout(WARMUP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                : CompletableFuture.completedFuture(null);
         CandidateRole candidateRole = resources.addResource(new CandidateRole(pools.getPartitionPool(), registry));
         raftHost = new RaftHost(nodeId, config.getDataDirectory(), channels, registry);
         raftHost.setPlacementHint(
@@ -110,6 +121,11 @@ final class BackendRoles implements LocalRoles {
     @Override
     public List<ZoneLoad> getZoneLoads() {
         return coordinatorRole == null ? List.of() : coordinatorRole.getLoads();
+    }
+
+    @Override
+    public boolean isWarmingUp() {
+        return !warmup.isDone();
     }
 
     @Override

@@ -36,7 +36,7 @@ final class LeaderBalancer {
     /** A partition that has had no leader for this long no longer delays the transfers of the others. */
     private static final long MAX_ELECTION_MS = 60_000;
 
-    /** A node gets no costly leadership while it loads zones, unless that lasts this long, as for lack of memory. */
+    /** A node gets no costly leadership while it warms up or loads zones, unless that lasts this long, as for lack of memory. */
     private static final long MAX_LOADING_MS = 120_000;
 
     private static final long STABLE_LEADERSHIP_MS = 10_000;
@@ -57,7 +57,8 @@ final class LeaderBalancer {
     List<LeaderTransfer> planTransfers(ClusterState state) {
         for (NodeReport report : observation.getLiveReports()) {
             int nodeId = report.getMember().getNodeId();
-            boolean isLoading = report.getZoneLoadsList().stream().anyMatch(load -> !load.getReady());
+            boolean isLoading =
+                    report.getWarmingUp() || report.getZoneLoadsList().stream().anyMatch(load -> !load.getReady());
             if (!history.hasPersisted(new LoadingKey(nodeId), isLoading, MAX_LOADING_MS) && isLoading) {
                 loadingNodeIds.add(nodeId);
             }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.control.plan;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
+import com.dellwyn.skyline.server.proto.NodeReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -68,7 +69,12 @@ final class ZoneBalancer {
     void balanceShards(Observation observation) {
         while (true) {
             int targetId = findLeastLoadedId();
-            boolean allowsWarm = observation.isSettled(targetId) && !observation.hasRecentFailure();
+            boolean allowsWarm = observation.isSettled(targetId)
+                    && observation
+                            .findReport(targetId)
+                            .filter(NodeReport::getWarmingUp)
+                            .isEmpty()
+                    && !observation.hasRecentFailure();
             Optional<Shard> next = shards.stream()
                     .filter(shard -> (allowsWarm || !shard.isWarm()) && isWorthMoving(shard, targetId))
                     .max(Comparator.comparing((Shard shard) -> !shard.isWarm())

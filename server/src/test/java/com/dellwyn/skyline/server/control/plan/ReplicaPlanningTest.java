@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.proto.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +127,22 @@ final class ReplicaPlanningTest {
         cluster.runSeconds(100);
         assertThat(cluster.countLeadersByNode()).isEqualTo(Map.of(1, 20L, 3, 20L));
 
+        cluster.runSeconds(100);
+        assertThat(cluster.countLeadersByNode().values()).containsExactlyInAnyOrder(13L, 13L, 14L);
+    }
+
+    @Test
+    void movesNoLeaderToANodeThatWarmsUp() {
+        SimulatedCluster cluster = new SimulatedCluster(7, createMembers(3), 40);
+        cluster.truckCount = 100_000;
+        cluster.warmingUpNodeIds = Set.of(2);
+        cluster.runRound();
+        cluster.leaderIds.replaceAll((_, _) -> 1);
+
+        cluster.runSeconds(100);
+        assertThat(cluster.countLeadersByNode()).isEqualTo(Map.of(1, 20L, 3, 20L));
+
+        cluster.warmingUpNodeIds = Set.of();
         cluster.runSeconds(100);
         assertThat(cluster.countLeadersByNode().values()).containsExactlyInAnyOrder(13L, 13L, 14L);
     }

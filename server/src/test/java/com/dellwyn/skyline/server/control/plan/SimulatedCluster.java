@@ -60,6 +60,7 @@ final class SimulatedCluster {
     long truckCount;
     int samplesPerPartition = 384;
     Function<Random, Position> truckDistribution = SimulatedCluster::drawUsPosition;
+    Set<Integer> warmingUpNodeIds = Set.of();
     boolean zonesAreWarm;
     boolean warmingCompletes = true;
     UnaryOperator<ZoneLoad.Builder> zoneModel = UnaryOperator.identity();
@@ -171,8 +172,10 @@ final class SimulatedCluster {
     }
 
     private NodeReport createReport(int nodeId, List<ZoneAssignment> zones) {
-        NodeReport.Builder report =
-                NodeReport.newBuilder().setMember(members.get(nodeId)).setStateVersion(state.getVersion());
+        NodeReport.Builder report = NodeReport.newBuilder()
+                .setWarmingUp(warmingUpNodeIds.contains(nodeId))
+                .setMember(members.get(nodeId))
+                .setStateVersion(state.getVersion());
         voterIds.forEach((groupId, voters) -> {
             boolean isLeader = leaderIds.getOrDefault(groupId, -1) == nodeId;
             if (voters.contains(nodeId)) {
