@@ -20,6 +20,10 @@ public record FloatVector(float lane) implements Vector<Float> {
         array[offset] = lane;
     }
 
+    public IntVector reinterpretAsInts() {
+        return new IntVector(Float.floatToRawIntBits(lane));
+    }
+
     public FloatVector add(float other) {
         return new FloatVector(lane + other);
     }

@@ -9,8 +9,17 @@ public final class VectorOperators {
     public static final Comparison GT = (left, right) -> left > right;
     public static final Comparison LE = (left, right) -> left <= right;
 
+    public interface Binary {
+        int combineLanes(int left, int right);
+    }
+
+    public static final Binary ASHR = (left, right) -> left >> right;
+    public static final Binary LSHL = (left, right) -> left << right;
+    public static final Binary LSHR = (left, right) -> left >>> right;
+
     public record Associative() {}
 
+    public static final Associative MAX = new Associative();
     public static final Associative MIN = new Associative();
 
     private VectorOperators() {}

@@ -31,14 +31,14 @@ public final class Certificate {
     private static final int RIVAL_COUNT = 4;
     private static final int HEADER_SIZE = 5;
 
-    /** After the header come the columns a, b, margin and slot, and then this trailer. */
-    private static final int OPEN_SECTORS = Sectors.BOUNDS_SIZE;
+    /** After the header come the columns a, b, margin and slot, and then this trailer, which starts with the packed bounds. */
+    private static final int OPEN_SECTORS = Sectors.COUNT;
 
-    private static final int GUARDED_SECTORS = Sectors.BOUNDS_SIZE + 1;
-    private static final int INITIAL_RIVAL_COUNT = Sectors.BOUNDS_SIZE + 2;
-    private static final int REACH = Sectors.BOUNDS_SIZE + 3;
-    private static final int INFLUENCE = Sectors.BOUNDS_SIZE + 4;
-    private static final int COSTS = Sectors.BOUNDS_SIZE + 8;
+    private static final int GUARDED_SECTORS = Sectors.COUNT + 1;
+    private static final int INITIAL_RIVAL_COUNT = Sectors.COUNT + 2;
+    private static final int REACH = Sectors.COUNT + 3;
+    private static final int INFLUENCE = Sectors.COUNT + 4;
+    private static final int COSTS = Sectors.COUNT + 8;
     static final int TRAILER_SIZE = COSTS + Criteria.COUNT;
     private static final int COLUMN_COUNT = 4;
     private static final int CAPACITY_STEP = BlockStore.UNIT / COLUMN_COUNT;
@@ -86,11 +86,17 @@ public final class Certificate {
         return data[trailer + REACH];
     }
 
-    /** Returns the chord from the truck's centre beyond which it is pruned in {@code sector}. */
-    float getSectorReach(int sector) {
-        float first = data[trailer + sector];
-        float second = data[trailer + Sectors.COUNT + sector];
-        return (getOpenSectors() >>> sector & 1) * Sectors.convertToChord(Math.min(first, second));
+    /** Returns the chord from the truck's centre beyond which it is pruned in sector {@code 2 * pair} and the next. */
+    float getSectorPairReach(int pair) {
+        return Sectors.convertToChord(
+                Float.intBitsToFloat(Math.min(getFloorBits(2 * pair), getFloorBits(2 * pair + 1))));
+    }
+
+    /** Returns {@link Sectors#unpackFloorBits}, or the bits of a huge floor if the sector is not open. */
+    private int getFloorBits(int sector) {
+        int openMask = -(getOpenSectors() >>> sector & 1);
+        return (Sectors.unpackFloorBits(data[trailer + sector]) & openMask)
+                | (Float.floatToRawIntBits(Float.MAX_VALUE) & ~openMask);
     }
 
     /** Returns whether the truck is pruned for every pickup of interest. */
@@ -111,7 +117,7 @@ public final class Certificate {
         if (area.measureDepth(frame.centreX, frame.centreY, frame.centreZ) >= 0) {
             return true;
         }
-        System.arraycopy(data, trailer, exits, 0, Sectors.BOUNDS_SIZE);
+        Sectors.unpackBounds(data, trailer, exits);
         Arrays.fill(negatedEntries, -Float.MAX_VALUE);
         frame.clipTo(area, exits, negatedEntries);
         return Sectors.matchNegativeSum(exits, negatedEntries) != 0;
@@ -184,9 +190,9 @@ public final class Certificate {
     }
 
     void setBounds(float[] bounds, int openSectors, int guardedSectors, float reach, Box influence) {
-        System.arraycopy(bounds, 0, data, trailer, Sectors.BOUNDS_SIZE);
-        data[trailer + OPEN_SECTORS] = (float) openSectors;
-        data[trailer + GUARDED_SECTORS] = (float) guardedSectors;
+        Sectors.packBounds(bounds, data, trailer);
+        data[trailer + OPEN_SECTORS] = Float.intBitsToFloat(openSectors);
+        data[trailer + GUARDED_SECTORS] = Float.intBitsToFloat(guardedSectors);
         data[trailer + REACH] = reach;
         setInfluence(influence);
     }
@@ -325,11 +331,11 @@ public final class Certificate {
     }
 
     private int getOpenSectors() {
-        return (int) data[trailer + OPEN_SECTORS];
+        return Float.floatToRawIntBits(data[trailer + OPEN_SECTORS]);
     }
 
     private int getGuardedSectors() {
-        return (int) data[trailer + GUARDED_SECTORS];
+        return Float.floatToRawIntBits(data[trailer + GUARDED_SECTORS]);
     }
 
     private static int computeCapacity(int size) {

@@ -123,6 +123,8 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
         rivals.addRivals(trucks, slots, from, to, ownSlot);
         rivals.fitCurves(first, frame, ownRadius);
         Sectors.raiseBounds(rivals.a, rivals.b, rivals.boundOffsets, first, rivals.count, bounds, floors, witnesses);
+        Sectors.roundDown(bounds);
+        Sectors.roundDown(floors);
         closeSectors();
         return openSectors != 0;
     }
@@ -141,7 +143,7 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
         int expectedCount = MIN_EXPECTED_COUNT + (previous != null ? 2 * previous.getRivalCount() : 0);
         visitedCount = 0;
         for (boolean isFirst = true; openSectors != 0; isFirst = false) {
-            rings.updateNeeded(bounds, openSectors, ownRadius);
+            rings.updateNeeded(bounds, floors, ownRadius);
             if (rings.isComplete() || isGoodEnough()) {
                 break;
             }
@@ -196,6 +198,8 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
         } else {
             Arrays.fill(negatedEntries, -1.001f / MIN_PARTITION_REACH);
         }
+        Sectors.roundDown(bounds);
+        Sectors.roundDown(negatedEntries);
         Sectors.computeFloors(bounds, floors);
         Arrays.fill(witnesses, -1);
         openSectors = Sectors.ALL;
@@ -204,11 +208,12 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
     }
 
     private float computeReach() {
-        float nearness = Float.MAX_VALUE;
+        // Negative floors are out of order as integers, but each of them gives the same chord.
+        int lowestBits = Integer.MAX_VALUE;
         for (float floor : floors) {
-            nearness = floor < nearness ? floor : nearness;
+            lowestBits = Math.min(lowestBits, Float.floatToRawIntBits(floor));
         }
-        return Sectors.convertToChord(nearness);
+        return Sectors.convertToChord(Float.intBitsToFloat(lowestBits));
     }
 
     /** Moves the indices of the rivals that the certificate lists to the start of the marks, and returns their number. */

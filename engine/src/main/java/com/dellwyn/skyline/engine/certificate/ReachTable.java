@@ -6,14 +6,16 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
- * By slot, the reach of a truck in each of its {@link Sectors}, rounded up to a byte. One read of this table shows for
+ * By slot, the reach of a truck in each pair of its {@link Sectors}, rounded up to a byte. One read of this table shows for
  * most pruned trucks that their certificates need not be read.
  */
 public final class ReachTable {
+    private static final int PAIR_COUNT = Sectors.COUNT / 2;
+
     // A row has the bits of the centre's x, y and z and of the reach, and then the bytes.
     private static final int REACH = 3;
     private static final int SECTOR_REACHES = 4;
-    private static final int ROW_SIZE = SECTOR_REACHES + Sectors.COUNT / Integer.BYTES;
+    private static final int ROW_SIZE = SECTOR_REACHES + PAIR_COUNT / Integer.BYTES;
 
     /** A byte is the exponent and the three highest mantissa bits of a float, counted from MIN_CODE. */
     private static final int DROPPED_BITS = 20;
@@ -39,10 +41,11 @@ public final class ReachTable {
         rows[row + 1] = Float.floatToRawIntBits(certificate.frame.centreY);
         rows[row + 2] = Float.floatToRawIntBits(certificate.frame.centreZ);
         rows[row + REACH] = Float.floatToRawIntBits(certificate.getReach());
-        for (int first = 0; first < Sectors.COUNT; first += Integer.BYTES) {
+        for (int first = 0; first < PAIR_COUNT; first += Integer.BYTES) {
             int codes = 0;
             for (int index = 0; index < Integer.BYTES; index++) {
-                int code = (Float.floatToRawIntBits(certificate.getSectorReach(first + index)) >>> DROPPED_BITS) + 1;
+                int code =
+                        (Float.floatToRawIntBits(certificate.getSectorPairReach(first + index)) >>> DROPPED_BITS) + 1;
                 codes |= Math.max(0, code - MIN_CODE) << (Byte.SIZE * index);
             }
             rows[row + SECTOR_REACHES + first / Integer.BYTES] = codes;
@@ -92,15 +95,15 @@ public final class ReachTable {
         return Float.floatToRawIntBits(dx * dx + dy * dy + dz * dz - reach * reach);
     }
 
-    /** Returns a negative number if the pickup is within the reach of its sector. */
+    /** Returns a negative number if the pickup is within the reach of its pair of sectors. */
     private int measureSectorExcess(int row, Direction pickup) {
         Frame frame = new Frame();
         frame.centreOn(getFloat(row), getFloat(row + 1), getFloat(row + 2));
         float dx = (float) (pickup.x() - frame.centreX);
         float dy = (float) (pickup.y() - frame.centreY);
         float dz = (float) (pickup.z() - frame.centreZ);
-        int sector = Sectors.findSector(frame.projectOnFirstAxis(dx, dy, dz), frame.projectOnSecondAxis(dx, dy, dz));
-        int code = rows[row + SECTOR_REACHES + (sector >>> 2)] >>> (Byte.SIZE * sector) & 0xFF;
+        int pair = Sectors.findSectorPair(frame.projectOnFirstAxis(dx, dy, dz), frame.projectOnSecondAxis(dx, dy, dz));
+        int code = rows[row + SECTOR_REACHES + (pair >>> 2)] >>> (Byte.SIZE * pair) & 0xFF;
         float reach = Float.intBitsToFloat((code + MIN_CODE) << DROPPED_BITS) + Ball.MARGIN;
         return Float.floatToRawIntBits(dx * dx + dy * dy + dz * dz - reach * reach);
     }

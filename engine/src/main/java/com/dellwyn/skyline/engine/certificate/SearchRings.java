@@ -1,10 +1,15 @@
 package com.dellwyn.skyline.engine.certificate;
 
+import static com.dellwyn.skyline.engine.geometry.Species.FLOATS;
+
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Box;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.Plane;
 import java.util.Arrays;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * The growing boxes in which a certificate's rivals are searched. Each box is four extents from the truck's centre:
@@ -53,33 +58,41 @@ final class SearchRings {
     }
 
     /**
-     * Sets the needed box to meet every cloud that can reach the bounds of {@code sectors}. Such a cloud reaches a bound
+     * Sets the needed box to meet every cloud that can reach the bounds of the sectors with finite {@code floors}. Such a cloud reaches a bound
      * on one of the rays, and so meets the disc around that point of the ray which extends just past the truck.
      */
-    void updateNeeded(float[] bounds, int sectors, float radius) {
+    void updateNeeded(float[] bounds, float[] floors, float radius) {
         // The bits of floats that are not negative have the same order, and their maximum is much cheaper.
-        int side0 = 0;
-        int side1 = 0;
-        int side2 = 0;
-        int side3 = 0;
-        for (int ray = 0; ray < Sectors.COUNT; ray++) {
-            int previous = (ray + Sectors.COUNT - 1) % Sectors.COUNT;
-            float chord = Float.intBitsToFloat(Math.max(
-                    measureChord(bounds[ray], sectors >> ray),
-                    measureChord(bounds[Sectors.COUNT + previous], sectors >> previous)));
+        IntVector side0 = FloatVector.zero(FLOATS).reinterpretAsInts();
+        IntVector side1 = side0;
+        IntVector side2 = side0;
+        IntVector side3 = side0;
+        for (int index = 0; index < Sectors.BOUNDS_SIZE; index += FLOATS.length()) {
+            int sector = index & (Sectors.COUNT - 1);
+            FloatVector nearness = FloatVector.fromArray(FLOATS, bounds, index);
+            // As in Sectors.convertToChord.
+            FloatVector chord = FloatVector.broadcast(FLOATS, Sectors.UNBOUNDED)
+                    .blend(
+                            FloatVector.broadcast(FLOATS, 1f).div(nearness).add(Ball.MARGIN),
+                            nearness.compare(VectorOperators.GT, 1 / Sectors.UNBOUNDED))
+                    .blend(0f, FloatVector.fromArray(FLOATS, floors, sector).eq(Float.POSITIVE_INFINITY));
+            FloatVector x = FloatVector.fromArray(FLOATS, Sectors.COSINES, sector + index / Sectors.COUNT)
+                    .mul(chord);
+            FloatVector y = FloatVector.fromArray(FLOATS, Sectors.SINES, sector + index / Sectors.COUNT)
+                    .mul(chord);
             // The square of the chord covers the curvature of the sphere.
-            float base = chord * (BASE_FACTOR + chord) + radius;
-            float u = chord * Sectors.projectOnRay(uOnFirstAxis, uOnSecondAxis, ray);
-            float v = chord * Sectors.projectOnRay(vOnFirstAxis, vOnSecondAxis, ray);
-            side0 = Math.max(side0, Float.floatToRawIntBits(base - u));
-            side1 = Math.max(side1, Float.floatToRawIntBits(base + u));
-            side2 = Math.max(side2, Float.floatToRawIntBits(base - v));
-            side3 = Math.max(side3, Float.floatToRawIntBits(base + v));
+            FloatVector base = chord.add(BASE_FACTOR).mul(chord);
+            FloatVector u = x.mul(uOnFirstAxis).add(y.mul(uOnSecondAxis));
+            FloatVector v = x.mul(vOnFirstAxis).add(y.mul(vOnSecondAxis));
+            side0 = side0.max(base.sub(u).reinterpretAsInts());
+            side1 = side1.max(base.add(u).reinterpretAsInts());
+            side2 = side2.max(base.sub(v).reinterpretAsInts());
+            side3 = side3.max(base.add(v).reinterpretAsInts());
         }
-        needed[0] = Float.intBitsToFloat(side0);
-        needed[1] = Float.intBitsToFloat(side1);
-        needed[2] = Float.intBitsToFloat(side2);
-        needed[3] = Float.intBitsToFloat(side3);
+        needed[0] = Float.intBitsToFloat(side0.reduceLanes(VectorOperators.MAX)) + radius;
+        needed[1] = Float.intBitsToFloat(side1.reduceLanes(VectorOperators.MAX)) + radius;
+        needed[2] = Float.intBitsToFloat(side2.reduceLanes(VectorOperators.MAX)) + radius;
+        needed[3] = Float.intBitsToFloat(side3.reduceLanes(VectorOperators.MAX)) + radius;
     }
 
     Box getNeededBox() {
@@ -116,11 +129,6 @@ final class SearchRings {
 
     float getSearchedExtent() {
         return Math.max(Math.max(searched[0], searched[1]), Math.max(searched[2], searched[3]));
-    }
-
-    /** Returns the bits of the chord at {@code nearness}, or of 0 if the lowest bit of {@code isNeeded} is clear. */
-    private static int measureChord(float nearness, int isNeeded) {
-        return Float.floatToRawIntBits(Sectors.convertToChord(nearness)) & -(isNeeded & 1);
     }
 
     private Box createBox(float[] extents) {

@@ -5,10 +5,12 @@ import static com.dellwyn.skyline.engine.geometry.Species.FLOATS;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Species;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /**
- * The 16 equal sectors around a truck, and vector operations on their bounds.
+ * The 32 equal sectors around a truck, and vector operations on their bounds.
  *
  * <p>A pickup at angle {@code t} from the truck has the <em>nearness</em> cot(t), which falls from +infinity at the
  * truck to -infinity at its antipode. In direction {@code e}, a great circle has the nearness {@code (a, b) . e}, so
@@ -16,15 +18,21 @@ import jdk.incubator.vector.VectorMask;
  *
  * <p>The <em>bound</em> of a sector is such a line too, stored as its nearness on the sector's two rays: first one value
  * of each sector, then the other. A direction inside is a sum of the rays whose weights add up to at least 1, so a
- * comparison that holds on both rays, with its margin, holds in between.
+ * comparison that holds on both rays, with its margin, holds in between. A certificate <em>packs</em> both values of a
+ * sector into one float, as the high 16 bits of each, so bounds are rounded down to that precision before they are used.
  */
 final class Sectors {
-    static final int COUNT = 16;
+    static final int COUNT = Integer.SIZE;
     static final int BOUNDS_SIZE = 2 * COUNT;
-    static final int ALL = (1 << COUNT) - 1;
+    static final int ALL = -1;
 
-    private static final float[] COSINES = new float[COUNT + 1];
-    private static final float[] SINES = new float[COUNT + 1];
+    private static final int HALF_BITS = 16;
+    private static final int HIGH_HALF = -1 << HALF_BITS;
+
+    /** By ray. Sector {@code s} lies between the rays {@code s} and {@code s + 1}. */
+    static final float[] COSINES = new float[COUNT + 1];
+
+    static final float[] SINES = new float[COUNT + 1];
 
     static {
         for (int ray = 0; ray <= COUNT; ray++) {
@@ -33,7 +41,8 @@ final class Sectors {
         }
     }
 
-    private static final float TANGENT = SINES[1] / COSINES[1];
+    /** Of the angle of two sectors. */
+    private static final float TANGENT = SINES[2] / COSINES[2];
 
     /** A chord beyond the whole sphere. */
     static final float UNBOUNDED = 4;
@@ -46,22 +55,17 @@ final class Sectors {
         return nearness > 1 / UNBOUNDED ? 1 / nearness + Ball.MARGIN : UNBOUNDED;
     }
 
-    /** Returns the sector of the direction {@code (x, y)}. It has no branch, since each outcome would be random. */
-    static int findSector(float x, float y) {
+    /** Returns half the sector of the direction {@code (x, y)}. It has no branch, since each outcome would be random. */
+    static int findSectorPair(float x, float y) {
         float across = Math.abs(x);
         float up = Math.abs(y);
         int inQuadrant =
                 getSignBit(TANGENT * across - up) + getSignBit(across - up) + getSignBit(across - TANGENT * up);
-        return inQuadrant ^ (-getSignBit(x) & (COUNT / 2 - 1)) ^ (-getSignBit(y) & (COUNT - 1));
+        return inQuadrant ^ (-getSignBit(x) & (COUNT / 4 - 1)) ^ (-getSignBit(y) & (COUNT / 2 - 1));
     }
 
     private static int getSignBit(float value) {
         return Float.floatToRawIntBits(value) >>> 31;
-    }
-
-    /** Returns {@code (a, b) . e} for the direction e at which sector {@code ray} starts. */
-    static float projectOnRay(float a, float b, int ray) {
-        return a * COSINES[ray] + b * SINES[ray];
     }
 
     /** Sets the <em>floor</em> of each sector: the lowest nearness of its bound, if that is positive. */
@@ -82,7 +86,7 @@ final class Sectors {
         return (int) mask ^ ALL;
     }
 
-    /** Returns the sectors in which {@code (a, b) . e - margin} exceeds the bound for every direction e. */
+    /** Returns the sectors in which {@code (a, b) . e - margin} exceeds the packed bound for every direction e. */
     static int matchEverywhere(float a, float b, float margin, float[] bounds, int offset) {
         return matchBothRays(a, b, -margin, bounds, offset, 1);
     }
@@ -99,9 +103,49 @@ final class Sectors {
         return sectors;
     }
 
-    /** Returns the sectors in which {@code (a, b) . e + margin} may reach the bound for some direction e. */
+    /** Returns the sectors in which {@code (a, b) . e + margin} may reach the packed bound for some direction e. */
     static int matchSomewhere(float a, float b, float margin, float[] bounds, int offset) {
         return ALL ^ matchBothRays(-a, -b, -margin, bounds, offset, -1);
+    }
+
+    /** Rounds each of {@code values} down to the precision of a packed bound. */
+    static void roundDown(float[] values) {
+        for (int index = 0; index < values.length; index += FLOATS.length()) {
+            IntVector bits = FloatVector.fromArray(FLOATS, values, index).reinterpretAsInts();
+            bits.add(bits.lanewise(VectorOperators.ASHR, Integer.SIZE - 1).and(~HIGH_HALF))
+                    .and(HIGH_HALF)
+                    .reinterpretAsFloats()
+                    .intoArray(values, index);
+        }
+    }
+
+    /** Packs finite, rounded {@code bounds} into COUNT elements of {@code target}. */
+    static void packBounds(float[] bounds, float[] target, int offset) {
+        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
+            FloatVector.fromArray(FLOATS, bounds, COUNT + sector)
+                    .reinterpretAsInts()
+                    .lanewise(VectorOperators.LSHR, HALF_BITS)
+                    .add(FloatVector.fromArray(FLOATS, bounds, sector).reinterpretAsInts())
+                    .reinterpretAsFloats()
+                    .intoArray(target, offset + sector);
+        }
+    }
+
+    static void unpackBounds(float[] source, int offset, float[] bounds) {
+        for (int sector = 0; sector < COUNT; sector += FLOATS.length()) {
+            IntVector packed =
+                    FloatVector.fromArray(FLOATS, source, offset + sector).reinterpretAsInts();
+            packed.and(HIGH_HALF).reinterpretAsFloats().intoArray(bounds, sector);
+            packed.lanewise(VectorOperators.LSHL, HALF_BITS)
+                    .reinterpretAsFloats()
+                    .intoArray(bounds, COUNT + sector);
+        }
+    }
+
+    /** Returns the bits of the floor of a packed bound, or a negative number if the floor is negative. */
+    static int unpackFloorBits(float packed) {
+        int bits = Float.floatToRawIntBits(packed);
+        return Math.min(bits & HIGH_HALF, bits << HALF_BITS);
     }
 
     /**
@@ -196,7 +240,7 @@ final class Sectors {
                             .toLong()
                     << index;
         }
-        return (int) (mask | mask >>> COUNT) & ALL;
+        return (int) (mask | mask >>> COUNT);
     }
 
     /** No vector crosses a method boundary here: where the JIT does not inline such a call, it allocates the vector. */
@@ -211,10 +255,14 @@ final class Sectors {
                     .mul(a)
                     .add(FloatVector.fromArray(FLOATS, SINES, sector + 1).mul(b))
                     .add(shift);
-            mask |= FloatVector.fromArray(FLOATS, bounds, offset + sector)
+            IntVector packed =
+                    FloatVector.fromArray(FLOATS, bounds, offset + sector).reinterpretAsInts();
+            mask |= packed.and(HIGH_HALF)
+                            .reinterpretAsFloats()
                             .mul(boundSign)
                             .lt(first)
-                            .and(FloatVector.fromArray(FLOATS, bounds, offset + COUNT + sector)
+                            .and(packed.lanewise(VectorOperators.LSHL, HALF_BITS)
+                                    .reinterpretAsFloats()
                                     .mul(boundSign)
                                     .lt(second))
                             .toLong()

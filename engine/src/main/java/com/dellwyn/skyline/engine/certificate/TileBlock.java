@@ -4,6 +4,7 @@ import static com.dellwyn.skyline.engine.geometry.Species.FLOATS;
 import static com.dellwyn.skyline.engine.geometry.Species.maskLanes;
 
 import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.geometry.Species;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorOperators;
 
@@ -14,7 +15,7 @@ import jdk.incubator.vector.VectorOperators;
  * those in which it is otherwise certain. Mutable and reused.
  */
 public final class TileBlock {
-    public static final int WIDTH = Sectors.COUNT;
+    public static final int WIDTH = Species.MAX_FLOAT_COUNT;
     public static final int FLOAT_COUNT = 4 * WIDTH;
     public static final int ALL = (1 << WIDTH) - 1;
 
