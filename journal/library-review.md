@@ -6,8 +6,7 @@
 fault tests cover only the schedules that they draw. So `replication`, `peer`, `partition` and the gateway's server
 settings were read, by a model that had not written them, against the sources of MicroRaft 0.9 (`RaftNodeImpl`,
 `RaftState`, `RaftLog`, and the append, vote and query paths) and the HTTP/2 reset and gRPC timeout code of Armeria 1.35.
-The source jars of grpc-core and grpc-netty 1.85.1 did not resolve. Keep-alive, flow-control windows and message limits
-of the peer network were therefore checked only against the builders' known contracts.
+The source jars of gRPC did not resolve, so it was read later from its repository: see [gRPC](#grpc).
 
 ## Faults found
 
@@ -47,7 +46,35 @@ the real 4, for commits, reads and elections alike. Stored memberships do not ch
 - It logs and skips an exception from `runOperation`. The adapter stops the replica first.
 - `Deliver` respects `isReady` and requests a bounded window. gRPC's own retries are off.
 
+## gRPC
+
+`peer` and `replication` were read against grpc-java at tag v1.85.1 (commit 54c634a), the version that the build uses. The reading covered
+`KeepAliveManager`, `InternalSubchannel`, `PickFirstLoadBalancer`, `AbstractStream`, `ServerCalls` and `RetryingNameResolver`,
+and the parts on connections, keep-alive and flow control of `ManagedChannelImpl`, `DnsNameResolver`, `ServerCallImpl` and the Netty
+transport. The message framer and deframer were not read.
+
+| mismatch | effect | fix | test |
+| --- | --- | --- | --- |
+| gRPC orders messages only within a call, and a client may send once it has the server's settings. The receiver took the stream with the latest *first batch* as a peer's current one. | If all bytes of a connection were delayed past its sender's restart, its old acknowledgements replaced the new stream and followed the rejoin request. The consequence, a commit that counts a lost copy, is reasoned. | The receiver numbers each stream and responds, and the sender waits for that. This adds one round trip per stream. | `ReplicationServiceTest`; failed before the fix |
+| `DnsNameResolver` and the JDK each cache an address for 30 s, and the JDK a failure for 10 s. `resetConnectBackoff` does not bypass them. | A node that restarted at a new address under its old name was ready after 26, 31 and 31 s. | Caches of 1 s: 7 s three times, which is the node's own start. | By hand: two nodes on 2 vCPUs, loopback addresses and `jdk.net.hosts.file` |
+| Each `resetConnectBackoff` repeats a failed lookup, and gRPC logs its stack trace. | One seed that did not resolve wrote 233 warnings and 250 KB in 25 s. | One warning per 10 s: 3 and 4 KB. | The same run |
+| `NettyServerBuilder` raises a keep-alive interval below 10 s without notice. | The configured 5 s never applied. A server drops a silent peer after 15 s, not 10. | The code states 10 s. | None: no behavior changes. |
+| A call waits while its channel is connecting, and a paused peer's kernel accepts the connection. A broken connection also gives `UNKNOWN` or `INTERNAL`. | `PeerChannels` promised `UNAVAILABLE`. The Raft, update and candidate streams already treat every status alike. | Its contract says so. | None |
+
+Checked, and correct:
+
+- With epoll, the client's keep-alive timeout also sets `TCP_USER_TIMEOUT`.
+- The server permits the client's ping rate, and its limit on stream resets is off. So neither causes `RESOURCE_EXHAUSTED`.
+- `flowControlWindow` turns automatic tuning off, and sets the stream window. The connection window is refilled on receipt, so a
+  stream that is not read blocks no other.
+- `TRANSIENT_FAILURE` lasts through later attempts, and `resetConnectBackoff` does not interrupt one. `enterIdle` replaces a stuck
+  handshake, and reconnects at once if calls wait.
+- With a cancel handler, a write to a cancelled call does not throw. `isReady` is false after a call is closed.
+
 ## Known, and left
 
 - The JDK writes a heap buffer through a cached direct buffer of the same size. After a stall of the disk, the log
   writer can keep one of up to 64 MiB.
+- `isReady` only says whether less than 32 KiB is queued. `BoundedSender` therefore counts the bytes since a stream was last ready,
+  which overstates the backlog of a receiver that reads but never catches up. Its limit of an eighth of the heap is per stream, so
+  more than eight peers that stall at once could exhaust direct memory before the keep-alive drops them.

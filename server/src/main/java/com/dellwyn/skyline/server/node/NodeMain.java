@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.control.ClusterMismatchException;
+import com.dellwyn.skyline.server.peer.NameResolution;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ public final class NodeMain {
     /** Does not return. */
     public static void main(String[] arguments) {
         System.setProperty(LOG_CONFIG_PROPERTY, System.getProperty(LOG_CONFIG_PROPERTY, "skyline-node-logback.xml"));
+        NameResolution.configureProcess();
         try {
             runNode(List.of(arguments));
         } catch (IOException | RuntimeException | Error e) {
