@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
+import com.dellwyn.skyline.server.proto.ProbeMessage;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
@@ -60,7 +61,7 @@ public final class CoordinatorRole implements AutoCloseable {
             MeterRegistry registry) {
         this.views = views;
         links = new PartitionLinks(channels);
-        zones = new ZoneRegistry(nodeId, views, links, pools, timer, standbyBudget, registry);
+        zones = new ZoneRegistry(nodeId, views, channels, links, pools, timer, standbyBudget, registry);
         Gauge.builder("skyline.standby.zones", zones::countStandbyZones).register(registry);
         registerGauge(registry, "skyline.zones", load -> 1);
         registerGauge(registry, "skyline.zone.queries", ZoneLoad::getQueryCount);
@@ -110,6 +111,12 @@ public final class CoordinatorRole implements AutoCloseable {
             AnswerStream stream = new AnswerStream(zones, frames);
             streams.add(stream);
             return stream;
+        }
+
+        @Override
+        public void probe(ProbeMessage request, StreamObserver<ProbeMessage> observer) {
+            observer.onNext(request);
+            observer.onCompleted();
         }
 
         @Override

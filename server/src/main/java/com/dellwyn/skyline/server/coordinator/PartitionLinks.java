@@ -30,7 +30,6 @@ final class PartitionLinks {
     private final Map<Integer, Long> disconnectTimesNanos = new HashMap<>();
     private volatile boolean isCutOff;
     private long viewVersion = -1;
-    private volatile boolean hasBrokenLink;
     private volatile long failoverEndNanos = System.nanoTime();
 
     PartitionLinks(PeerChannels channels) {
@@ -49,7 +48,6 @@ final class PartitionLinks {
         if (links.values().stream().anyMatch(link -> link.isClosed() && link.hasReceivedBatch())) {
             failoverEndNanos = System.nanoTime() + FAILOVER_DURATION_NANOS;
         }
-        hasBrokenLink = links.values().stream().anyMatch(PartitionLink::isClosed);
         updateCutOff(view);
         links.forEach((nodeId, link) -> {
             if (link.isClosed() || !nodeIds.contains(nodeId)) {
@@ -65,13 +63,6 @@ final class PartitionLinks {
                 link.subscribe(zones);
             }
         }
-    }
-
-    /**
-     * Returns whether a connection failed since the reconciliation before the last. A slow node does not cause that.
-     */
-    boolean hasBrokenLink() {
-        return hasBrokenLink;
     }
 
     /** Returns whether the connection to a node that led partitions has just failed. */

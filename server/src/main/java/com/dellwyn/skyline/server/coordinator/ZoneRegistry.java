@@ -1,8 +1,12 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.model.EnginePools;
+import com.dellwyn.skyline.server.model.Messages;
+import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
@@ -20,6 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +56,7 @@ final class ZoneRegistry {
 
     private final int nodeId;
     private final Supplier<ClusterView> views;
+    private final PeerChannels channels;
     private final PartitionLinks links;
     private final EnginePools pools;
     private final ScheduledExecutorService timer;
@@ -70,6 +76,10 @@ final class ZoneRegistry {
     private final class Entry {
         final ZoneActor actor;
         int userCount;
+
+        @Nullable
+        OwnerProbe probe;
+
         long lastUseNs = System.nanoTime();
 
         private final Future<?> ticks;
@@ -92,6 +102,7 @@ final class ZoneRegistry {
     ZoneRegistry(
             int nodeId,
             Supplier<ClusterView> views,
+            PeerChannels channels,
             PartitionLinks links,
             EnginePools pools,
             ScheduledExecutorService timer,
@@ -100,6 +111,7 @@ final class ZoneRegistry {
         this.standbyBudget = standbyBudget;
         this.nodeId = nodeId;
         this.views = views;
+        this.channels = channels;
         this.links = links;
         this.pools = pools;
         this.timer = timer;
@@ -216,17 +228,34 @@ final class ZoneRegistry {
     }
 
     /**
-     * Gateways ask for another node's zones as soon as it is silent. If it was only slow, loading them could overload
-     * this node too. So without spare CPU time they wait until control assigns them here, a connection breaks, or about one zone's loading
-     * time has passed.
+     * Gateways ask for another node's zones as soon as it seems silent. If it was only slow, loading them could overload
+     * this node too. So they wait until control assigns them here, the owner seems dead from here too, or about one
+     * zone's loading time has passed.
      */
     private boolean isWorthLoading(Entry entry, long nowNs) {
-        return views.get().isZoneAssigned(entry.actor.getKey(), nodeId)
-                || views.get().getWarmingZones(nodeId).contains(entry.actor.getKey())
-                || (entry.userCount > 0
-                        && (standbyBudget.hasSpareCpu()
-                                || links.hasBrokenLink()
-                                || nowNs - entry.actor.getCreationNs() >= loadDurationNs));
+        ClusterView view = views.get();
+        ZoneKey key = entry.actor.getKey();
+        if (view.isZoneAssigned(key, nodeId) || view.getWarmingZones(nodeId).contains(key)) {
+            return true;
+        }
+        return entry.userCount > 0
+                && (nowNs - entry.actor.getCreationNs() >= loadDurationNs || seemsOrphaned(entry, view));
+    }
+
+    private boolean seemsOrphaned(Entry entry, ClusterView view) {
+        if (entry.probe == null) {
+            ZoneKey key = entry.actor.getKey();
+            Tile tile = Messages.toTile(key.getTile());
+            FacePoint centre =
+                    new FacePoint(tile.face(), (tile.minU() + tile.maxU()) / 2, (tile.minV() + tile.maxV()) / 2);
+            List<Integer> nodeIds = view.findZone(centre, "", key.getShard()).nodeIds();
+            entry.probe = OwnerProbe.startProbe(channels, nodeIds.isEmpty() ? nodeId : nodeIds.getFirst());
+        }
+        return switch (entry.probe.getResult()) {
+            case REFUSED -> true;
+            case SILENT -> standbyBudget.hasSpareCpu();
+            case PENDING, ALIVE -> false;
+        };
     }
 
     /**

@@ -22,6 +22,8 @@ final class PreVoteArbiter {
     /** How long the other followers leave the election to the preferred one after the leader's process ended. */
     private static final long SUCCESSION_DELAY_MS = 200;
 
+    private static final int GOLDEN_RATIO_FRACTION = 0x9E3779B9;
+
     private final int groupId;
     private final int localNodeId;
     private final LongUnaryOperator durationScaler;
@@ -58,7 +60,7 @@ final class PreVoteArbiter {
         long rank = otherVoterNodeIds.stream()
                 .filter(nodeId -> nodeId < localNodeId)
                 .count();
-        if (rank != Math.floorMod(groupId, Math.max(1, otherVoterNodeIds.size()))) {
+        if (rank != selectRank(otherVoterNodeIds.size())) {
             pauseCampaign(SUCCESSION_DELAY_MS, nowMs);
         }
     }
@@ -80,9 +82,17 @@ final class PreVoteArbiter {
         if (!envelope.getVoteRequest().getPreVote() || nowMs >= contendingUntilMs) {
             return false;
         }
-        // The direction of the comparison alternates between groups, which spreads their leaders.
-        boolean localWins = (localNodeId < senderNodeId) == (groupId % 2 == 0);
+        // The direction of the comparison varies between groups, which spreads their leaders.
+        boolean localWins = (localNodeId < senderNodeId) == (selectRank(2) == 0);
         return localWins && envelope.getVoteRequest().getLast().equals(local.getLastPosition());
+    }
+
+    /**
+     * Returns a rank below {@code rankCount}. The groups of one node have ids at a regular stride, so a remainder could
+     * give them all to one follower. Multiples of the golden ratio are evenly spread at any stride.
+     */
+    private int selectRank(int rankCount) {
+        return (int) (Integer.toUnsignedLong(groupId * GOLDEN_RATIO_FRACTION) * rankCount >>> Integer.SIZE);
     }
 
     private void pauseCampaign(long durationMs, long nowMs) {

@@ -38,6 +38,20 @@ class PreVoteArbiterTest {
     }
 
     @Test
+    void dividesTheGroupsOfAnEndedLeaderEvenlyWhateverTheStrideOfTheirIds() {
+        for (int stride = 1; stride <= 12; stride++) {
+            int campaignCount = 0;
+            for (int index = 0; index < 20; index++) {
+                PreVoteArbiter arbiter = new PreVoteArbiter(index * stride, 1, LongUnaryOperator.identity());
+                arbiter.onAppend();
+                arbiter.onLeaderEnded(List.of(1, 2), 0);
+                campaignCount += arbiter.tryRequestPreVote(VOTERS, 1) ? 1 : 0;
+            }
+            assertThat(campaignCount).as("stride %d", stride).isBetween(8, 12);
+        }
+    }
+
+    @Test
     void pausesCampaignAfterGrant() {
         PreVoteArbiter arbiter = createFollower(1);
         arbiter.onPreVoteGranted(0);
