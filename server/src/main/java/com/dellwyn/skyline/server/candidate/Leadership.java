@@ -36,6 +36,8 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     /** All partitions seal together, so that their batches share network writes, and just after their commits. */
     private static final Duration TICK_PHASE = Duration.ofMillis(15L * Ticks.FACTOR);
 
+    private static final long MIN_LOGGED_TICK_MS = 1_000;
+
     private final int partition;
     private final long term;
     private final ScheduledExecutorService pool;
@@ -121,6 +123,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         if (isStopped) {
             return;
         }
+        long startNs = System.nanoTime();
         try {
             for (int count = tasks.size(); count > 0; count--) {
                 tasks.remove().accept(source);
@@ -135,6 +138,10 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
                         partition,
                         e);
             }
+        }
+        long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+        if (elapsedMs > MIN_LOGGED_TICK_MS) {
+            LOG.warn("A tick of partition {} took {} ms, which delays every cut", partition, elapsedMs);
         }
         ShippingCounters counters = source.getCounters();
         shippedCounter.increment((double) (counters.getShippedCount() - reportedShippedCount));

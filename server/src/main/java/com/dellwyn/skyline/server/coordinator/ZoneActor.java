@@ -43,6 +43,7 @@ final class ZoneActor implements Zone.Upstream {
     private static final int RESERVE_DEPTH = Integer.getInteger("skyline.reserveDepth", Zone.DEFAULT_RESERVE_DEPTH);
 
     private static final long MAX_TICK_LATENCY_NS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long MIN_LOGGED_LATENCY_NS = TimeUnit.SECONDS.toNanos(1);
     /** Above this, one thread would fall behind whenever the machine is busy. See journal/hot-zones.md. */
     private static final double MAX_SINGLE_THREAD_UTILIZATION = 0.6;
 
@@ -180,6 +181,7 @@ final class ZoneActor implements Zone.Upstream {
 
     private void runTick() {
         long requestNs = tickRequestNs;
+        long startNs = System.nanoTime();
         isTickQueued.set(false);
         receiveQueuedBatches();
         if (!queries.hasCut()) {
@@ -213,6 +215,13 @@ final class ZoneActor implements Zone.Upstream {
         }
         meter.updateLoad(zone, queries::listSpecs);
         tickLatencyNs = System.nanoTime() - requestNs;
+        if (tickLatencyNs > MIN_LOGGED_LATENCY_NS && hasSettled() && !isStandby) {
+            LOG.warn(
+                    "A tick of zone {} took {} ms, after {} ms in its queue",
+                    ZoneKeys.formatName(key),
+                    TimeUnit.NANOSECONDS.toMillis(requestNs + tickLatencyNs - startNs),
+                    TimeUnit.NANOSECONDS.toMillis(startNs - requestNs));
+        }
     }
 
     private void receiveQueuedBatches() {

@@ -55,7 +55,7 @@ public final class Planner {
                 .setVersion(1)
                 .addAllMembers(members)
                 .setControlGroup(ReplicaPlanner.createPlacement(ReplicaHost.CONTROL_GROUP_ID, founderIds))
-                .addAllPartitions(ReplicaPlanner.placePartitions(members, partitionCount))
+                .addAllPartitions(InitialPlacement.placePartitions(members, partitionCount))
                 .addAllRegions(DefaultMaps.createRegionMap(partitionCount).encode())
                 .addAllZones(DefaultMaps.createZoneMap(coordinatorIds).encode())
                 .build());

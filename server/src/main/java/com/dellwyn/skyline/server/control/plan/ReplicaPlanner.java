@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.control.plan;
 
-import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Observation.GroupLeader;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
@@ -36,24 +35,6 @@ final class ReplicaPlanner {
         this.isGone = isGone;
         this.nextVersion = nextVersion;
         this.selector = new ReplicaSelector(members, role);
-    }
-
-    /** Places the partitions of a new cluster, with the preferred leaders spread evenly. */
-    static List<GroupPlacement> placePartitions(List<Member> members, int partitionCount) {
-        ReplicaSelector selector = new ReplicaSelector(members, Roles.PARTITION);
-        Map<Integer, Integer> leaderCounts = new HashMap<>();
-        List<GroupPlacement> partitions = new ArrayList<>();
-        for (int partition = 0; partition < partitionCount; partition++) {
-            List<Integer> nodeIds = new ArrayList<>();
-            for (int index = 0; index < REPLICA_COUNT; index++) {
-                selector.selectNode(nodeIds).ifPresent(nodeIds::add);
-            }
-            nodeIds.forEach(nodeId -> selector.adjustReplicaCount(nodeId, 1));
-            nodeIds.sort(Comparator.comparingInt(nodeId -> leaderCounts.getOrDefault(nodeId, 0)));
-            leaderCounts.merge(nodeIds.getFirst(), 1, Integer::sum);
-            partitions.add(createPlacement(partition, nodeIds));
-        }
-        return partitions;
     }
 
     static GroupPlacement createPlacement(int groupId, List<Integer> nodeIds) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /** Selects the node for a group's next replica: on another machine, then in its least used site, then least loaded. */
@@ -34,17 +35,21 @@ final class ReplicaSelector {
 
     /** Returns the best node to join {@code keptNodeIds}, or empty if every machine is taken. */
     Optional<Integer> selectNode(List<Integer> keptNodeIds) {
+        return selectNode(keptNodeIds, _ -> 0, 1);
+    }
+
+    /** The same, but ties go to the least {@code cost}. It compares the {@code maxCount} least loaded nodes of each site. */
+    Optional<Integer> selectNode(List<Integer> keptNodeIds, ToIntFunction<Integer> cost, int maxCount) {
         Set<String> usedMachines =
                 keptNodeIds.stream().map(id -> getMember(id).getMachine()).collect(Collectors.toSet());
         return assignableIdsBySite.values().stream()
-                .flatMap(nodeIds ->
-                        nodeIds.stream()
-                                .filter(id ->
-                                        !usedMachines.contains(getMember(id).getMachine()))
-                                .findFirst()
-                                .stream())
+                .flatMap(nodeIds -> nodeIds.stream()
+                        .filter(id -> !usedMachines.contains(getMember(id).getMachine()))
+                        .limit(maxCount))
                 .min(Comparator.<Integer>comparingLong(id -> countInSameSite(id, keptNodeIds))
-                        .thenComparing(byLoad));
+                        .thenComparingInt(this::getReplicaCount)
+                        .thenComparingInt(cost)
+                        .thenComparing(Comparator.naturalOrder()));
     }
 
     long countInSameSite(int nodeId, List<Integer> otherNodeIds) {

@@ -9,13 +9,16 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReplicaPlanningTest {
@@ -33,6 +36,31 @@ final class ReplicaPlanningTest {
                     .containsExactlyInAnyOrder("site-0", "site-1", "site-2");
         }
         assertThat(cluster.countReplicasByNode().values()).hasSize(12).containsOnly(10L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, 3, 120", "6, 1, 40", "12, 3, 120", "20, 1, 120", "99, 3, 400", "100, 1, 400"})
+    void givesEachNodeAFewPeersThatShareItsPartitions(int nodeCount, int siteCount, int partitionCount) {
+        List<Member> members = IntStream.range(0, nodeCount)
+                .mapToObj(id -> createMember(id, "machine-" + id, "site-" + id * siteCount / nodeCount))
+                .toList();
+        List<GroupPlacement> groups = InitialPlacement.placePartitions(members, partitionCount);
+
+        double peerCountSum = 0;
+        double maxShareSum = 0;
+        for (int id = 0; id < nodeCount; id++) {
+            int nodeId = id;
+            Map<Integer, Long> sharedCounts = groups.stream()
+                    .map(GroupPlacement::getTargetNodeIdsList)
+                    .filter(nodeIds -> nodeIds.contains(nodeId))
+                    .flatMap(List::stream)
+                    .collect(Collectors.groupingBy(peerId -> peerId, Collectors.counting()));
+            long replicaCount = sharedCounts.remove(nodeId);
+            maxShareSum += (double) Collections.max(sharedCounts.values()) / replicaCount;
+            peerCountSum += sharedCounts.size();
+        }
+        assertThat(maxShareSum / nodeCount).isLessThan(0.65);
+        assertThat(peerCountSum / nodeCount).isBetween(3.5, 6.5);
     }
 
     @Test

@@ -1,0 +1,65 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.Member;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Places the partitions of a new cluster. Each node shares partitions with about four <em>peers</em>. With two, its loss
+ * would raise their load by half. With many, almost any two failures would take some partition's majority. See
+ * journal/failover.md.
+ */
+final class InitialPlacement {
+    private static final int PEER_COUNT = 4;
+
+    /** By node, its peers, each once per shared partition. */
+    private final Map<Integer, Multiset<Integer>> peersByNode = new HashMap<>();
+
+    private InitialPlacement() {}
+
+    /** The preferred leaders are spread evenly too. */
+    static List<GroupPlacement> placePartitions(List<Member> members, int partitionCount) {
+        InitialPlacement placement = new InitialPlacement();
+        ReplicaSelector selector = new ReplicaSelector(members, Roles.PARTITION);
+        Map<Integer, Integer> leaderCounts = new HashMap<>();
+        List<GroupPlacement> partitions = new ArrayList<>();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            List<Integer> nodeIds = new ArrayList<>();
+            for (int index = 0; index < ReplicaPlanner.REPLICA_COUNT; index++) {
+                selector.selectNode(nodeIds, id -> placement.computeCost(id, nodeIds, partitionCount), members.size())
+                        .ifPresent(nodeIds::add);
+            }
+            for (int nodeId : nodeIds) {
+                selector.adjustReplicaCount(nodeId, 1);
+                nodeIds.stream().filter(id -> id != nodeId).forEach(placement.getPeers(nodeId)::add);
+            }
+            nodeIds.sort(Comparator.comparingInt(nodeId -> leaderCounts.getOrDefault(nodeId, 0)));
+            leaderCounts.merge(nodeIds.getFirst(), 1, Integer::sum);
+            partitions.add(ReplicaPlanner.createPlacement(partition, nodeIds));
+        }
+        return partitions;
+    }
+
+    /** Counts the partitions that {@code nodeId} shares with {@code keptIds}, and more than all for a peer too many. */
+    private int computeCost(int nodeId, List<Integer> keptIds, int partitionCount) {
+        int cost = 0;
+        for (int keptId : keptIds) {
+            int sharedCount = getPeers(nodeId).count(keptId);
+            boolean isFull = getPeers(nodeId).elementSet().size() >= PEER_COUNT
+                    || getPeers(keptId).elementSet().size() >= PEER_COUNT;
+            cost += sharedCount == 0 && isFull ? partitionCount : sharedCount;
+        }
+        return cost;
+    }
+
+    private Multiset<Integer> getPeers(int nodeId) {
+        return peersByNode.computeIfAbsent(nodeId, _ -> HashMultiset.create());
+    }
+}
