@@ -47,6 +47,8 @@ C2 used a quarter of all CPU time for the whole run. `skyline demo` on the same 
 
 An excluded method stays excluded, so this is the default only with few cores. Its cost in throughput is not measured.
 
+Class data sharing and the AOT cache are in [launcher.md](launcher.md#start-up-of-a-node).
+
 ### A warm-up of the engine at the start
 
 The first query on 2,000,000 stored trucks makes every partition build its certificates, with vector code that is not yet
@@ -121,6 +123,13 @@ the demo's first answer took 31 s, against 39 s with the old flags. Neither kind
 | Also prefetching on the answer streams (see failover.md) | 62, 40, 44 | passed |
 | The same, and a driver with C1 only: not adopted | 50, 42, 57 | passed |
 | Prefetching, and a third to a quarter of the ticks: adopted | 33, 22, 72 | passed |
+
+### The demo's first seconds
+
+`skyline demo --trucks 2000 --duration 5` on 2 vCPUs turned stale within those 5 s in 5 of 8 runs at 4493940. At later code it did so in 5 of 10 runs
+while the nodes recorded their classes, and in 1 of 10 while they did not. In three thread dumps of one stall, the zone's thread had
+run for 90 ms per 2 s, and was twice runnable: linking a lambda, and in vector code. The presumed cause is that six compiler threads at nice 0
+take most of both cores. No change was tried. `DemoIT` fails if the answer does not change within the 5 s, as in 2 of the 8 runs.
 
 ## Readiness
 

@@ -49,7 +49,7 @@ final class SecureNodeIT {
             assertThat(runCommand(distribution, "status --timeout 5 --url http://" + publicAddress)
                             .stderr())
                     .contains(publicAddress);
-            assertThat(node.getHandle().children()).isEmpty();
+            assertThat(node.getHandle().info().command()).get().asString().endsWith("/java");
         }
         Program.Result unreachable = runCommand(distribution, "status --timeout 2" + untrusting);
         assertThat(unreachable.exitCode()).isEqualTo(1);

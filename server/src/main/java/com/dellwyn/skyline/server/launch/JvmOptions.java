@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.launch;
 
 import com.dellwyn.skyline.server.model.EnginePools;
+import com.dellwyn.skyline.server.node.ClassArchive;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.NodeSettings;
@@ -9,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The JVM flags of a node, including its heap size. */
 public final class JvmOptions {
@@ -88,7 +90,10 @@ public final class JvmOptions {
     public static List<String> createFlags(NodeConfig config) {
         long memoryMb =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        return createFlags(config.getSettings(), memoryMb, System.getenv().getOrDefault(EXTRA_FLAGS_VARIABLE, ""));
+        NodeSettings settings = config.getSettings();
+        List<String> flags = createFlags(settings, memoryMb, System.getenv().getOrDefault(EXTRA_FLAGS_VARIABLE, ""));
+        List<String> archiveFlags = ClassArchive.createFlags(settings, flags, System.getProperty("java.class.path"));
+        return Stream.concat(archiveFlags.stream(), flags.stream()).toList();
     }
 
     static List<String> createFlags(NodeSettings settings, long memoryMb, String extraOptions) {

@@ -50,6 +50,7 @@ final class Node implements AutoCloseable {
      * @param lostNodeIds if present, recovery is forced without these nodes
      */
     void run(Optional<Set<Integer>> lostNodeIds) throws IOException {
+        ClassArchiveBuilder.startIfNeeded(resources);
         config.checkExposure();
         config.checkSecurityFiles();
         GatewayOptions gatewayOptions = createGatewayOptions();
