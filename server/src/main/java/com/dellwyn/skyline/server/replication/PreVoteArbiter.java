@@ -92,7 +92,7 @@ final class PreVoteArbiter {
      * give them all to one follower. Multiples of the golden ratio are evenly spread at any stride.
      */
     private int selectRank(int rankCount) {
-        return (int) (Integer.toUnsignedLong(groupId * GOLDEN_RATIO_FRACTION) * rankCount >>> Integer.SIZE);
+        return (int) ((Integer.toUnsignedLong(groupId * GOLDEN_RATIO_FRACTION) * rankCount) >>> Integer.SIZE);
     }
 
     private void pauseCampaign(long durationMs, long nowMs) {
