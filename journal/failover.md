@@ -39,7 +39,7 @@ in groups. Only the early election can be separated, by the column for writes.
   the close a few ms earlier, so the other follower of each group now waits 200 ms.
 - **Reused filters.** A new stream had no filters, so its snapshot added every hidden truck to every zone. The zone now
   applies its old filters to the snapshot. Sending them to the leader by slot was the first idea, but slots differ between
-  replicas, and it would cost a round trip. 6,000 simulation seeds passed.
+  replicas, and it would cost a round trip. 6,000 simulation seeds passed. That first idea [later replaced this](inventories.md).
 - **Standby zones.** Gateways request them, so they need no control and cover only zones in use. They also make a
   restarted node compile its engine before a failover needs it. Holding only the candidates was not tried: it has no filters,
   and leaves the certificate build, which is the slow step.

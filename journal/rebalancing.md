@@ -57,5 +57,4 @@ Scale 0.7, three nodes and the driver on 26 vCPUs, one run: a restart with SIGTE
 and its restart. Freshness peaked at 12 s and 16 s, and was back under 1 s within 25 s of each. Much of that time the CPUs were
 idle: these virtual machines take 3 to 4 s per GB for the first touch of memory, and a takeover needs 1.5 GB per survivor.
 
-A leader change still sends every zone a whole snapshot, 55 MB per partition. Comparing digests with the zone's mirror would
-avoid most of that, and is not built.
+A leader change still sent every zone a whole snapshot, 55 MB per partition, until [inventories](inventories.md).

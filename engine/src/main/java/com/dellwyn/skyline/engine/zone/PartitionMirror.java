@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A zone's end of the candidate streams of one partition: what each of the partition's slots holds, and feedback.
  *
  * <p>The contents outlive a stream. The next one gets them as its inventory, so a change of leader ships no hidden truck
- * again. See journal/failover.md.
+ * again. See journal/inventories.md.
  */
 final class PartitionMirror implements SlotChanges.Visitor {
     private static final int EMPTY = Integer.MIN_VALUE;

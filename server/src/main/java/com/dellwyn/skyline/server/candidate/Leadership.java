@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -37,6 +38,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private static final Duration TICK_PHASE = Duration.ofMillis(15L * Ticks.FACTOR);
 
     private static final long MIN_LOGGED_TICK_MS = 1_000;
+    private static final RateLimiter SLOW_TICK_LOG_LIMITER = RateLimiter.create(0.5);
 
     private final int partition;
     private final long term;
@@ -140,7 +142,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
             }
         }
         long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
-        if (elapsedMs > MIN_LOGGED_TICK_MS) {
+        if (elapsedMs > MIN_LOGGED_TICK_MS && SLOW_TICK_LOG_LIMITER.tryAcquire()) {
             LOG.warn("A tick of partition {} took {} ms, which delays every cut", partition, elapsedMs);
         }
         ShippingCounters counters = source.getCounters();

@@ -16,6 +16,7 @@ import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -44,6 +45,7 @@ final class ZoneActor implements Zone.Upstream {
 
     private static final long MAX_TICK_LATENCY_NS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final long MIN_LOGGED_LATENCY_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final RateLimiter SLOW_TICK_LOG_LIMITER = RateLimiter.create(0.5);
     /** Above this, one thread would fall behind whenever the machine is busy. See journal/hot-zones.md. */
     private static final double MAX_SINGLE_THREAD_UTILIZATION = 0.6;
 
@@ -215,7 +217,7 @@ final class ZoneActor implements Zone.Upstream {
         }
         meter.updateLoad(zone, queries::listSpecs);
         tickLatencyNs = System.nanoTime() - requestNs;
-        if (tickLatencyNs > MIN_LOGGED_LATENCY_NS && hasSettled() && !isStandby) {
+        if (tickLatencyNs > MIN_LOGGED_LATENCY_NS && hasSettled() && !isStandby && SLOW_TICK_LOG_LIMITER.tryAcquire()) {
             LOG.warn(
                     "A tick of zone {} took {} ms, after {} ms in its queue",
                     ZoneKeys.formatName(key),

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 /**
  * The queries and explanations of one zone, and the cut at which they are answered. A move runs at once. Openings cost
  * several times as much and come by the thousand after a failure, so they run in groups, which threads share and between
- * which the zone's ticks run. See journal/failover.md. Used on the zone's thread.
+ * which the zone's ticks run. See journal/inventories.md. Used on the zone's thread.
  */
 final class ZoneQueries {
     private static final int MAX_GROUP_SIZE = 48;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Follows the committed trucks of the partitions that this node leads. Calls for one partition come in order from its
  * group's thread and must not block. The observer owns the arrays that it is given, and never modifies a record.
  *
- * <p>A slot is a small, dense, reusable index that names a truck within one leadership. A truck in handoff is visible
+ * <p>A slot is a small, dense, reusable index that names a truck, and is the same in all replicas. A truck in handoff is visible
  * in its source until the release and in its target from the adoption, and takes no update from the freeze to the
  * settlement, so both copies are equal. A dependency (partition to sequence) says that a cut which includes this state
  * must also include that sequence.

@@ -14,7 +14,7 @@ import java.util.Map;
 /**
  * Places the partitions of a new cluster. Each node shares partitions with about four <em>peers</em>. With two, its loss
  * would raise their load by half. With many, almost any two failures would take some partition's majority. See
- * journal/failover.md.
+ * journal/inventories.md.
  */
 final class InitialPlacement {
     private static final int PEER_COUNT = 4;
