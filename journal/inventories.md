@@ -64,9 +64,9 @@ nodes, of which 5 fail at random:
 
 | peers per node | load that each gains from one failure | chance that some partition loses its majority |
 | --- | --- | --- |
-| 2 | 50% | 18% |
-| 4 (chosen) | 25% | 34% |
-| 24, as a random placement gives | 4% | 94% |
+| 2 | 50% | about 19% |
+| 4 (chosen) | 25% | about 35% |
+| 24, as a random placement gives | 4% | about 94% |
 
 ## False takeovers
 
