@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /** The state of a breadth-first search of a {@link TruckIndex}, and then its result. Mutable and reused. */
 public final class Frontier {
-    /** The blocks reached, each with a mask of its matching lanes. After the last level, the matching items. */
+    /** The blocks reached, each with a mask of its matching lanes. {@link #descend} makes those of the last level the matching items. */
     int[] items = new int[KeyTable.WIDTH];
 
     long[] masks = new long[KeyTable.WIDTH];
@@ -21,13 +21,30 @@ public final class Frontier {
 
     private int[] spare = new int[KeyTable.WIDTH];
 
-    /** Keeps at most {@code maxCount} items of the last search's result, evenly spaced. */
+    /** Returns the number of matching lanes. */
+    int countMatches() {
+        int matchCount = 0;
+        for (int position = 0; position < size; position++) {
+            matchCount += Long.bitCount(masks[position]);
+        }
+        return matchCount;
+    }
+
+    /** Keeps at most {@code maxCount} matches of the last search, evenly spaced. Must precede its visit. */
     public void sampleResult(int maxCount) {
-        if (size > maxCount) {
-            for (int position = 0; position < maxCount; position++) {
-                items[position] = items[(int) ((long) position * size / maxCount)];
-            }
-            size = maxCount;
+        int matchCount = countMatches();
+        if (matchCount <= maxCount) {
+            return;
+        }
+        // The share of the matches so far, in fixed point, gives the number that is kept of each block.
+        long share = ((long) maxCount << Integer.SIZE) / matchCount;
+        long keptSum = 0;
+        for (int position = 0; position < size; position++) {
+            keptSum = (keptSum & 0xFFFF_FFFFL) + share * Long.bitCount(masks[position]);
+            // The lowest lanes are no fair sample of their block.
+            int rotation = (int) (keptSum >>> Byte.SIZE);
+            long rotated = Long.rotateRight(masks[position], rotation);
+            masks[position] = Long.rotateLeft(Long.expand((1L << (keptSum >>> Integer.SIZE)) - 1, rotated), rotation);
         }
     }
 

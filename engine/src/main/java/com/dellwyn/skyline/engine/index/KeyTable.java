@@ -79,16 +79,17 @@ final class KeyTable {
         }
     }
 
-    /** Leaves in {@code frontier} the items within {@code bound}, but not those within a {@code skippedBound} >= 0. */
+    /** Leaves in {@code frontier} the leaves and masks of the items within {@code bound}, but not those within a {@code skippedBound} >= 0. */
     void search(Frontier frontier, long bound, long skippedBound) {
         frontier.reset();
         for (int depth = levels.length - 1; depth >= 0; depth--) {
             Arrays.fill(frontier.masks, 0, frontier.size, 0);
             toggleMatches(levels[depth], frontier, bound);
-            if (depth == 0 && skippedBound >= 0) {
+            if (depth > 0) {
+                frontier.descend();
+            } else if (skippedBound >= 0) {
                 toggleMatches(levels[0], frontier, skippedBound);
             }
-            frontier.descend();
         }
     }
 

@@ -118,7 +118,7 @@ public final class TruckIndex {
         } else {
             layout.clouds.search(frontier, frontier.bound, skipsVisited ? frontier.visitedBound : -1);
         }
-        return frontier.size;
+        return frontier.countMatches();
     }
 
     /** Visits, once, the result of {@link #searchDominators} for {@code criteria}. */
@@ -136,6 +136,7 @@ public final class TruckIndex {
     /** Like {@link #visitDominators}, for a visitor that handles many trucks at once. */
     public void visitDominatorGroups(Frontier frontier, long criteria, GroupVisitor visitor) {
         frontier.visitedBound = frontier.bound;
+        frontier.descend();
         int[] items = frontier.items;
         for (int first = 0; first < frontier.size; first += VISIT_GROUP_SIZE) {
             int end = Math.min(frontier.size, first + VISIT_GROUP_SIZE);
@@ -163,6 +164,7 @@ public final class TruckIndex {
     public void collectInfluenced(Frontier frontier, long criteria, Box box, IntArrayList result) {
         long key = KeyEncoder.reverseCosts(layout.encoder.encodeKey(criteria, box));
         layout.influences.search(frontier, KeyEncoder.convertToBound(key), -1);
+        frontier.descend();
         for (int position = 0; position < frontier.size; position++) {
             frontier.items[position] = layout.slotsByItem[frontier.items[position]];
         }
