@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,6 +44,21 @@ final class TruckIndexTest {
         }
         assertThat(planes).hasSizeGreaterThan(1);
         assertThat(matchCount).isGreaterThan(slotCount);
+    }
+
+    @Test
+    void sampleHasRequestedSize() {
+        random = new SplittableRandom(5);
+        valueCount = 100;
+        changeTrucks(5_000, 10_000);
+        IntArrayList sample = new IntArrayList();
+
+        assertThat(index.searchDominators(frontier, Criteria.WORST, new Box(-2, 2, -2, 2), false)).isEqualTo(trucks.size());
+        frontier.sampleResult(128);
+        index.visitDominators(frontier, Criteria.WORST, sample::add);
+
+        assertThat(sample.toIntArray()).hasSizeBetween(127, 128).doesNotHaveDuplicates();
+        assertThat(trucks.keySet()).containsAll(sample);
     }
 
     private void changeTrucks(int slotCount, int changeCount) {
