@@ -61,6 +61,23 @@ Counted rather than timed, at scale 0.1:
 - A partition first tries a moved truck's previous witnesses. Forward searches per update fell from 7.2 to 6.5 on anti-correlated data, and from 5.1 to 4.0 on independent data. Kept.
 - Splitting the index by the sum of the criteria as well raised the cache lines read per update from 3,400 to between 3,700 and 5,100 on anti-correlated data, and lowered them from 9,200 to 7,300 at best on independent data. Not kept; the index instead splits by position more often when dominance is common.
 
+## 32 sectors
+
+A few certificates had very long lists, and events hit those most. Counted per change of a zone at scale 1.0, anti-correlated
+and then independent:
+
+| sectors | certificates read | changed | rivals in a changed one | vector tests of tiles | zones that a partition's truck reaches, of 25 |
+| --- | --- | --- | --- | --- | --- |
+| 16 | 19.8, 33.4 | 8.0, 15.1 | 19, 50 | 459, 1,335 | 4.19, 2.02 |
+| 32 | 16.2, 29.8 | 6.4, 12.9 | 9, 18 | 299, 338 | 3.87, 1.88 |
+
+Twice the bounds would have added an estimated 0.7 GB at scale 1.0. Rounding each down to the high 16 bits of its float loses up to 0.8% of a distance, changed
+these counts by about 1%, and keeps the old size. The cost is in builds, which take twice the vector work per rival, and in partitions, which list
+8.4 witnesses instead of 7.8, and 19 instead of 13 on independent data. [engine-memory-layout.md](engine-memory-layout.md#latency-not-only-cache-misses) has the times.
+
+One value per ray, shared by its two sectors, would give the same lists in the same space. It was not built: a closed sector needs
+a value above the zone's entry where its open neighbour needs one below its witness.
+
 ## What was left
 
 A zone change costs about 50 µs: index searches 35%, reading certificates that turn out unaffected 10%, tile tests 15%, the rest

@@ -47,6 +47,53 @@ returns fail the exact test. A layout is built again after 16 changes per truck,
 - **Flat bounds for partitions**, to give their witnesses more room: 0.89 instead of 0.92 rebuilds per update, and 1.5% more
   shipping. Most rebuilds come from price changes, which no slack absorbs. Not kept.
 
+## Latency, not only cache misses
+
+A later profile by instruction showed that cache misses were only half of the cost. A vector test of one curve took 14 to 22 ns, and 2 to 4 ns
+in a loop without branches: the way from a load through a mask to a branch takes 20 ns or more, and most such branches are random.
+
+The method was a replay of three zones' and four partitions' recorded changes at scale 1.0 (seed 41), with the versions in one JVM, taking turns
+at each tick, and 8 MB read between ticks to empty the L2 cache. A checksum of all answer changes was equal for all versions.
+The machine's speed drifted by 30% between runs, so only the two figures of one cell compare. Times are µs, before and after.
+
+| change | workload | zone: build of a truck from scratch | zone: change | move |
+| --- | --- | --- | --- | --- |
+| A build fits and tests its rivals in groups of 48 | anti-correlated | 7.5, 5.6 | 38.4, 35.9 | |
+| | independent | 9.1, 6.3 | 69.4, 62.8 | |
+| A tile tests 16 rivals per vector, only the tiles in question are tested, and the stack of undecided rivals is gone | anti-correlated | | 35.9, 33.1 | |
+| | independent | | 62.8, 52.4 | |
+| The six changes below | anti-correlated | 6.2, 6.1 | 32.2, 28.4 | 1,138, 858 |
+| | independent | 5.9, 5.5 | 48.8, 46.6 | 278, 259 |
+| [32 sectors](certificates.md#32-sectors) | anti-correlated | 4.8, 4.8 | 25.3, 22.4 | 781, 776 |
+| | independent | 5.4, 6.8 | 50.3, 42.6 | 275, 276 |
+
+The six were timed together. Their separate effects are counted, or are their shares of the profile before:
+
+- The number of levels that split by position follows the number of dominators, one cell per 400, instead of being a third or a half.
+  Index blocks per change fell from 136 to 110 on anti-correlated data. Anything from 260 to 520 per cell is as good.
+- A table of reaches by direction: a move reads 54% fewer certificates.
+- The tile tree follows moves by enlarging tiles, instead of being built again (5% of a change).
+- Bit sets instead of a byte per truck for *closed* and *listed* (3%).
+- The queries of a cut are read in a loop of their own (3%).
+- An event reads its certificate in place, and copies only the 40% that it changes.
+
+A partition's build from scratch fell from 6.9 to 4.8 µs per truck on anti-correlated data, and from 16.9 to 13.6 on independent data. Sampling a large
+ring's masks before listing their trucks then took the latter from 16.0 to 11.4, for 0.4% more zones reached. Taking each block's lowest lanes
+reached 1.1% more.
+
+RESULTS
+
+No gain, and not kept:
+
+- **A column for the sum of the criteria**, with splits along it: no fewer blocks in any of five orders of splits.
+- **Events in the order of the index**, so that rebuilds share blocks: 26.1 against 26.5 µs, and 23.5 for both during a repricing.
+- **Vector code for the table of reaches:** 771 against 769 µs per move, which waits for the table's rows, and a longer warm-up.
+- **Constants:** 54 trucks per leaf, a first ring of 1.5 instead of 1.15, a slack of 22%, and other sizes of the fixed tiles, all within the noise of 4% or worse.
+  A slack of 5% and 300 m takes 53% more builds, and one of 3 km 10% more events.
+
+What is left of a change on anti-correlated data: builds 27%, the tile tree and exact products 25%, the search for affected certificates 7%,
+and a dozen parts of 2 to 6%. Index searches are 15% in all.
+
 ## Not built
 
 Reverse lists with padded balls in the zones, so that a move needs no search. A padding of 1 km leaves an estimated 600 undecided

@@ -15,5 +15,8 @@ share them. And control did not see the zone as hot, because its one thread got 
 | One loop over a tile block's rivals, with the tiles in registers and no early exit | Those tests took 30% less, which is 9% of the port's zone and about 3% of another. | Not kept: it repeats the curve's formula. |
 | Ignoring negligible fixes | Exact products are a fifth of the zone's time, and already end below the threshold. | Not built. |
 
+Testing 16 rivals per vector and 32 sectors, [with the changes beside them](engine-memory-layout.md#latency-not-only-cache-misses), later took a
+change in a zone with part of the port from 113 to 68 µs, and a move from 2.2 to 1.8 ms. Exact products are now 30% of such a change.
+
 With the limit at 0.6 cores, control divided three zones in that run. Threads now carry a zone beyond that, so the limit is 0.85.
 Pickup moves stay serial, at about 10 ms each among the port's trucks.

@@ -53,7 +53,8 @@ final class TruckIndexTest {
         changeTrucks(5_000, 10_000);
         IntArrayList sample = new IntArrayList();
 
-        assertThat(index.searchDominators(frontier, Criteria.WORST, new Box(-2, 2, -2, 2), false)).isEqualTo(trucks.size());
+        assertThat(index.searchDominators(frontier, Criteria.WORST, new Box(-2, 2, -2, 2), false))
+                .isEqualTo(trucks.size());
         frontier.sampleResult(128);
         index.visitDominators(frontier, Criteria.WORST, sample::add);
 

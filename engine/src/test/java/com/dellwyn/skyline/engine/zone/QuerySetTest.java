@@ -79,9 +79,13 @@ final class QuerySetTest {
             int offset = tile / WIDTH * FLOAT_COUNT + tile % WIDTH;
             for (int index = tree.firstQueries[tile]; index < tree.endQueries[tile]; index++) {
                 QueryParameters parameters = tree.queries[index].parameters;
-                double chord = parameters.pickup().toDirection()
+                double chord = parameters
+                        .pickup()
+                        .toDirection()
                         .computeChord(tree.balls[offset], tree.balls[offset + WIDTH], tree.balls[offset + 2 * WIDTH]);
-                assertThat(chord <= tree.balls[offset + 3 * WIDTH]).as("the tile contains the pickup").isTrue();
+                assertThat(chord <= tree.balls[offset + 3 * WIDTH])
+                        .as("the tile contains the pickup")
+                        .isTrue();
                 assertThat(tree.nextSpecialQueries[index] != index).isEqualTo(parameters.isPlain());
             }
         }
