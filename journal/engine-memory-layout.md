@@ -81,7 +81,22 @@ A partition's build from scratch fell from 6.9 to 4.8 µs per truck on anti-corr
 ring's masks before listing their trucks then took the latter from 16.0 to 11.4, for 0.4% more zones reached. Taking each block's lowest lanes
 reached 1.1% more.
 
-RESULTS
+All changes together, in cores of `bench/engine/run --scale 0.16 --zones 4 --partitions 6 --intervals 6,8`, or of scale 0.05 with 2 zones and
+3 partitions (†). Old and new ran at the same time on two shared vCPUs, whose speeds differed at times, as in seeds 53 and 57. No verified answer was wrong.
+
+| workload, seed | partitions | zones | moves | shipped per update |
+| --- | --- | --- | --- | --- |
+| anticorrelated, 51 | 0.136, 0.102 | 0.553, 0.360 | 0.147, 0.104 | 1.54, 1.51 |
+| anticorrelated, 52 | 0.163, 0.134 | 0.676, 0.488 | 0.191, 0.144 | 1.57, 1.54 |
+| anticorrelated, 53 | 0.198, 0.124 | 0.805, 0.451 | 0.231, 0.131 | 1.58, 1.56 |
+| independent, 54 | 0.213, 0.192 | 0.601, 0.522 | 0.050, 0.047 | 1.13, 1.12 |
+| hotspot, 55 | 0.194, 0.146 | 0.805, 0.545 | 0.221, 0.175 | 1.53, 1.50 |
+| resurface, 56 | 0.152, 0.126 | 0.610, 0.442 | 0.180, 0.138 | 1.55, 1.52 |
+| wide-clouds †, 57 | 0.091, 0.049 | 0.353, 0.171 | 0.091, 0.047 | 1.31, 1.30 |
+| yard †, 58, only the 10 s of warm-up | 0.085, 0.091 | 0.290, 0.317 | 0.050, 0.053 | 1.25, 1.24 |
+
+In the replay of a repricing, a zone's change fell from 33 to 24 µs. The first build in a new JVM waits for the compiler, and fell only from 17.4 to 15.6
+and from 13.1 to 12.5 µs per truck.
 
 No gain, and not kept:
 
