@@ -30,6 +30,7 @@ import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.ResourceLeakDetector;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,13 @@ public final class GatewayRole implements AutoCloseable {
     /** Each event loop has its own coordinator streams, so each costs CPU time: see journal/gateway-fan-out.md. */
     private static final int EVENT_LOOP_COUNT =
             Integer.getInteger("skyline.gatewayThreads", Runtime.getRuntime().availableProcessors() > 2 ? 2 : 1);
+
+    static {
+        // Netty's default records a stack trace for every 128th buffer, which takes 4% of the event loops' time.
+        if (System.getProperty("io.netty.leakDetection.level") == null) {
+            ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        }
+    }
 
     private final EventLoopGroup eventLoops = EventLoopGroups.newEventLoopGroup(EVENT_LOOP_COUNT, "gateway", true);
 
