@@ -31,3 +31,30 @@ hash of the id. Each sees 0.23 updates/s at that rate, and trucks that share one
 
 The client makes up a new id for every subscription and resubscription. With the caller's ids, a frame in flight for an
 unsubscribed query would be applied to a new query of the same name.
+
+## Silent gateways
+
+After a machine went silent, a third of the batches waited for the 5 s attempt timeout, and streams for the 3 s silence timeout. The
+target is 2 s for everything.
+
+| option | verdict |
+| --- | --- |
+| Shorter timeouts per call and stream | An update may rightly wait for an election, and one stream's gap says little. Each false switch costs whole answers. |
+| gRPC keep-alive pings | At least 10 s apart in grpc-java |
+| Hedged batches | Twice the load exactly when the cluster is slow, and no help for streams |
+| One verdict per gateway, from all responses, with a probe and a second gateway as witness | Chosen. It sends nothing while frames arrive. |
+
+The witness separates a silent gateway from a client without a network, and must lead by 300 ms, so that a client stays when all return
+together. The gateway's keepalive went from 850 to 200 ms, so that an idle stream causes no probes. The constants are reasoned, not tuned.
+
+`--fault pause` at scale 0.02 on 6 vCPUs (seed 5501, 4 pauses): every query was fresh after 1.2, 1.8, 1.9 and 2.1 s. The earlier runs in
+fault-tests.md had 3.4 to 3.8 s, on 8 vCPUs.
+
+A stream without a first frame now waits four times as long if its gateway answers others. In cold starts of `FanOutBenchmark`, up to
+half of the queries had reconnected to the same busy gateway.
+
+## Resets
+
+A reconnect sends every answer whole. For a `Watcher`, applying it cost far more than receiving it (0.2 ms), because each member was
+allocated and put in two maps. A reset now marks the entries that it repeats, and allocates only for the others. With 200 answers of 7,000
+unchanged members, in three alternating runs, the mean per reset went from 3.2, 3.3 and 3.6 ms to 1.8, 1.4 and 1.7 ms, collections included.

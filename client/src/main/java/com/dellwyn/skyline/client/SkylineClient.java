@@ -78,7 +78,7 @@ public final class SkylineClient implements AutoCloseable {
 
     /**
      * Opens a connection for standing queries without their answers. It has no platform thread of its own: its
-     * listeners run on event loops that all connections share, and must not block.
+     * listeners run on event loops that all connections of this client share, and must not block.
      */
     public PackedStream openPackedStream() {
         return openStream(Runnable::run);

@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SlicedExecutor implements Executor {
     private static final Logger LOGGER = LoggerFactory.getLogger(SlicedExecutor.class);
-    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MIN_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final ScheduledExecutorService eventLoop;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -35,11 +36,14 @@ final class SlicedExecutor implements Executor {
 
     /** Netty takes due scheduled tasks only after it has polled the sockets, unlike those of {@code execute}. */
     private void scheduleSlice() {
-        var _ = eventLoop.schedule(this::runSlice, 0, TimeUnit.NANOSECONDS);
+        long scheduledNanos = System.nanoTime();
+        var _ = eventLoop.schedule(() -> runSlice(scheduledNanos), 0, TimeUnit.NANOSECONDS);
     }
 
-    private void runSlice() {
-        long endNanos = System.nanoTime() + SLICE_NANOS;
+    /** A slice lasts as long as it has waited, so a flood of requests leaves these tasks half of the thread. */
+    private void runSlice(long scheduledNanos) {
+        long startNanos = System.nanoTime();
+        long endNanos = startNanos + Math.clamp(startNanos - scheduledNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
         try {
             for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
                 task.run();
