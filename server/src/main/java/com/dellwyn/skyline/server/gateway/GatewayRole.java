@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.linecorp.armeria.common.util.ThreadFactories;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.ClusterView;
@@ -62,7 +63,14 @@ public final class GatewayRole implements AutoCloseable {
         }
     }
 
-    private final EventLoopGroup eventLoops = EventLoopGroups.newEventLoopGroup(EVENT_LOOP_COUNT, "gateway", true);
+    /** Above the engine's priority: a loop that waits for a core looks to its clients like a failed gateway. */
+    private final EventLoopGroup eventLoops = EventLoopGroups.newEventLoopGroup(
+            EVENT_LOOP_COUNT,
+            ThreadFactories.builder("gateway")
+                    .eventLoop(true)
+                    .daemon(true)
+                    .priority(Thread.MAX_PRIORITY)
+                    .build());
 
     private final Executor workers =
             task -> Thread.ofVirtual().name("gateway-worker").start(task);
