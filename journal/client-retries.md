@@ -50,6 +50,9 @@ together. The gateway's keepalive went from 850 to 200 ms, so that an idle strea
 `--fault pause` at scale 0.02 on 6 vCPUs (seed 5501, 4 pauses): every query was fresh after 1.2, 1.8, 1.9 and 2.1 s. The earlier runs in
 fault-tests.md had 3.4 to 3.8 s, on 8 vCPUs.
 
+False verdicts remain possible. In one run that saturated 6 vCPUs with a sudden load (gateway-fan-out.md), there were two, which explain
+about all of its 1,989 disconnected queries. The old per-stream timeout disconnected 1,897 and 3,840 in such runs.
+
 A stream without a first frame now waits four times as long if its gateway answers others. In cold starts of `FanOutBenchmark`, up to
 half of the queries had reconnected to the same busy gateway.
 

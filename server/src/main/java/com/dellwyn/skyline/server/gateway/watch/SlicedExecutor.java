@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs tasks in order on an event loop, which reads its sockets after each millisecond of them. Netty itself runs tasks
+ * Runs tasks in order on an event loop, which reads its sockets between slices of about 1 ms. Netty itself runs tasks
  * for up to a second, so a burst of first answers would delay updates, probes and window updates. Thread-safe.
  */
 final class SlicedExecutor implements Executor {
