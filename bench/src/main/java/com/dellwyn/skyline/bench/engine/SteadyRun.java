@@ -64,7 +64,10 @@ final class SteadyRun {
         cluster = new EngineCluster(fleet, settings.zoneCount(), settings.reserveDepth(), new CpuTimer());
         holdsMs = new long[settings.zoneCount()];
         queryGenerator = new QueryGenerator(workload);
-        List<Subscribe> requests = queryGenerator.getQueries();
+        // The cluster has no zones by equipment, so every query is over all trucks.
+        List<Subscribe> requests = queryGenerator.getQueries().stream()
+                .map(query -> query.toBuilder().clearEquipment().build())
+                .toList();
         queries = IntStream.range(0, requests.size())
                 .parallel()
                 .mapToObj(index -> new StandingQuery(cluster, requests.get(index), index < SAMPLED_QUERY_COUNT))

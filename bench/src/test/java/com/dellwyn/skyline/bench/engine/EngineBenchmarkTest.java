@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.bench.oracle.Oracle;
 import com.dellwyn.skyline.bench.workload.QueryGenerator;
+import com.dellwyn.skyline.bench.workload.Variant;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.bench.workload.WorkloadKind;
 import com.dellwyn.skyline.server.model.Messages;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +52,14 @@ final class EngineBenchmarkTest {
         assertThat(result.verifiedCount()).isEqualTo(100);
         assertThat(result.laggingVerifiedCount()).isBetween(10, 90);
         assertThat(result.maxHoldMs()).isLessThan(1_000);
+    }
+
+    @Test
+    void answersWithLimitsAreExact() {
+        Workload workload = new Workload(WorkloadKind.ANTICORRELATED, 0.002, 11, Set.of(Variant.LIMITS), 50_000, 0, 1);
+        SteadyRun run = new SteadyRun(workload, new SteadyRun.Settings(8, 4, 2, 25, 50, 50));
+
+        assertThat(run.runTicks(40).verifiedCount()).isEqualTo(40);
     }
 
     @Test

@@ -11,7 +11,6 @@ import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -193,11 +192,9 @@ public final class Zone {
     public void openQueries(List<Query> newQueries) {
         requireConsistent();
         newQueries.forEach(queries::addQuery);
-        AtomicInteger nextIndex = new AtomicInteger();
-        parallelism.runAll(Math.min(Math.ceilDiv(newQueries.size(), OPENINGS_PER_WORKER), scanners.size()), worker -> {
-            for (int index = nextIndex.getAndIncrement();
-                    index < newQueries.size();
-                    index = nextIndex.getAndIncrement()) {
+        int workerCount = Math.min(Math.ceilDiv(newQueries.size(), OPENINGS_PER_WORKER), scanners.size());
+        parallelism.runAll(workerCount, worker -> {
+            for (int index = worker; index < newQueries.size(); index += workerCount) {
                 Query query = newQueries.get(index);
                 scanners.get(worker).sendDifference(null, query.parameters, query.sink);
             }
