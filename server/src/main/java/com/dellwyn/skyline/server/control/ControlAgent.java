@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class ControlAgent implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControlAgent.class);
     private static final int POLLS_PER_REPORT = 5;
-    private static final long ZONE_HANDOVER_TIMEOUT_MS = 25_000;
+    private static final long ZONE_HANDOVER_TIMEOUT_MS = 20_000;
     private static final long LEADERSHIP_HANDOVER_TIMEOUT_MS = 2000;
     private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
 

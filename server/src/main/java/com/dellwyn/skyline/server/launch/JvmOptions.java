@@ -110,6 +110,7 @@ public final class JvmOptions {
                 "--add-modules=jdk.incubator.vector",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
+                "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
                 "-XX:+ExitOnOutOfMemoryError"));
         flags.add("-D%s=%d"
                 .formatted(Ticks.FACTOR_PROPERTY, computeTickFactor(settings.getInitialNodeCount(), coreCount)));
