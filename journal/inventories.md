@@ -81,6 +81,9 @@ A restarted node took 2 to 4 s for the certificates of 5,000 trucks, instead of 
 few cores it had skipped the warm-up. Now every node with a core of its own warms up, and control waits for that. `kill,restart` at
 scale 0.02 on 5 vCPUs, seed 9301, one run each: 1,589 freshness violations in 4 faults before, and none in 9 after.
 
+**Failure:** at first nodes on few cores warmed up at every start. With three on 4 shared vCPUs that took 50 to 77 s beside the
+real work, and `FaultRunTest` failed `recovery` once. They now warm up only when the cluster has marked them down.
+
 | JVM flags | result |
 | --- | --- |
 | Engine methods compiled at a tenth of the counts, blocking compilation, no tiers, or no load feedback | The warm-up on 2 vCPUs took 6.3 to 12.7 s, against 5.8 and 6.2 s. |

@@ -9,7 +9,6 @@ import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes the unsent changes of one query as its client will receive them. */
 final class DeltaBuffer implements AnswerSink {
@@ -21,8 +20,7 @@ final class DeltaBuffer implements AnswerSink {
     private boolean includesDetails;
     private int revision;
     private boolean isReset = true;
-    /** The thread's buffer, from the first change of a delta to its end. */
-    private @Nullable PackedChanges borrowedBuffer;
+    private boolean isDeltaStarted;
 
     DeltaBuffer(long queryKey, QueryParameters parameters, int revision, Consumer<QueryDelta> output) {
         this.queryKey = queryKey;
@@ -46,7 +44,7 @@ final class DeltaBuffer implements AnswerSink {
                 .setChanges(borrowBuffer().drain())
                 .build());
         isReset = false;
-        borrowedBuffer = null;
+        isDeltaStarted = false;
     }
 
     @Override
@@ -68,13 +66,15 @@ final class DeltaBuffer implements AnswerSink {
         borrowBuffer().addRemoval(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck));
     }
 
+    /** A field for the buffer would cost the collector a card per delta. */
     private PackedChanges borrowBuffer() {
-        if (borrowedBuffer == null) {
-            borrowedBuffer = THREAD_BUFFERS.get();
+        PackedChanges buffer = THREAD_BUFFERS.get();
+        if (!isDeltaStarted) {
+            isDeltaStarted = true;
             // Discards what a zone that failed in the middle of a delta has left.
-            var _ = borrowedBuffer.drain();
+            var _ = buffer.drain();
         }
-        return borrowedBuffer;
+        return buffer;
     }
 
     private byte[] encodeMember(byte[] truck, double probability) {

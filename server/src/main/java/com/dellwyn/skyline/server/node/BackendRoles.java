@@ -27,7 +27,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,10 +36,7 @@ import org.slf4j.LoggerFactory;
 final class BackendRoles implements LocalRoles {
     private static final Logger LOG = LoggerFactory.getLogger(BackendRoles.class);
 
-    /** On a saturated machine the warm-up gets little CPU time, and the node must still take its share of the load. */
-    private static final long WARMUP_TIMEOUT_SECONDS = 45;
-
-    private final CompletableFuture<?> warmup;
+    private final WarmupSchedule warmup;
     private final NodeMetrics metrics;
     private final List<BindableService> services = new ArrayList<>();
     private final RaftHost raftHost;
@@ -60,12 +56,15 @@ final class BackendRoles implements LocalRoles {
         if (runsEngines) {
             pools.startThreads();
         }
-        boolean hasOwnCore = Runtime.getRuntime().availableProcessors()
-                >= config.getSettings().getNodesPerMachine();
-        warmup = runsEngines && hasOwnCore
-                ? CompletableFuture.runAsync(BackendRoles::warmUpEngines, pools.getBackgroundPool())
-                        .orTimeout(WARMUP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                : CompletableFuture.completedFuture(null);
+        int nodesPerMachine = config.getSettings().getNodesPerMachine();
+        boolean mayWarmUp = runsEngines && Runtime.getRuntime().availableProcessors() >= nodesPerMachine;
+        boolean hasFewCores = CompilerDirectives.hasFewCores(nodesPerMachine);
+        // On few cores the warm-up would delay the start of a whole cluster, so it needs one that runs without this
+        // node.
+        warmup = new WarmupSchedule(
+                () -> mayWarmUp && (!hasFewCores || views.get().isNodeDown(nodeId)),
+                BackendRoles::warmUpEngines,
+                pools.getBackgroundPool());
         CandidateRole candidateRole = resources.addResource(new CandidateRole(pools.getPartitionPool(), registry));
         raftHost = new RaftHost(nodeId, config.getDataDirectory(), channels, registry);
         raftHost.setPlacementHint(
@@ -125,7 +124,7 @@ final class BackendRoles implements LocalRoles {
 
     @Override
     public boolean isWarmingUp() {
-        return !warmup.isDone();
+        return warmup.pollWarmup();
     }
 
     @Override
