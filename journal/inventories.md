@@ -68,6 +68,14 @@ nodes, of which 5 fail at random:
 | 4 (chosen) | 25% | about 35% |
 | 24, as a random placement gives | 4% | about 94% |
 
+With that, the same loss took 8 s instead of 30. A lost coordinator then took 33 s, and a lost site 85 s, where no earlier run had
+recovered. Seen in those logs, and not fixed:
+
+- Fallbacks follow a hash, so two coordinators got two zones each and took 21 to 29 s for them, against 9 to 15 s for one. On three nodes
+  the split was once 8 to 1.
+- A control leader that is elected after a failure has no reports of the failed nodes, so it moved four zones 14 s after the site's loss.
+- A second wave of zone loads began 35 s after that loss, while the cluster was overloaded, and several zones loaded twice.
+
 ## False takeovers
 
 A fallback used to wait up to 5 s unless a connection to a partition node had broken, which never happens for a lost

@@ -34,16 +34,20 @@ hardware and the current figures, and [baseline.md](baseline.md) the first ones.
 9. **Zones of more than one core.** Scale 3 in 28 zones on 12 × 8 never caught up, and two zones had retracted all their
    filters; see [rebalancing.md](rebalancing.md). With the default zone size, which gives 78 in the US, and one role per node,
    18 × 8 held the rate with a p99 of 2 s, because its three partition nodes were saturated. 24 × 8 gave 393 ms on 63 cores.
-10. **Snapshots at a change of leader.** This is open, and the reason that 10 times the load was not tried. A new leader sends
+10. **Snapshots at a change of leader.** [Inventories](inventories.md) have since replaced them. A new leader sends
     each zone every truck that reaches it, about 3 MB, although the zone hides nine tenths of them at once. At scale 3 that is an
     estimated 270 MB per partition and 5 GB per lost partition node, and it grows with the square of the load. In one run,
     writes were slow for 15 s after that loss, and the cuts had not recovered 25 s later. In another, the cuts advanced slowly for
     25 s and then not at all for 35 s, while control moved five more leaders and a coordinator was lost too. The loss of a
-    site then ended both runs without a recovery. Next: let a zone name its filters and the digests of its candidates to the new
-    leader, and move no leader while cuts lag.
+    site then ended both runs without a recovery.
 11. **Retractions during an outage.** In the first of those runs, zones that waited for a silent partition counted each further
     filter of it that lost support as a refetch round, and so retracted all filters, up to 1.3 million candidates each. A round
     now lasts until its filters are resolved. The second run had that fix.
+
+12. **Pairs of a truck and a zone.** This is open. About a sixth of a partition's trucks have no local witness towards a far zone, so a
+    zone holds about 8,000 filters per partition: 250,000 at scale 1, and 1,000,000 at scale 3. Shipping, a zone's memory and its loading time
+    all grow with that, and at scale 10 would be about ten times those of scale 1. Two designs could bound it, and neither is built:
+    filters that all far partitions share, or witnesses from neighbouring regions in a partition's certificates.
 
 ## A mistake in the method
 
