@@ -20,6 +20,8 @@
   </modules>
 
   <properties>
+    <!-- Test classes run in two JVMs on 32 cores, and in one on fewer than 29. -->
+    <forkCount>0.07C</forkCount>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
