@@ -219,6 +219,53 @@ survivors dropped their standby zones for lack of CPU time, and took 15 to 110 s
 - The exact rule for one-shot answers under the history checker, which allows 2 s. `ContinuousLoad` applies the exact rule
   through the kills, restarts and drains of the local cluster tests, and `FleetReadTest` to a deposed leader.
 
+## The check of ebe71f9
+
+A checker that wrote none of the system chose each seed before its run, and ran it once. Scale 0.02 and 8 partitions, `anticorrelated`
+unless stated, on 6 vCPUs per run. Up to four runs, or three and the simulation, had separate CPUs of one machine, at load averages of about 100.
+
+| faults | seed | count | acknowledged updates | answers compared | `freshness` | `rejoin_freshness` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `random` | 51001 | 14 | 595,041 | 1,645 | 202 | 1,191 |
+| `random`, `independent` | 51021 | 14 | 586,145 | 1,551 | 0 | 1,651 |
+| `random`, `resurface` | 51002 | 15 | 527,122 | 1,493 | 0 | 497 |
+| `random`, variants `coarse,limits` | 51003 | 14 | 527,192 | 1,514 | 0 | 1,226 |
+| `kill` | 51011 | 17 | 642,221 | 1,759 | 0 | 0 |
+| `kill,restart,pause`, `hotspot` | 51022 | 23 | 627,746 | 1,931 | 348 | 1,353 |
+| network faults and `pause` | 51012 | 32 | 696,115 | 2,294 | 0 | 0 |
+| the same, `hotspot` | 51031 | 14 | 367,660 | 1,160 | 0 | 0 |
+| the same and `clock-jump`, `resurface` | 51014 | 25 | 561,957 | 1,890 | 0 | 0 |
+| `link-loss,pause,kill,partition`, `independent`, variants `yard,wide-clouds` | 51024 | 8 | 251,814 | 710 | 0 | 0 |
+| disk faults | 51013 | 18 | 630,217 | 1,908 | 0 | 678 |
+| `kill,corrupt-disk,full-disk`, `resurface` | 51032 | 12 | 358,382 | 929 | 0 | 0 |
+| `overload,slow-client,kill` | 51033 | 7 | 498,198 | 806 | 0 | 0 |
+| `kill,restart-all` at scale 0.5, 40 partitions, 22 vCPUs | 52001 | 2 | 4,035,412 | 348 | 0 | 17,491 |
+
+No other verdict failed. **Seed 51023 reached no verdict** (network faults and `pause`, `independent`, variants `yard,wide-clouds`): the
+driver's heap, set to 3 GB, was full after 23 faults. No heap dump was taken. Seed 51024 had 8 GB and was shorter. `region-loss`, `node-loss` and
+`control-loss` were not run. The simulation's 100,000 seeds compared 26.5 million answers.
+
+The report describes ten violations per verdict. Those, and the nodes' logs where they were read:
+
+| after | seeds | logs |
+| --- | --- | --- |
+| `restart-all`, `old-disk-lagging` | 51001, 51002, 51003, 51013, 51021 | Partition ticks of up to 6 s, then zone loads whose last tick took 3 to 9 s. Zones were ready up to 21.5 s after their first use. |
+| `restart-all` at scale 0.5 | 52001 | Partition ticks of 1.3 to 2.2 s. Zones were ready 15 to 19 s after their first use, with 1.6 to 3.2 s of CPU time each. |
+| `partition` | 51001, 51003 | A fallback's loading tick took 5.0 s, and its zone was ready 9.8 s after its first use. |
+| `majority-loss` (`freshness`) | 51001 | The missing update was acknowledged 0.3 s after a leadership transfer to a node that had restarted 23 s earlier. No slow tick was logged then. |
+| `restart` (both verdicts) | 51022 | A leadership moved to the restarted node 6 s after it was up, and that partition's next tick took 1.6 s. |
+
+The balancer allows the last transfer only for a partition that reports under 1,000 trucks, which it takes to be cheap. That node had also
+skipped its warm-up, because it had not been marked down. So a rolling restart on few cores can break the freshness promise after `/readyz`.
+
+**`late_frame`** had no hit, also at scale 0.5. That is weaker evidence than before: the client library now delivers a frame as stale after a wait of
+500 ms, and the workload's queries are recorded behind it. The earlier hits were on separate machines, and those runs were not repeated.
+
+**128-bit vectors** made a chunk of 5,000 seeds take 5 and 9 minutes instead of 1 to 3, with the same verdict. Three stack samples were all in the Java
+fallback of `LongVector.lt`, called from `Probability.addRival`. That was on x86 with `-XX:MaxVectorSize=16`; ARM was not tried.
+
+The [unchecked promises](#promises-that-nothing-checks) remain. The history checker also has no verdict for the listing of each query once a second.
+
 ## Findings
 
 1. **`RESOURCE_EXHAUSTED` for applied updates. Fixed.** During an outage many calls pass their deadline and reset their
