@@ -14,6 +14,14 @@ public interface PackedListener {
      */
     void onAnswer(PackedAnswer answer, int revision, long[] cut, boolean stale);
 
+    /**
+     * Receives an entry that the gateway sent with {@code stale: false}, but that may have waited in this process for
+     * longer than {@link ClientOptions#setFrameWaitTimeout}. By default it counts as stale.
+     */
+    default void onDelayedAnswer(PackedAnswer answer, int revision, long[] cut) {
+        onAnswer(answer, revision, cut, true);
+    }
+
     /** The query was refused, and has ended. */
     void onError(Error error);
 

@@ -225,19 +225,23 @@ public final class PackedStream implements AutoCloseable {
             for (PackedFrame frame : message.getFramesList()) {
                 long[] cut = source.decodeCut(frame);
                 for (PackedAnswer answer : frame.getAnswersList()) {
-                    deliverAnswer(answer, cut, frame.getStale() || System.nanoTime() - arrivalNanos > frameWaitNanos);
+                    deliverAnswer(answer, cut, frame.getStale(), arrivalNanos);
                 }
             }
             message.getErrorsList().forEach(error -> onQueryError(source, error));
         }
     }
 
-    private void deliverAnswer(PackedAnswer answer, long[] cut, boolean stale) {
+    private void deliverAnswer(PackedAnswer answer, long[] cut, boolean stale, long arrivalNanos) {
         Subscription subscription = subscriptions.get(answer.getQueryId());
         if (subscription != null) {
             subscription.lastCut = cut;
             int revision = subscription.revisionOffset + answer.getRevision();
-            callListener(subscription, () -> subscription.listener.onAnswer(answer, revision, cut, stale));
+            if (!stale && System.nanoTime() - arrivalNanos > frameWaitNanos) {
+                callListener(subscription, () -> subscription.listener.onDelayedAnswer(answer, revision, cut));
+            } else {
+                callListener(subscription, () -> subscription.listener.onAnswer(answer, revision, cut, stale));
+            }
         }
     }
 

@@ -96,9 +96,14 @@ final class FaultInjection {
     }
 
     private String pauseNode() {
-        cluster.pauseNode(nodeId);
+        pauseProcess(nodeId);
         holdFault(List.of(nodeId), HOLD_MS);
         return "paused " + nodeId;
+    }
+
+    private void pauseProcess(int targetId) {
+        load.startGatewayPause();
+        cluster.pauseNode(targetId);
     }
 
     private String stopNode() {
@@ -156,9 +161,10 @@ final class FaultInjection {
     }
 
     private void saveDisk() {
-        cluster.pauseNode(nodeId);
+        pauseProcess(nodeId);
         cluster.getDisk(nodeId).saveCopy();
         cluster.resumeNodes();
+        load.endGatewayPause();
     }
 
     /** The first limit tears a write to the log, and the second fails every write. */
@@ -190,7 +196,7 @@ final class FaultInjection {
                     steps.add("killed " + targetId);
                 }
                 case 1 -> {
-                    cluster.pauseNode(targetId);
+                    pauseProcess(targetId);
                     steps.add("paused " + targetId);
                 }
                 default -> {
@@ -201,6 +207,7 @@ final class FaultInjection {
             Waits.sleepMs(random.nextInt(300, 2_500));
             if (random.nextInt(4) > 0) {
                 cluster.healFaults(random.nextBoolean());
+                load.endGatewayPause();
                 steps.add("healed");
                 Waits.sleepMs(random.nextInt(500));
             }

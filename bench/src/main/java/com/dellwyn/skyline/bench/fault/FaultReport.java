@@ -3,6 +3,7 @@ package com.dellwyn.skyline.bench.fault;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.History.Frame;
 import com.dellwyn.skyline.bench.history.History.Interval;
+import com.dellwyn.skyline.bench.history.History.Staleness;
 import com.dellwyn.skyline.bench.history.History.Write;
 import com.dellwyn.skyline.bench.history.HistoryChecker;
 import com.dellwyn.skyline.bench.history.Promise;
@@ -64,7 +65,12 @@ public final class FaultReport {
         totals.put("handoff_count", checker.countHandoffs());
         totals.put("reads_verified", (long) history.reads.size());
         totals.put("frames_verified", streamFrames().count());
-        totals.put("frames_stale", streamFrames().filter(Frame::stale).count());
+        totals.put("frames_stale", streamFrames().filter(Frame::isStale).count());
+        totals.put(
+                "frames_delayed",
+                streamFrames()
+                        .filter(frame -> frame.staleness() == Staleness.DELAYED)
+                        .count());
         totals.put("answers_verified", (long) history.samples.size());
         totals.put("exports_verified", (long) history.exports.size());
         totals.put("healthy_ms", sumMillis(history.healthyIntervals));

@@ -73,7 +73,10 @@ public final class FaultRun {
         try (var load = new RecordedLoad(endpoints, settings.workload())) {
             var run = new FaultRun(settings, endpoints, load, logger);
             long startNs = run.startLoad();
+            // Any gateway may be paused or cut off from its clients at any time.
+            load.startGatewayPause();
             Waits.sleepMs(settings.duration().toMillis());
+            load.endGatewayPause();
             run.waitForFreshQueries();
             run.finishLoad();
             return run.checkHistory(startNs);
@@ -104,6 +107,7 @@ public final class FaultRun {
             boolean resetsConnections = random.nextBoolean();
             logEvent("healing: " + fault.description());
             cluster.healFaults(resetsConnections);
+            load.endGatewayPause();
             long healedNs = history.getTimeNs();
             // Readiness waits for fresh queries, so it cannot be the only start of the period that checks them.
             if (!waitForNodes(cluster, healedNs, reason -> reason.contains(QueryService.NOT_FRESH_REASON))) {
@@ -183,7 +187,7 @@ public final class FaultRun {
 
     private FaultReport checkHistory(long startNs) {
         logEvent("checking the history");
-        var checker = new HistoryChecker(history, load.violations);
+        var checker = new HistoryChecker(history, load.feed, load.violations);
         checker.checkHistory();
         var report = new FaultReport(history, load.violations, checker);
         if (faults.isEmpty()) {

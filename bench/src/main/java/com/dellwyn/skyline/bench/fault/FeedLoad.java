@@ -2,9 +2,10 @@ package com.dellwyn.skyline.bench.fault;
 
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.bench.history.Feed;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.History.Export;
-import com.dellwyn.skyline.bench.history.History.FeedPage;
+import com.dellwyn.skyline.bench.history.History.Write;
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.Violations;
 import io.grpc.Status;
@@ -27,13 +28,15 @@ final class FeedLoad {
     private static final Duration FINAL_TIMEOUT = Duration.ofSeconds(60);
 
     private final History history;
+    private final Feed feed;
     private final Violations violations;
     private final Gateways gateways;
     private final AtomicInteger callCount = new AtomicInteger();
     private final List<Cursor> cursors;
 
-    FeedLoad(History history, Violations violations, Gateways gateways) {
+    FeedLoad(History history, Feed feed, Violations violations, Gateways gateways) {
         this.history = history;
+        this.feed = feed;
         this.violations = violations;
         this.gateways = gateways;
         cursors = IntStream.range(0, history.getPartitionCount())
@@ -68,8 +71,8 @@ final class FeedLoad {
 
     private long findLastSequence(int partition) {
         LongStream acknowledged = history.writes.stream()
-                .filter(write -> write.isAcknowledged() && write.result().getPartition() == partition)
-                .mapToLong(write -> write.result().getSequence());
+                .filter(write -> write.isAcknowledged() && write.partition() == partition)
+                .mapToLong(Write::sequence);
         Stream<long[]> cuts = Stream.concat(
                 history.exports.stream().map(Export::cut),
                 history.queries.stream()
@@ -86,10 +89,9 @@ final class FeedLoad {
         return oldestNs <= 0
                 ? 0
                 : history.writes.stream()
-                        .filter(write -> write.isApplied()
-                                && write.result().getPartition() == partition
-                                && write.sentNs() > oldestNs)
-                        .mapToLong(write -> write.result().getSequence())
+                        .filter(write ->
+                                write.isApplied() && write.partition() == partition && write.sentNs() > oldestNs)
+                        .mapToLong(Write::sequence)
                         .min()
                         .orElse(0);
     }
@@ -124,7 +126,7 @@ final class FeedLoad {
                                     .setPartition(partition)
                                     .setAfter(after)
                                     .build());
-                    history.feedPages.add(new FeedPage(history.getTimeNs(), partition, after, page));
+                    feed.addPage(history.getTimeNs(), partition, after, page);
                     after = Math.max(after, page.getThrough());
                 } while (page.getChangesCount() >= 100);
                 return true;

@@ -38,6 +38,7 @@ final class MarkedWatch {
     private final ManagedChannel channel;
     private final List<Subscribe> queries;
     private final Map<String, List<Frame>> frames = new HashMap<>();
+    private final List<Long> disconnectTimesNs = new ArrayList<>();
     private @Nullable ClientCall<WatchCommand, WatchFrame> call;
     private long markerNs;
 
@@ -54,11 +55,16 @@ final class MarkedWatch {
 
     /** The gateway of these queries can be down, so freshness is not required of them. */
     synchronized void finishStream(String name) {
+        disconnectTimesNs.add(history.getTimeNs());
         if (call != null) {
             call.cancel("the run has ended", null);
         }
-        frames.forEach((queryId, trace) -> history.queries.add(
-                new QueryTrace("query %s at %s".formatted(queryId, name), false, new long[0], List.copyOf(trace))));
+        frames.forEach((queryId, trace) -> history.queries.add(new QueryTrace(
+                "query %s at %s".formatted(queryId, name),
+                false,
+                new long[0],
+                List.copyOf(trace),
+                List.copyOf(disconnectTimesNs))));
     }
 
     private synchronized void sendMarker() {
@@ -112,6 +118,7 @@ final class MarkedWatch {
 
     private synchronized void forgetCall() {
         call = null;
+        disconnectTimesNs.add(history.getTimeNs());
     }
 
     private final class FrameListener extends ClientCall.Listener<WatchFrame> {

@@ -40,8 +40,7 @@ final class Overload {
                             result.hasError() ? result.getError().getCode() : SUCCESS_CODE, 1, Integer::sum))));
         }
         long[] refusalsMs = load.history.writes.stream()
-                .filter(write -> write.sentNs() >= startNs
-                        && write.result().getError().getCode().equals(REFUSAL_CODE))
+                .filter(write -> write.sentNs() >= startNs && write.hasErrorCode(REFUSAL_CODE))
                 .mapToLong(write -> TimeUnit.NANOSECONDS.toMillis(write.endNs() - write.sentNs()))
                 .sorted()
                 .toArray();

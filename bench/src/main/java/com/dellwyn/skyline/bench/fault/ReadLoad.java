@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.bench.fault;
 
-import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.ExportRequest;
 import com.dellwyn.skyline.api.GetTruckRequest;
 import com.dellwyn.skyline.api.GetTruckResponse;
@@ -14,6 +13,7 @@ import com.dellwyn.skyline.bench.history.History.Frame;
 import com.dellwyn.skyline.bench.history.History.QueryTrace;
 import com.dellwyn.skyline.bench.history.History.Read;
 import com.dellwyn.skyline.bench.history.History.Sample;
+import com.dellwyn.skyline.bench.history.PackedRecords;
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.bench.measure.Cuts;
@@ -21,6 +21,7 @@ import com.dellwyn.skyline.bench.transport.Requests;
 import com.dellwyn.skyline.bench.workload.QueryGenerator;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -131,7 +132,8 @@ final class ReadLoad {
             SkylineResponse response = createStub().querySkyline(Requests.toRequest(query));
             var frame =
                     new Frame(sentNs, history.getTimeNs(), 1, Cuts.toArray(response.getCutList()), response.getStale());
-            history.queries.add(new QueryTrace(name, false, Cuts.toArray(query.getMinCutList()), List.of(frame)));
+            history.queries.add(
+                    new QueryTrace(name, false, Cuts.toArray(query.getMinCutList()), List.of(frame), List.of()));
             if (isSampled) {
                 history.samples.add(new Sample(name, frame.receivedNs(), query, frame.cut(), response.getTrucksList()));
             }
@@ -141,20 +143,21 @@ final class ReadLoad {
     }
 
     private boolean exportFleet() {
-        List<ExportPage> pages = new ArrayList<>();
+        List<long[]> cuts = new ArrayList<>();
+        List<ByteString> packedTrucks = new ArrayList<>();
         try {
             createStub()
                     .withDeadlineAfter(FINAL_TIMEOUT)
                     .exportFleet(ExportRequest.getDefaultInstance())
-                    .forEachRemaining(pages::add);
+                    .forEachRemaining(page -> {
+                        cuts.add(Cuts.toArray(page.getCutList()));
+                        page.getTrucksList().forEach(truck -> packedTrucks.add(PackedRecords.packUpdate(truck)));
+                    });
         } catch (StatusRuntimeException e) {
             checkFailure("an export", e);
             return false;
         }
-        history.exports.add(new Export(
-                history.getTimeNs(),
-                Cuts.toArray(pages.getFirst().getCutList()),
-                pages.stream().flatMap(page -> page.getTrucksList().stream()).toList()));
+        history.exports.add(new Export(history.getTimeNs(), cuts.getFirst(), packedTrucks));
         return true;
     }
 

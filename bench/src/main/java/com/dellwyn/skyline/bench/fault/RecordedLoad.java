@@ -2,6 +2,7 @@ package com.dellwyn.skyline.bench.fault;
 
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.bench.history.Feed;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.History.Interval;
 import com.dellwyn.skyline.bench.history.Violations;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** All clients of a fault run, and the history that they record. */
@@ -24,6 +26,7 @@ final class RecordedLoad implements AutoCloseable {
     private static final long MIN_STALL_NS = Duration.ofMillis(100).toNanos();
 
     final History history;
+    final Feed feed;
     final Violations violations = new Violations();
     final Gateways gateways;
     final WriteLoad writes;
@@ -36,6 +39,7 @@ final class RecordedLoad implements AutoCloseable {
     private final FeedLoad feeds;
     private final List<MarkedWatch> markedWatches = new ArrayList<>();
     private volatile boolean isClosed;
+    private OptionalLong pauseStartNs = OptionalLong.empty();
 
     RecordedLoad(Endpoints endpoints, Workload workload) throws IOException {
         this.workload = workload;
@@ -43,11 +47,12 @@ final class RecordedLoad implements AutoCloseable {
         client = new SkylineClient(
                 endpoints.createClientOptions().setTimeout(CLIENT_TIMEOUT).setMaxPendingUpdates(MAX_PENDING_UPDATES));
         history = new History(client.getStatus().getPartitionsCount());
+        feed = new Feed(history.getPartitionCount(), violations);
         gateways = new Gateways(endpoints);
         writes = new WriteLoad(history, gateways, client, workload);
         watches = new WatchLoad(history, violations, workload);
         reads = new ReadLoad(history, violations, gateways);
-        feeds = new FeedLoad(history, violations, gateways);
+        feeds = new FeedLoad(history, feed, violations, gateways);
     }
 
     StatusResponse getStatus() {
@@ -76,6 +81,17 @@ final class RecordedLoad implements AutoCloseable {
             markedWatches.add(new MarkedWatch(history, violations, gateways.getChannel(index), queries));
             markedWatches.getLast().startStream(tasks);
         }
+    }
+
+    /** Must be called before a node is paused. */
+    void startGatewayPause() {
+        pauseStartNs = OptionalLong.of(pauseStartNs.orElse(history.getTimeNs()));
+    }
+
+    /** Must be called once every node runs again. */
+    void endGatewayPause() {
+        pauseStartNs.ifPresent(startNs -> history.gatewayPauses.add(new Interval(startNs, history.getTimeNs())));
+        pauseStartNs = OptionalLong.empty();
     }
 
     /** Stops every stream, and completes the history with the final state. */

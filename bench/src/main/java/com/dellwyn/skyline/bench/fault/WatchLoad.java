@@ -4,10 +4,12 @@ import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.bench.history.FrameList;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.History.Frame;
 import com.dellwyn.skyline.bench.history.History.QueryTrace;
 import com.dellwyn.skyline.bench.history.History.Sample;
+import com.dellwyn.skyline.bench.history.History.Staleness;
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.bench.transport.Requests;
@@ -87,8 +89,8 @@ final class WatchLoad {
     }
 
     void finishQueries() {
-        streams.forEach(PackedStream::close);
         queries.forEach(RecordedQuery::finishTrace);
+        streams.forEach(PackedStream::close);
     }
 
     /** Returns a recent equal cut if there is one. All queries of a zone get the same cuts, which would fill the heap. */
@@ -115,11 +117,13 @@ final class WatchLoad {
     private final class RecordedQuery implements PackedListener {
         private final String name;
         private final @Nullable HeldAnswer answer;
-        private final List<Frame> frames = new ArrayList<>();
+        private final List<Frame> frames = new FrameList();
+        private final List<Long> disconnectTimesNs = new ArrayList<>();
         /** The send time of revision r is at index r - 1. */
         private final List<Long> requestTimesNs = new ArrayList<>();
 
         private volatile long lastFreshNs;
+        private boolean isFinished;
 
         RecordedQuery(Subscribe query, boolean isSampled) {
             name = "query " + query.getQueryId();
@@ -135,7 +139,25 @@ final class WatchLoad {
         }
 
         @Override
-        public synchronized void onAnswer(PackedAnswer changes, int revision, long[] cut, boolean stale) {
+        public void onAnswer(PackedAnswer changes, int revision, long[] cut, boolean stale) {
+            recordFrame(changes, revision, cut, Staleness.fromFlag(stale));
+        }
+
+        @Override
+        public void onDelayedAnswer(PackedAnswer changes, int revision, long[] cut) {
+            recordFrame(changes, revision, cut, Staleness.DELAYED);
+        }
+
+        @Override
+        public synchronized void onDisconnect(Error cause) {
+            disconnectTimesNs.add(history.getTimeNs());
+        }
+
+        private synchronized void recordFrame(PackedAnswer changes, int revision, long[] cut, Staleness staleness) {
+            if (isFinished) {
+                return;
+            }
+            boolean stale = staleness != Staleness.FRESH;
             long nowNs = history.getTimeNs();
             if (revision < 1 || revision > requestTimesNs.size()) {
                 violations.addViolation(
@@ -145,7 +167,7 @@ final class WatchLoad {
                 return;
             }
             FrameKind kind = classifyFrame(changes, revision, stale);
-            frames.add(new Frame(requestTimesNs.get(revision - 1), nowNs, revision, shareCut(cut), stale));
+            frames.add(new Frame(requestTimesNs.get(revision - 1), nowNs, revision, shareCut(cut), staleness));
             if (!stale) {
                 lastFreshNs = nowNs;
             }
@@ -172,7 +194,9 @@ final class WatchLoad {
         }
 
         synchronized void finishTrace() {
-            history.queries.add(new QueryTrace(name, true, new long[0], List.copyOf(frames)));
+            isFinished = true;
+            disconnectTimesNs.add(history.getTimeNs());
+            history.queries.add(new QueryTrace(name, true, new long[0], frames, List.copyOf(disconnectTimesNs)));
         }
 
         private FrameKind classifyFrame(PackedAnswer changes, int revision, boolean stale) {

@@ -7,16 +7,19 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.History.Write;
+import com.dellwyn.skyline.bench.history.PackedRecords;
 import com.dellwyn.skyline.bench.workload.FleetGenerator;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.client.UpdateWriter;
+import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,7 +60,7 @@ final class WriteLoad {
     private final Map<Integer, UpdateResult> recentResults = new ConcurrentHashMap<>();
     private final AtomicInteger callCount = new AtomicInteger();
     private final AtomicInteger pendingCount = new AtomicInteger();
-    private final List<List<Fix>> positions = new ArrayList<>();
+    private final List<ByteString> packedFleet = new ArrayList<>();
 
     WriteLoad(History history, Gateways gateways, SkylineClient client, Workload workload) {
         this.history = history;
@@ -70,14 +73,14 @@ final class WriteLoad {
     void loadFleet() {
         for (int index = 0; index < generator.getTruckCount(); index++) {
             Update update = generator.createFullUpdate(index);
-            positions.add(update.getFixesList());
+            packedFleet.add(PackedRecords.packUpdate(update));
             submitUpdate(update);
         }
         waitForResults();
         history.writes.stream()
                 .filter(Write::isApplied)
                 .forEach(write -> probePositions.putIfAbsent(
-                        write.result().getPartition(), write.parseUpdate().getFixes(0)));
+                        write.partition(), write.parseUpdate().getFixes(0)));
     }
 
     void startStreams(LoadTasks tasks) {
@@ -103,7 +106,8 @@ final class WriteLoad {
 
     /** Returns a full update in the region of {@code partition}, whose position is unique to {@code index}. */
     Update createProbeUpdate(String truckId, int partition, int index) {
-        Fix origin = probePositions.getOrDefault(partition, positions.getFirst().getFirst());
+        Fix origin = Objects.requireNonNullElseGet(
+                probePositions.get(partition), () -> getInitialPosition(0).getFirst());
         return Update.newBuilder()
                 .setTruckId(truckId)
                 .setPricePerMile(1_000)
@@ -179,7 +183,11 @@ final class WriteLoad {
     }
 
     private List<Fix> drawPosition(SplittableRandom random) {
-        return positions.get(random.nextInt(positions.size()));
+        return getInitialPosition(random.nextInt(packedFleet.size()));
+    }
+
+    private List<Fix> getInitialPosition(int truckIndex) {
+        return PackedRecords.unpackUpdate(packedFleet.get(truckIndex)).getFixesList();
     }
 
     private void submitUpdate(Update unstamped) {

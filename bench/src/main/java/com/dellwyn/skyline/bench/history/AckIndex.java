@@ -22,9 +22,8 @@ final class AckIndex {
         sequences = new long[partitionCount][];
         earliestAckNs = new long[partitionCount][];
         latestSentNs = new long[partitionCount][];
-        Map<Integer, List<Write>> writes = history.writes.stream()
-                .filter(Write::isApplied)
-                .collect(Collectors.groupingBy(write -> write.result().getPartition()));
+        Map<Integer, List<Write>> writes =
+                history.writes.stream().filter(Write::isApplied).collect(Collectors.groupingBy(Write::partition));
         for (int partition = 0; partition < partitionCount; partition++) {
             indexPartition(partition, writes.getOrDefault(partition, List.of()));
         }
@@ -54,16 +53,13 @@ final class AckIndex {
     }
 
     private void indexPartition(int partition, List<Write> writes) {
-        long[] keys = writes.stream()
-                .mapToLong(write -> write.result().getSequence())
-                .sorted()
-                .distinct()
-                .toArray();
+        long[] keys =
+                writes.stream().mapToLong(Write::sequence).sorted().distinct().toArray();
         long[] ackNs = new long[keys.length + 1];
         long[] sentNs = new long[keys.length + 1];
         Arrays.fill(ackNs, NEVER_NS);
         for (Write write : writes) {
-            int index = Arrays.binarySearch(keys, write.result().getSequence());
+            int index = Arrays.binarySearch(keys, write.sequence());
             ackNs[index] = Math.min(ackNs[index], write.endNs());
             sentNs[index + 1] = Math.max(sentNs[index + 1], write.sentNs());
         }

@@ -4,56 +4,64 @@ import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.bench.history.History.Export;
 import com.dellwyn.skyline.bench.history.History.Sample;
+import com.dellwyn.skyline.bench.oracle.ExpectedAnswer;
 import com.dellwyn.skyline.bench.oracle.Oracle;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Compares sampled answers and exports with the fleet at their cuts. */
 final class AnswerCheck {
-    private static final int MAX_ORACLE_COUNT = 8;
+    /** The answers that are computed in parallel. Each holds a list of the whole fleet. */
+    private static final int BATCH_SIZE = 32;
 
     private final Feed feed;
     private final Violations violations;
 
-    AnswerCheck(Feed feed, Violations violations) {
+    private final Oracle oracle = new Oracle();
+    private long[] oracleCut;
+
+    AnswerCheck(Feed feed, Violations violations, int partitionCount) {
         this.feed = feed;
         this.violations = violations;
+        oracleCut = new long[partitionCount];
     }
 
     void checkAnswers(History history) {
-        List<Sample> samples = List.copyOf(history.samples);
-        Lists.partition(samples, samples.size() / MAX_ORACLE_COUNT + 1).parallelStream()
-                .forEach(chunk -> checkSamples(chunk, history.getPartitionCount()));
+        for (List<Sample> batch : Iterables.partition(history.samples, BATCH_SIZE)) {
+            List<Runnable> comparisons = new ArrayList<>();
+            for (Sample sample : batch) {
+                if (checkCommitted(sample.name(), sample.timeNs(), sample.cut())) {
+                    comparisons.add(prepareComparison(sample));
+                }
+            }
+            comparisons.parallelStream().forEach(Runnable::run);
+        }
         history.exports.parallelStream().forEach(this::checkExport);
     }
 
-    private void checkSamples(List<Sample> samples, int partitionCount) {
-        Oracle oracle = new Oracle();
-        long[] oracleCut = new long[partitionCount];
-        for (Sample sample : samples) {
-            if (!checkCommitted(sample.name(), sample.timeNs(), sample.cut())) {
-                continue;
+    private Runnable prepareComparison(Sample sample) {
+        feed.findChangedTrucks(oracleCut, sample.cut()).parallelStream().forEach(truckId -> {
+            // The removal keeps the earlier state intact for the answers that are prepared.
+            oracle.removeTruck(truckId);
+            Truck truck = feed.findRecord(truckId, sample.cut());
+            if (truck != null) {
+                oracle.putTruck(truck);
             }
-            for (String truckId : feed.findChangedTrucks(oracleCut, sample.cut())) {
-                Truck truck = feed.findRecord(truckId, sample.cut());
-                if (truck == null) {
-                    oracle.removeTruck(truckId);
-                } else {
-                    oracle.putTruck(truck);
-                }
-            }
-            oracleCut = sample.cut();
-            addDifferences(
-                    sample.name(),
-                    sample.timeNs(),
-                    sample.cut(),
-                    oracle.computeAnswer(sample.query())
-                            .findDifferences(sample.members(), sample.query().getIncludeDetails()));
-        }
+        });
+        oracleCut = sample.cut();
+        Supplier<ExpectedAnswer> expected = oracle.prepareAnswer(sample.query());
+        return () -> addDifferences(
+                sample.name(),
+                sample.timeNs(),
+                sample.cut(),
+                expected.get()
+                        .findDifferences(sample.parseMembers(), sample.query().getIncludeDetails()));
     }
 
     private void checkExport(Export export) {
@@ -62,7 +70,8 @@ final class AnswerCheck {
         }
         List<String> differences = new ArrayList<>();
         Set<String> exportedIds = new HashSet<>();
-        for (Update update : export.trucks()) {
+        for (ByteString packed : export.packedTrucks()) {
+            Update update = PackedRecords.unpackUpdate(packed);
             ModelTruck exported = ModelTruck.ABSENT.applyUpdate(update);
             if (!exportedIds.add(update.getTruckId())) {
                 differences.add("truck %s is listed twice".formatted(update.getTruckId()));

@@ -3,8 +3,9 @@ package com.dellwyn.skyline.bench.history;
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.Truck;
-import com.dellwyn.skyline.bench.history.History.FeedPage;
 import com.dellwyn.skyline.bench.measure.Cuts;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,21 +18,21 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The change feeds of all partitions, merged from the recorded pages. Pages that overlap must agree. */
-final class Feed {
-    record Entry(int partition, long sequence, String truckId, long version, ByteString encodedChange) {
-        Entry(int partition, Change change) {
-            this(partition, change.getSequence(), change.getTruckId(), change.getVersion(), change.toByteString());
-        }
-
-        Change parseChange() {
-            return History.parseMessage(Change.parser(), encodedChange);
-        }
-
+/**
+ * The change feeds of all partitions. Each page is merged when it arrives, so a second read takes no memory. Pages that
+ * overlap must agree. Any thread may add pages, until {@link #indexTrucks} prepares the queries.
+ */
+public final class Feed {
+    /** {@code packedTruck} is null for a removal. */
+    record Entry(
+            int partition,
+            long sequence,
+            String truckId,
+            long version,
+            @Nullable ByteString packedTruck) {
         @Nullable
         Truck getRecord() {
-            Change change = parseChange();
-            return change.hasTruck() ? change.getTruck() : null;
+            return packedTruck == null ? null : PackedRecords.unpackTruck(packedTruck);
         }
 
         @Override
@@ -45,15 +46,50 @@ final class Feed {
     private final Map<String, List<Entry>> entriesByTruck = new HashMap<>();
     private final long[] endCut;
 
-    /** Removes the pages from {@code history}, so that the heap never holds both forms of the whole feed. */
-    Feed(History history, Violations violations) {
-        endCut = new long[history.getPartitionCount()];
-        for (int partition = 0; partition < endCut.length; partition++) {
+    private final Interner<String> truckIds = Interners.newStrongInterner();
+    private final Violations violations;
+
+    public Feed(int partitionCount, Violations violations) {
+        this.violations = violations;
+        endCut = new long[partitionCount];
+        for (int partition = 0; partition < partitionCount; partition++) {
             entriesBySequence.add(new TreeMap<>());
         }
-        for (FeedPage page = history.feedPages.poll(); page != null; page = history.feedPages.poll()) {
-            mergePage(page, violations);
+    }
+
+    /** Adds the response to a request for the changes of {@code partition} after sequence {@code after}. */
+    public void addPage(long timeNs, int partition, long after, ChangesResponse response) {
+        long through = Math.max(after, response.getThrough());
+        String name = "the feed of partition %d over (%d, %d]".formatted(partition, after, through);
+        TreeMap<Long, List<Entry>> received = new TreeMap<>();
+        for (Change change : response.getChangesList()) {
+            received.computeIfAbsent(change.getSequence(), _ -> new ArrayList<>())
+                    .add(createEntry(partition, change));
         }
+        if (!received.isEmpty() && (received.firstKey() <= after || received.lastKey() > through)) {
+            violations.addViolation(Promise.API_RULES, timeNs, name + " has a change outside that range");
+        }
+        TreeMap<Long, List<Entry>> known = entriesBySequence.get(partition);
+        synchronized (known) {
+            long overlapEnd = Math.min(through, endCut[partition]);
+            if (after < overlapEnd
+                    && !known.subMap(after, false, overlapEnd, true).equals(received.headMap(overlapEnd, true))) {
+                violations.addViolation(Promise.DURABILITY, timeNs, name + " differs from an earlier read");
+            }
+            received.tailMap(endCut[partition], false)
+                    .forEach((sequence, entries) -> known.put(sequence, List.copyOf(entries)));
+            endCut[partition] = Math.max(endCut[partition], through);
+        }
+    }
+
+    /** Must be called once, after the last page. */
+    void indexTrucks() {
+        entriesBySequence.stream()
+                .flatMap(partition -> partition.values().stream())
+                .flatMap(List::stream)
+                .forEach(entry -> entriesByTruck
+                        .computeIfAbsent(entry.truckId(), _ -> new ArrayList<>())
+                        .add(entry));
         entriesByTruck.values().forEach(entries -> entries.sort(Comparator.comparingLong(Entry::version)));
     }
 
@@ -83,7 +119,7 @@ final class Feed {
 
     /** Returns the trucks with a change that only one of the two cuts includes. */
     Set<String> findChangedTrucks(long[] cut, long[] other) {
-        Set<String> truckIds = new HashSet<>();
+        Set<String> changedIds = new HashSet<>();
         for (int partition = 0; partition < cut.length; partition++) {
             long low = Math.min(cut[partition], other[partition]);
             long high = Math.max(cut[partition], other[partition]);
@@ -91,9 +127,9 @@ final class Feed {
                     .get(partition)
                     .subMap(low, false, high, true)
                     .values()
-                    .forEach(entries -> entries.forEach(entry -> truckIds.add(entry.truckId())));
+                    .forEach(entries -> entries.forEach(entry -> changedIds.add(entry.truckId())));
         }
-        return truckIds;
+        return changedIds;
     }
 
     /** Returns how often a truck's change came from another partition than its previous one. */
@@ -106,31 +142,12 @@ final class Feed {
                 .sum();
     }
 
-    private void mergePage(FeedPage page, Violations violations) {
-        int partition = page.partition();
-        ChangesResponse response = page.parseResponse();
-        long through = Math.max(page.after(), response.getThrough());
-        String name = "the feed of partition %d over (%d, %d]".formatted(partition, page.after(), through);
-        TreeMap<Long, List<Entry>> known = entriesBySequence.get(partition);
-        TreeMap<Long, List<Entry>> received = new TreeMap<>();
-        for (Change change : response.getChangesList()) {
-            received.computeIfAbsent(change.getSequence(), _ -> new ArrayList<>())
-                    .add(new Entry(partition, change));
-        }
-        if (!received.isEmpty() && (received.firstKey() <= page.after() || received.lastKey() > through)) {
-            violations.addViolation(Promise.API_RULES, page.timeNs(), name + " has a change outside that range");
-        }
-        long overlapEnd = Math.min(through, endCut[partition]);
-        if (page.after() < overlapEnd
-                && !known.subMap(page.after(), false, overlapEnd, true).equals(received.headMap(overlapEnd, true))) {
-            violations.addViolation(Promise.DURABILITY, page.timeNs(), name + " differs from an earlier read");
-        }
-        received.tailMap(endCut[partition], false).forEach((sequence, entries) -> {
-            known.put(sequence, entries);
-            entries.forEach(entry -> entriesByTruck
-                    .computeIfAbsent(entry.truckId(), _ -> new ArrayList<>())
-                    .add(entry));
-        });
-        endCut[partition] = Math.max(endCut[partition], through);
+    private Entry createEntry(int partition, Change change) {
+        return new Entry(
+                partition,
+                change.getSequence(),
+                truckIds.intern(change.getTruckId()),
+                change.getVersion(),
+                change.hasTruck() ? PackedRecords.packTruck(change.getTruck()) : null);
     }
 }

@@ -3,11 +3,13 @@ package com.dellwyn.skyline.bench.history;
 import com.dellwyn.skyline.bench.history.History.Frame;
 import com.dellwyn.skyline.bench.history.History.Interval;
 import com.dellwyn.skyline.bench.history.History.QueryTrace;
+import com.dellwyn.skyline.bench.history.History.Staleness;
 import com.dellwyn.skyline.bench.measure.Cuts;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 
-/** Checks every frame of a query for monotonic cuts, for a false {@code stale: false}, and for freshness. */
+/** Checks every frame of a query for monotonic cuts, for a false {@code stale: false}, for freshness, and for gaps. */
 final class FrameCheck {
     static final long FRESHNESS_BOUND_NS = Duration.ofSeconds(2).toNanos();
 
@@ -31,7 +33,7 @@ final class FrameCheck {
         Frame previous = new Frame(0, 0, 1, query.minCut(), true);
         for (Frame frame : query.frames()) {
             checkOrder(query, previous, frame);
-            if (!frame.stale()) {
+            if (frame.staleness() != Staleness.STALE) {
                 checkNotStale(query, previous, frame);
             }
             if (query.requiresFreshness()) {
@@ -41,6 +43,33 @@ final class FrameCheck {
         }
         if (query.requiresFreshness()) {
             checkFreshness(query, previous, AckIndex.NEVER_NS);
+        }
+        checkListings(query);
+    }
+
+    /** Each frame must soon be followed by the next one or by the end of its stream. */
+    private void checkListings(QueryTrace query) {
+        List<Frame> frames = query.frames();
+        int index = 0;
+        for (long disconnectNs : query.disconnectTimesNs()) {
+            for (; index < frames.size() && frames.get(index).receivedNs() <= disconnectNs; index++) {
+                long nextNs = index + 1 < frames.size() ? frames.get(index + 1).receivedNs() : disconnectNs;
+                checkGap(query, frames.get(index).receivedNs(), Math.min(nextNs, disconnectNs));
+            }
+        }
+    }
+
+    private void checkGap(QueryTrace query, long fromNs, long toNs) {
+        if (toNs - fromNs > SILENCE_NS
+                && toNs
+                                - fromNs
+                                - history.getStalledNs(fromNs, toNs)
+                                - History.sumOverlapsNs(history.gatewayPauses, fromNs, toNs)
+                        > SILENCE_NS) {
+            violations.addViolation(
+                    Promise.LISTING,
+                    toNs,
+                    "%s was in no frame since %s".formatted(query.name(), History.formatSeconds(fromNs)));
         }
     }
 
@@ -95,7 +124,7 @@ final class FrameCheck {
         if (arrivalNs - missingAckNs - history.getStalledNs(missingAckNs, arrivalNs)
                 > FRESHNESS_BOUND_NS + TRANSIT_NS) {
             violations.addViolation(
-                    Promise.LATE_FRAME,
+                    frame.isStale() ? Promise.LATE_SERVER_FLAG : Promise.LATE_FRAME,
                     frame.receivedNs(),
                     "%s got stale: false with cut %s, without an update acknowledged at %s"
                             .formatted(

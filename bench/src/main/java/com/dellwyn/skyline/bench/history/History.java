@@ -1,14 +1,15 @@
 package com.dellwyn.skyline.bench.history;
 
-import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
@@ -19,34 +20,48 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the clients of a cluster sent and received, starting with an empty fleet. Times are nanoseconds since this
  * object's creation: a send time is taken before the send, and an end time after the response. Any thread may add.
- * Updates and feed pages are kept encoded, because parsed messages take about three times the heap.
+ * Messages are kept encoded, because parsed ones take up to seven times the heap. The change feeds are in a {@link Feed}.
  */
 @SuppressWarnings("ArrayRecordComponent") // Frames share their cuts, and no record is compared.
 public final class History {
     /** The error codes which promise that an update was not applied. */
     public static final Set<String> REFUSAL_CODES = Set.of("INVALID_ARGUMENT", "NOT_FOUND", "RESOURCE_EXHAUSTED");
 
-    /** An update, which has {@code observed_at_ms}, and its final result. */
-    public record Write(ByteString encodedUpdate, long sentNs, long endNs, UpdateResult result) {
+    /** An update, which has {@code observed_at_ms}, and its final result. {@code error} is null if it was acknowledged. */
+    public record Write(
+            ByteString packedUpdate,
+            long sentNs,
+            long endNs,
+            int partition,
+            long sequence,
+            boolean isApplied,
+            @Nullable Error error) {
         public Write(Update update, long sentNs, long endNs, UpdateResult result) {
-            this(update.toByteString(), sentNs, endNs, result);
+            this(
+                    PackedRecords.packUpdate(update),
+                    sentNs,
+                    endNs,
+                    result.getPartition(),
+                    result.getSequence(),
+                    !result.hasError() && result.getApplied(),
+                    result.hasError() ? result.getError() : null);
         }
 
         public Update parseUpdate() {
-            return parseMessage(Update.parser(), encodedUpdate);
+            return PackedRecords.unpackUpdate(packedUpdate);
         }
 
         public boolean isAcknowledged() {
-            return !result.hasError();
+            return error == null;
         }
 
-        public boolean isApplied() {
-            return isAcknowledged() && result.getApplied();
+        public boolean hasErrorCode(String code) {
+            return error != null && error.getCode().equals(code);
         }
 
         /** Returns whether the error code says that the update was not applied. */
         public boolean isRefused() {
-            return REFUSAL_CODES.contains(result.getError().getCode());
+            return error != null && REFUSAL_CODES.contains(error.getCode());
         }
     }
 
@@ -57,26 +72,60 @@ public final class History {
             long endNs,
             @Nullable GetTruckResponse response) {}
 
-    /** {@code requestedNs} is the send time of a command that the gateway handled before it sent this frame. */
-    public record Frame(long requestedNs, long receivedNs, int revision, long[] cut, boolean stale) {}
+    /** The {@code stale} flag as the gateway sent it, and as the client delivered it. */
+    public enum Staleness {
+        FRESH,
+        /** The gateway sent {@code stale: false}, but the client library delivered the frame as stale after a wait. */
+        DELAYED,
+        STALE;
 
-    /** The frames of a standing query across moves and reconnects, or the one response of a one-shot query. */
-    public record QueryTrace(String name, boolean requiresFreshness, long[] minCut, List<Frame> frames) {}
-
-    /** A whole answer, to be compared with the oracle. */
-    public record Sample(String name, long timeNs, Subscribe query, long[] cut, List<Member> members) {}
-
-    public record Export(long timeNs, long[] cut, List<Update> trucks) {}
-
-    public record FeedPage(long timeNs, int partition, long after, ByteString encodedResponse) {
-        public FeedPage(long timeNs, int partition, long after, ChangesResponse response) {
-            this(timeNs, partition, after, response.toByteString());
-        }
-
-        ChangesResponse parseResponse() {
-            return parseMessage(ChangesResponse.parser(), encodedResponse);
+        public static Staleness fromFlag(boolean stale) {
+            return stale ? STALE : FRESH;
         }
     }
+
+    /** {@code requestedNs} is the send time of a command that the gateway handled before it sent this frame. */
+    public record Frame(long requestedNs, long receivedNs, int revision, long[] cut, Staleness staleness) {
+        public Frame(long requestedNs, long receivedNs, int revision, long[] cut, boolean stale) {
+            this(requestedNs, receivedNs, revision, cut, Staleness.fromFlag(stale));
+        }
+
+        /** Returns the flag as the client delivered it. */
+        public boolean isStale() {
+            return staleness != Staleness.FRESH;
+        }
+    }
+
+    /**
+     * The frames of a standing query across moves and reconnects, or the one response of a one-shot query.
+     *
+     * @param disconnectTimesNs when each stream of a standing query ended, in order, and empty for a one-shot query
+     */
+    public record QueryTrace(
+            String name, boolean requiresFreshness, long[] minCut, List<Frame> frames, List<Long> disconnectTimesNs) {}
+
+    /** A whole answer, to be compared with the oracle. */
+    public record Sample(String name, long timeNs, Subscribe query, long[] cut, ByteString encodedMembers) {
+        public Sample(String name, long timeNs, Subscribe query, long[] cut, List<Member> members) {
+            this(
+                    name,
+                    timeNs,
+                    query,
+                    cut,
+                    SkylineResponse.newBuilder().addAllTrucks(members).build().toByteString());
+        }
+
+        List<Member> parseMembers() {
+            try {
+                return SkylineResponse.parseFrom(encodedMembers).getTrucksList();
+            } catch (InvalidProtocolBufferException e) {
+                throw new IllegalStateException("the recorded members of %s are malformed".formatted(name), e);
+            }
+        }
+    }
+
+    /** Each truck is from {@link PackedRecords#packUpdate}. */
+    public record Export(long timeNs, long[] cut, List<ByteString> packedTrucks) {}
 
     public record Interval(long startNs, long endNs) {
         long getOverlapNs(long fromNs, long toNs) {
@@ -89,7 +138,6 @@ public final class History {
     public final Queue<QueryTrace> queries = new ConcurrentLinkedQueue<>();
     public final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
     public final Queue<Export> exports = new ConcurrentLinkedQueue<>();
-    public final Queue<FeedPage> feedPages = new ConcurrentLinkedQueue<>();
 
     /** The periods in which every machine was healthy. */
     public final Queue<Interval> healthyIntervals = new ConcurrentLinkedQueue<>();
@@ -99,6 +147,9 @@ public final class History {
 
     /** The periods in which the recording process did not run, and so could not receive. */
     public final Queue<Interval> recorderStalls = new ConcurrentLinkedQueue<>();
+
+    /** The periods in which a gateway's process may have been paused, and so could not send. */
+    public final Queue<Interval> gatewayPauses = new ConcurrentLinkedQueue<>();
 
     private final int partitionCount;
     private final long originNs = System.nanoTime();
@@ -119,17 +170,13 @@ public final class History {
         return String.format(Locale.ROOT, "%.3f s", nanos / 1e9);
     }
 
-    static <M> M parseMessage(Parser<M> parser, ByteString encoded) {
-        try {
-            return parser.parseFrom(encoded);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("a recorded message of %d bytes is malformed".formatted(encoded.size()), e);
-        }
+    static long sumOverlapsNs(Collection<Interval> intervals, long fromNs, long toNs) {
+        return intervals.stream()
+                .mapToLong(interval -> interval.getOverlapNs(fromNs, toNs))
+                .sum();
     }
 
     long getStalledNs(long fromNs, long toNs) {
-        return recorderStalls.stream()
-                .mapToLong(stall -> stall.getOverlapNs(fromNs, toNs))
-                .sum();
+        return sumOverlapsNs(recorderStalls, fromNs, toNs);
     }
 }

@@ -15,16 +15,17 @@ public final class HistoryChecker {
     private final Feed feed;
     private final FrameCheck frameCheck;
 
-    public HistoryChecker(History history, Violations violations) {
+    public HistoryChecker(History history, Feed feed, Violations violations) {
         this.history = history;
         this.violations = violations;
-        feed = new Feed(history, violations);
+        this.feed = feed;
+        feed.indexTrucks();
         frameCheck = new FrameCheck(history, violations);
     }
 
     public void checkHistory() {
         checkTrucks();
-        new AnswerCheck(feed, violations).checkAnswers(history);
+        new AnswerCheck(feed, violations, history.getPartitionCount()).checkAnswers(history);
         history.queries.parallelStream().forEach(frameCheck::checkQuery);
     }
 

@@ -13,6 +13,10 @@ public enum Promise {
     REJOIN_FRESHNESS,
     /** A frame arrived 2.5 s old and not stale. Either its flag was false, or it spent over 500 ms in transit. */
     LATE_FRAME,
+    /** The same by the gateway's flag, for a frame that the client library delivered as stale because it had waited. */
+    LATE_SERVER_FLAG,
+    /** A query was in no frame of its stream for 1.5 s. Either the gateway skipped it for 1 s, or the transit took 500 ms. */
+    LISTING,
     /** The update rules, linearizable reads, the change feed, revisions and error codes. */
     API_RULES,
     /** A partition that keeps a majority applies updates before the fault is healed. */

@@ -43,8 +43,7 @@ public final class RecoveryTimes {
         history.writes.stream()
                 .filter(Write::isApplied)
                 .sorted(Comparator.comparingLong(Write::endNs))
-                .forEach(write ->
-                        writesByPartition.get(write.result().getPartition()).add(write));
+                .forEach(write -> writesByPartition.get(write.partition()).add(write));
         standingQueries =
                 history.queries.stream().filter(QueryTrace::requiresFreshness).toList();
     }
@@ -68,8 +67,7 @@ public final class RecoveryTimes {
                 .filter(write -> write.sentNs() < interval.endNs() - IN_FLIGHT_WINDOW.toNanos()
                         && write.endNs() > interval.startNs())
                 .anyMatch(write -> write.endNs() > interval.endNs()
-                        || !(write.isAcknowledged()
-                                || write.result().getError().getCode().equals("NOT_FOUND")));
+                        || !(write.isAcknowledged() || write.hasErrorCode("NOT_FOUND")));
     }
 
     public Recovery measureRecovery(long startNs, List<Integer> partitions) {
@@ -80,13 +78,13 @@ public final class RecoveryTimes {
             if (write.isEmpty()) {
                 return new Recovery(OptionalLong.empty(), OptionalLong.empty());
             }
-            resumeCut[partition] = write.get().result().getSequence();
+            resumeCut[partition] = write.get().sequence();
             writesNs = Math.max(writesNs, write.get().endNs());
         }
         long freshNs = standingQueries.parallelStream()
                 .mapToLong(query -> query.frames().stream()
                         .filter(frame -> frame.receivedNs() > startNs
-                                && !frame.stale()
+                                && !frame.isStale()
                                 && Cuts.includesCut(frame.cut(), resumeCut))
                         .mapToLong(Frame::receivedNs)
                         .findFirst()

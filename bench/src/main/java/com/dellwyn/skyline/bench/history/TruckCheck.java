@@ -2,7 +2,6 @@ package com.dellwyn.skyline.bench.history;
 
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.Update;
-import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.bench.history.History.Read;
 import com.dellwyn.skyline.bench.history.History.Write;
 import com.google.common.collect.Sets;
@@ -19,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one truck. Its feed must be a replay of the updates that were sent, each at most once and none that was
@@ -123,7 +123,7 @@ final class TruckCheck {
         ModelTruck state = previous == null ? ModelTruck.ABSENT : previous.state();
         // Several updates can explain one record, so the results decide among them.
         List<Predicate<Write>> preferences = List.of(
-                write -> write.isApplied() && namesEntry(write.result(), entry),
+                write -> write.isApplied() && namesEntry(write, entry),
                 write -> write.isAcknowledged() && !write.isApplied(),
                 write -> !write.isAcknowledged() && !write.isRefused(),
                 _ -> true);
@@ -147,7 +147,7 @@ final class TruckCheck {
                 "%s is not the result of any update that was sent. It is {%s}, after %s. The next updates are %s"
                         .formatted(
                                 entry,
-                                formatMessage(entry.parseChange()),
+                                formatMessage(entry.getRecord()),
                                 steps.reversed().stream()
                                         .limit(DESCRIBED_UPDATE_COUNT)
                                         .map(step -> step.entry() + " from " + describeWrite(step.write()))
@@ -168,7 +168,7 @@ final class TruckCheck {
         latestSentNs = Math.max(latestSentNs, write.sentNs());
         if (write.isRefused()) {
             addWriteProblem(Promise.API_RULES, write, "was refused, but is " + step.entry());
-        } else if (write.isApplied() && !namesEntry(write.result(), step.entry())) {
+        } else if (write.isApplied() && !namesEntry(write, step.entry())) {
             addWriteProblem(Promise.DURABILITY, write, "was acknowledged, but is " + step.entry());
         } else if (write.isAcknowledged()) {
             checkInclusion(write);
@@ -196,8 +196,7 @@ final class TruckCheck {
             return;
         }
         bounds.add(new VersionBound(write.endNs(), step.getVersion()));
-        if (step.entry().partition() == write.result().getPartition()
-                && step.entry().sequence() > write.result().getSequence()) {
+        if (step.entry().partition() == write.partition() && step.entry().sequence() > write.sequence()) {
             addWriteProblem(Promise.API_RULES, write, "is first included in " + step.entry());
         }
     }
@@ -234,8 +233,8 @@ final class TruckCheck {
                 && (entry.partition() != previous.partition() || entry.sequence() >= previous.sequence());
     }
 
-    private static boolean namesEntry(UpdateResult result, Feed.Entry entry) {
-        return result.getPartition() == entry.partition() && result.getSequence() == entry.sequence();
+    private static boolean namesEntry(Write write, Feed.Entry entry) {
+        return write.partition() == entry.partition() && write.sequence() == entry.sequence();
     }
 
     private void addWriteProblem(Promise promise, Write write, String problem) {
@@ -243,13 +242,19 @@ final class TruckCheck {
     }
 
     private static String describeWrite(Write write) {
-        return "result {%s} of {%s}".formatted(formatMessage(write.result()), formatMessage(write.parseUpdate()));
+        String result = write.isAcknowledged()
+                ? "partition: %d sequence: %d applied: %b"
+                        .formatted(write.partition(), write.sequence(), write.isApplied())
+                : formatMessage(write.error());
+        return "result {%s} of {%s}".formatted(result, formatMessage(write.parseUpdate()));
     }
 
-    private static String formatMessage(Message message) {
-        return TextFormat.printer()
-                .emittingSingleLine(true)
-                .printToString(message)
-                .strip();
+    private static String formatMessage(@Nullable Message message) {
+        return message == null
+                ? "absent"
+                : TextFormat.printer()
+                        .emittingSingleLine(true)
+                        .printToString(message)
+                        .strip();
     }
 }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * A fleet, and the answer to a query computed from scratch by the definition. It shares no code with the engine or the
@@ -55,9 +56,18 @@ public final class Oracle {
 
     /** Computes the answer for the pickup, threshold, limits and equipment of {@code query}. It is valid until a truck changes. */
     public ExpectedAnswer computeAnswer(Subscribe query) {
+        return prepareAnswer(query).get();
+    }
+
+    /** Captures the fleet for a later {@link #computeAnswer}. Until then, trucks may be removed and added, but not changed. */
+    public Supplier<ExpectedAnswer> prepareAnswer(Subscribe query) {
+        List<OracleTruck> fleet = new ArrayList<>(trucks.values());
+        return () -> computeAnswer(query, fleet);
+    }
+
+    private static ExpectedAnswer computeAnswer(Subscribe query, List<OracleTruck> eligible) {
         int[] pickup = new int[3];
         Units.writeCoordinates(query.getPickup().getLat(), query.getPickup().getLon(), pickup, 0);
-        List<OracleTruck> eligible = new ArrayList<>(trucks.values());
         String equipment = Units.normalizeEquipment(query.getEquipment());
         if (!equipment.isEmpty()) {
             eligible.removeIf(truck -> !truck.equipment.equals(equipment));

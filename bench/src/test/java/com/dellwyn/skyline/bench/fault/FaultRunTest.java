@@ -33,7 +33,13 @@ final class FaultRunTest {
         }
         assertThat(report.getViolations().getViolatedPromises())
                 .as("%s", report.getViolations().getDescriptions())
-                .isSubsetOf(Promise.FRESHNESS, Promise.REJOIN_FRESHNESS, Promise.LATE_FRAME, Promise.AVAILABILITY);
+                .isSubsetOf(
+                        Promise.FRESHNESS,
+                        Promise.REJOIN_FRESHNESS,
+                        Promise.LATE_FRAME,
+                        Promise.LATE_SERVER_FLAG,
+                        Promise.LISTING,
+                        Promise.AVAILABILITY);
         assertThat(report.getTotals()).containsEntry("fault_count", 5L);
         for (String name : List.of(
                 "updates_unknown",

@@ -14,16 +14,18 @@ import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.bench.history.History.Export;
-import com.dellwyn.skyline.bench.history.History.FeedPage;
 import com.dellwyn.skyline.bench.history.History.Frame;
 import com.dellwyn.skyline.bench.history.History.Interval;
 import com.dellwyn.skyline.bench.history.History.QueryTrace;
 import com.dellwyn.skyline.bench.history.History.Read;
 import com.dellwyn.skyline.bench.history.History.Sample;
+import com.dellwyn.skyline.bench.history.History.Staleness;
 import com.dellwyn.skyline.bench.history.History.Write;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,7 +59,7 @@ final class HistoryCheckerTest {
         addSample(NEW_CUT, createMember("A", 1));
         addSample(OLD_CUT, createMember("B", 1));
         addQuery(createFrame(2, OLD_CUT, false), createFrame(5.2, NEW_CUT, false));
-        history.exports.add(new Export(0, NEW_CUT, List.of(createUpdate("A", 1, 5), createUpdate("B", 2, 1))));
+        addExport(createUpdate("A", 1, 5), createUpdate("B", 2, 1));
     }
 
     @Test
@@ -83,7 +85,6 @@ final class HistoryCheckerTest {
         addWrite("B", 7, 7, createAck(0, 5, false));
         addChange(0, 4, "B", 3, 7);
         assertViolations();
-        history.feedPages.clear();
         addChange(0, 5, "B", 4, 7);
         assertViolations(Promise.EXACTNESS);
     }
@@ -132,9 +133,13 @@ final class HistoryCheckerTest {
 
     @Test
     void findsRewrittenFeed() {
-        addFeedPage(0, feeds.get(0));
+        var violations = new Violations();
+        Feed feed = readFeeds(violations);
+        feed.addPage(0, 0, 0, createPage(feeds.get(0)));
+        assertThat(violations.getViolatedPromises()).isEmpty();
         feeds.get(0).removeLast();
-        assertViolations(Promise.DURABILITY);
+        feed.addPage(0, 0, 0, createPage(feeds.get(0)));
+        assertThat(violations.getViolatedPromises()).containsExactly(Promise.DURABILITY);
     }
 
     @Test
@@ -175,7 +180,7 @@ final class HistoryCheckerTest {
 
     @Test
     void findsTruckMissingFromExport() {
-        history.exports.add(new Export(0, NEW_CUT, List.of(createUpdate("B", 2, 1))));
+        addExport(createUpdate("B", 2, 1));
         assertViolations(Promise.EXACTNESS);
     }
 
@@ -187,7 +192,7 @@ final class HistoryCheckerTest {
 
     @Test
     void findsAnswerBelowMinCut() {
-        history.queries.add(new QueryTrace("q", false, NEW_CUT, List.of(createFrame(5.2, OLD_CUT, false))));
+        history.queries.add(new QueryTrace("q", false, NEW_CUT, List.of(createFrame(5.2, OLD_CUT, false)), List.of()));
         assertViolations(Promise.MONOTONIC_CUTS);
     }
 
@@ -232,6 +237,38 @@ final class HistoryCheckerTest {
         assertViolations(Promise.LATE_FRAME);
         history.recorderStalls.add(new History.Interval(toNanos(7), toNanos(7.5)));
         assertViolations();
+    }
+
+    @Test
+    void findsLateServerFlagOfFrameThatClientDeliveredAsStale() {
+        addQuery(createFrame(6.9, OLD_CUT, false), new Frame(0, toNanos(7.6), 1, OLD_CUT, Staleness.DELAYED));
+        assertViolations(Promise.LATE_SERVER_FLAG);
+    }
+
+    @Test
+    void findsFalseServerFlagOfFrameThatClientDeliveredAsStale() {
+        addQuery(new Frame(toNanos(7.01), toNanos(8), 1, OLD_CUT, Staleness.DELAYED));
+        assertViolations(Promise.NO_MIXING);
+    }
+
+    @Test
+    void acceptsGapsBetweenStreams() {
+        addListings(List.of(6.0, 7.4, 12.0, 13.0), List.of(1.0, 8.0, 9.0, 14.0));
+        assertViolations();
+    }
+
+    @Test
+    void findsUnlistedQueryUnlessGatewayWasPaused() {
+        addListings(List.of(6.0, 7.6), List.of(8.0));
+        assertViolations(Promise.LISTING);
+        history.gatewayPauses.add(new Interval(toNanos(7), toNanos(7.5)));
+        assertViolations();
+    }
+
+    @Test
+    void findsQueryThatIsUnlistedUntilItsStreamEnds() {
+        addListings(List.of(6.0, 9.1), List.of(9.0, 9.5));
+        assertViolations(Promise.LISTING);
     }
 
     @Test
@@ -292,24 +329,43 @@ final class HistoryCheckerTest {
     }
 
     private void assertViolations(Promise... expected) {
-        addFeedPage(0, feeds.get(0));
-        addFeedPage(1, feeds.get(1));
         var violations = new Violations();
-        new HistoryChecker(history, violations).checkHistory();
+        new HistoryChecker(history, readFeeds(violations), violations).checkHistory();
         assertThat(violations.getViolatedPromises())
                 .as("%s", violations.getDescriptions())
                 .containsExactlyInAnyOrder(expected);
     }
 
-    private void addFeedPage(int partition, List<Change> changes) {
-        history.feedPages.add(new FeedPage(
-                0,
-                partition,
-                0,
-                ChangesResponse.newBuilder()
-                        .addAllChanges(changes)
-                        .setThrough(10)
-                        .build()));
+    private Feed readFeeds(Violations violations) {
+        var feed = new Feed(feeds.size(), violations);
+        for (int partition = 0; partition < feeds.size(); partition++) {
+            feed.addPage(0, partition, 0, createPage(feeds.get(partition)));
+        }
+        return feed;
+    }
+
+    private static ChangesResponse createPage(List<Change> changes) {
+        return ChangesResponse.newBuilder()
+                .addAllChanges(changes)
+                .setThrough(10)
+                .build();
+    }
+
+    private void addExport(Update... trucks) {
+        history.exports.add(new Export(
+                0, NEW_CUT, Stream.of(trucks).map(PackedRecords::packUpdate).toList()));
+    }
+
+    /** Adds a query that is listed at {@code frameSeconds}, on streams that end at {@code disconnectSeconds}. */
+    private void addListings(List<Double> frameSeconds, List<Double> disconnectSeconds) {
+        history.queries.add(new QueryTrace(
+                "q",
+                false,
+                new long[0],
+                frameSeconds.stream()
+                        .map(seconds -> createFrame(seconds, NEW_CUT, true))
+                        .toList(),
+                disconnectSeconds.stream().map(HistoryCheckerTest::toNanos).toList()));
     }
 
     private void addWrite(String truckId, double price, double seconds, UpdateResult result) {
@@ -340,7 +396,9 @@ final class HistoryCheckerTest {
     }
 
     private void addQuery(Frame... frames) {
-        history.queries.add(new QueryTrace("q", true, new long[0], List.of(frames)));
+        var list = new FrameList();
+        Collections.addAll(list, frames);
+        history.queries.add(new QueryTrace("q", true, new long[0], list, List.of()));
     }
 
     private void addHealthyInterval(double startSeconds, double endSeconds) {
