@@ -9,20 +9,15 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.bench.oracle.WorkedCase;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
-import com.dellwyn.skyline.engine.stream.StreamId;
-import com.dellwyn.skyline.engine.zone.Zone;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-class EngineVectorsTest implements Zone.Upstream {
+class EngineVectorsTest {
     private static final int PARTITION_COUNT = 2;
-
-    private final List<SimulatedLeader.Link> links = new ArrayList<>();
 
     @ParameterizedTest
     @MethodSource(WorkedCase.FILES)
@@ -41,16 +36,9 @@ class EngineVectorsTest implements Zone.Upstream {
         Tile tile = Tile.coverFace(
                 FacePoint.project(SimulatedQuery.toParameters(request).pickup().toDirection())
                         .face());
-        Zone zone = new Zone(tile, PARTITION_COUNT, Zone.DEFAULT_RESERVE_DEPTH, this);
-        List<List<SimulatedLogs.Entry>> logs = new ArrayList<>();
-        links.clear();
-        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-            logs.add(new ArrayList<>());
-            links.add(new SimulatedLeader(partition, 1, logs.getLast()).openLink(zone, tile, "", partition));
-        }
-        exchangeMessages();
-        advanceCut(zone);
-        SimulatedQuery query = new SimulatedQuery(zone, request);
+        var linked = new LinkedZone(tile, PARTITION_COUNT);
+        linked.advanceCut();
+        SimulatedQuery query = new SimulatedQuery(linked.zone, request);
         for (Update update : updates) {
             Truck truck = Truck.newBuilder()
                     .setTruckId(update.getTruckId())
@@ -60,33 +48,9 @@ class EngineVectorsTest implements Zone.Upstream {
                     .addAllFixes(update.getFixesList())
                     .build();
             var copy = new SimulatedLogs.Copy(update.getTruckId(), update.getRemove() ? null : truck);
-            logs.get(Math.floorMod(update.getTruckId().hashCode(), PARTITION_COUNT))
-                    .add(new SimulatedLogs.Entry(List.of(copy), Map.of()));
-            advanceCut(zone);
+            linked.commitCopy(Math.floorMod(update.getTruckId().hashCode(), PARTITION_COUNT), copy);
+            assertThat(linked.exchangeMessages()).isNotNull();
         }
         return query.getProbabilities();
-    }
-
-    private void advanceCut(Zone zone) {
-        exchangeMessages();
-        assertThat(zone.advanceCut()).isNotNull();
-    }
-
-    private void exchangeMessages() {
-        for (SimulatedLeader.Link link : links) {
-            link.leader().applyEntries(1);
-            link.leader().source.sealBatches();
-            link.deliverMessages(1, 1);
-        }
-    }
-
-    @Override
-    public void sendFeedback(StreamId stream, byte[] feedback) {
-        links.get(stream.partition()).feedback().add(feedback);
-    }
-
-    @Override
-    public void resubscribe(StreamId stream) {
-        throw new AssertionError("stream " + stream + " was abandoned");
     }
 }

@@ -3,23 +3,20 @@ package com.dellwyn.skyline.bench.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.Filter;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
-import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.Zone;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class LeaderChangeTest implements Zone.Upstream, SlotChanges.Visitor {
+class LeaderChangeTest implements SlotChanges.Visitor {
     private static final int PARTITION_COUNT = 3;
     private static final int ID_COUNT = 600;
 
-    private final List<SimulatedLeader.Link> links = new ArrayList<>();
     private int addedCandidateCount;
     /** The trucks in the new leaders' snapshots, beyond the candidates that the zones had. */
     private int shippedCount;
@@ -35,52 +32,35 @@ class LeaderChangeTest implements Zone.Upstream, SlotChanges.Visitor {
 
     /** Returns the number of filters. */
     private int runSeed(long seed) {
-        links.clear();
         SplittableRandom random = new SplittableRandom(seed);
         Scenario scenario = new Scenario(random);
         SimulatedLogs logs = new SimulatedLogs(random, scenario, PARTITION_COUNT, ID_COUNT);
         Fix fix = scenario.drawTruck("sample").getFixes(0);
         FacePoint centre = FacePoint.fromE7((int) (fix.getLat() * 1e7), (int) (fix.getLon() * 1e7));
         Tile tile = new Tile(centre.face(), centre.u() - 1e-4, centre.u() + 1e-4, centre.v() - 1e-4, centre.v() + 1e-4);
-        Zone zone = new Zone(tile, PARTITION_COUNT, Zone.DEFAULT_RESERVE_DEPTH, this);
         logs.commitUpdates(2 * ID_COUNT);
-        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-            links.add(new SimulatedLeader(partition, 1, logs.getLog(partition)).openLink(zone, tile, "", partition));
-        }
+        var linked = new LinkedZone(tile, logs, Parallelism.NONE);
+        Zone zone = linked.zone;
         for (int round = 0; round < 10; round++) {
             // A zone offers filters only when its cut advances.
             logs.commitUpdates(PARTITION_COUNT);
-            links.forEach(link -> link.leader().applyEntries(Integer.MAX_VALUE));
-            exchangeMessages(zone);
+            linked.exchangeMessages();
         }
         int candidateCount = zone.getCandidateCount();
         int filterCount = zone.getFilterCount();
 
-        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-            links.set(
-                    partition,
-                    new SimulatedLeader(partition, 2, logs.getLog(partition)).openLink(zone, tile, "", partition));
-        }
-        exchangeMessages(zone);
-        for (SimulatedLeader.Link link : links) {
+        linked.replaceLeaders(2);
+        linked.exchangeMessages();
+        for (SimulatedLeader.Link link : linked.links) {
             link.deliverMessages(0, Integer.MAX_VALUE);
             link.leader().source.sealBatches();
             SlotChanges.decode(link.batches().getLast().changes(), this);
         }
         shippedCount -= candidateCount;
-        exchangeMessages(zone);
+        linked.exchangeMessages();
         // Each leader chooses its own witnesses, so a few trucks reach the zone from one leader only.
         addedCandidateCount += zone.getCandidateCount() - candidateCount;
         return filterCount;
-    }
-
-    private void exchangeMessages(Zone zone) {
-        for (SimulatedLeader.Link link : links) {
-            link.deliverMessages(0, Integer.MAX_VALUE);
-            link.leader().source.sealBatches();
-            link.deliverMessages(Integer.MAX_VALUE, 0);
-        }
-        zone.advanceCut();
     }
 
     @Override
@@ -95,14 +75,4 @@ class LeaderChangeTest implements Zone.Upstream, SlotChanges.Visitor {
 
     @Override
     public void onEmpty(int slot) {}
-
-    @Override
-    public void sendFeedback(StreamId stream, byte[] feedback) {
-        links.get(stream.partition()).feedback().add(feedback);
-    }
-
-    @Override
-    public void resubscribe(StreamId stream) {
-        throw new AssertionError("stream " + stream + " was abandoned");
-    }
 }

@@ -7,7 +7,6 @@ import com.dellwyn.skyline.bench.oracle.Oracle;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
-import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
@@ -21,11 +20,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The simulation's batches are too small to be shared among threads, so these are large. */
-class SharedBatchTest implements Zone.Upstream {
+class SharedBatchTest {
     private static final int ID_COUNT = 12_000;
     private static final int ROUND_COUNT = 4;
 
-    private final List<SimulatedLeader.Link> links = new ArrayList<>();
     private int sharedPhaseCount;
 
     @ParameterizedTest
@@ -40,7 +38,6 @@ class SharedBatchTest implements Zone.Upstream {
 
     /** Returns how many phases of the batches after the snapshot were shared. */
     private int runSeed(long seed, int batchUpdateCount, boolean sharesSmallBatches) {
-        links.clear();
         SplittableRandom random = new SplittableRandom(seed);
         Scenario scenario = Stream.generate(() -> new Scenario(random))
                 .filter(Scenario::isSparse)
@@ -62,12 +59,10 @@ class SharedBatchTest implements Zone.Upstream {
                 return sharesSmallBatches;
             }
         };
-        Zone zone = new Zone(tile, logs.getPartitionCount(), Zone.DEFAULT_RESERVE_DEPTH, this, threads);
         logs.commitUpdates(2 * ID_COUNT);
-        for (int partition = 0; partition < logs.getPartitionCount(); partition++) {
-            links.add(new SimulatedLeader(partition, 1, logs.getLog(partition)).openLink(zone, tile, "", partition));
-        }
-        advanceCut(zone);
+        var linked = new LinkedZone(tile, logs, threads);
+        Zone zone = linked.zone;
+        linked.advanceCut();
         List<Query> openings = new ArrayList<>();
         List<SimulatedQuery> queries = IntStream.range(0, 12)
                 .mapToObj(
@@ -80,7 +75,7 @@ class SharedBatchTest implements Zone.Upstream {
 
         for (int round = 0; round < ROUND_COUNT; round++) {
             logs.commitUpdates(batchUpdateCount);
-            Oracle oracle = logs.createOracle(advanceCut(zone));
+            Oracle oracle = logs.createOracle(linked.advanceCut());
             queries.forEach(query -> query.verifyAnswer(oracle));
             SimulatedQuery moved = queries.get(round);
             moved.move(scenario.drawQuery(tile, "", moved.getRequest().getIncludeDetails()));
@@ -88,31 +83,5 @@ class SharedBatchTest implements Zone.Upstream {
         }
 
         return sharedPhaseCount;
-    }
-
-    private long[] advanceCut(Zone zone) {
-        for (int attempt = 0; attempt < 10; attempt++) {
-            for (SimulatedLeader.Link link : links) {
-                link.deliverMessages(0, Integer.MAX_VALUE);
-                link.leader().applyEntries(Integer.MAX_VALUE);
-                link.leader().source.sealBatches();
-                link.deliverMessages(Integer.MAX_VALUE, 0);
-            }
-            long[] cut = zone.advanceCut();
-            if (cut != null) {
-                return cut;
-            }
-        }
-        throw new AssertionError("the zone published no cut");
-    }
-
-    @Override
-    public void sendFeedback(StreamId stream, byte[] feedback) {
-        links.get(stream.partition()).feedback().add(feedback);
-    }
-
-    @Override
-    public void resubscribe(StreamId stream) {
-        throw new AssertionError("stream " + stream + " was abandoned");
     }
 }

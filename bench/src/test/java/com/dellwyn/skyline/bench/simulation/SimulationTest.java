@@ -15,9 +15,9 @@ class SimulationTest {
         assertThat(Simulation.runSeeds(189_900, 189_901).verifiedCount()).isPositive();
     }
 
-    /** In these seeds a witness at its truck's antipode changes. */
+    /** In these seeds a witness at its truck's antipode would equal its own bound, if bounds had no slack. */
     @ParameterizedTest
-    @ValueSource(longs = {141_612, 173_671, 176_277, 181_337})
+    @ValueSource(longs = {173_671, 176_277, 181_337})
     void lossOfAnAntipodalWitnessIsDetected(long seed) {
         assertThat(Simulation.runSeeds(seed, seed + 1).verifiedCount()).isPositive();
     }

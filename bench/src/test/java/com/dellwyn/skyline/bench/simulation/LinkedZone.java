@@ -1,0 +1,91 @@
+package com.dellwyn.skyline.bench.simulation;
+
+import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.zone.Zone;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A zone with one leader per partition, over links without faults. */
+final class LinkedZone implements Zone.Upstream {
+    private static final int MAX_EXCHANGE_COUNT = 10;
+
+    final Zone zone;
+    final List<SimulatedLeader.Link> links = new ArrayList<>();
+
+    private final Tile tile;
+    private final List<List<SimulatedLogs.Entry>> logs;
+
+    LinkedZone(Tile tile, SimulatedLogs logs, Parallelism parallelism) {
+        this(
+                tile,
+                IntStream.range(0, logs.getPartitionCount())
+                        .mapToObj(logs::getLog)
+                        .toList(),
+                parallelism);
+    }
+
+    /** Starts with empty logs, which {@link #commitCopy} extends. */
+    LinkedZone(Tile tile, int partitionCount) {
+        this(
+                tile,
+                IntStream.range(0, partitionCount)
+                        .<List<SimulatedLogs.Entry>>mapToObj(_ -> new ArrayList<>())
+                        .toList(),
+                Parallelism.NONE);
+    }
+
+    private LinkedZone(Tile tile, List<List<SimulatedLogs.Entry>> logs, Parallelism parallelism) {
+        this.tile = tile;
+        this.logs = logs;
+        zone = new Zone(tile, logs.size(), Zone.DEFAULT_RESERVE_DEPTH, this, parallelism);
+        replaceLeaders(1);
+    }
+
+    void replaceLeaders(long term) {
+        links.clear();
+        for (int partition = 0; partition < logs.size(); partition++) {
+            links.add(new SimulatedLeader(partition, term, logs.get(partition)).openLink(zone, tile, "", partition));
+        }
+    }
+
+    void commitCopy(int partition, SimulatedLogs.Copy copy) {
+        logs.get(partition).add(new SimulatedLogs.Entry(List.of(copy), Map.of()));
+    }
+
+    /** Delivers the feedback, applies the logs and delivers the batches. Returns the cut, if the zone publishes one. */
+    long @Nullable [] exchangeMessages() {
+        for (SimulatedLeader.Link link : links) {
+            link.deliverMessages(0, Integer.MAX_VALUE);
+            link.leader().applyEntries(Integer.MAX_VALUE);
+            link.leader().source.sealBatches();
+            link.deliverMessages(Integer.MAX_VALUE, 0);
+        }
+        return zone.advanceCut();
+    }
+
+    /** Exchanges messages until the zone publishes a cut. */
+    long[] advanceCut() {
+        for (int count = 0; count < MAX_EXCHANGE_COUNT; count++) {
+            long[] cut = exchangeMessages();
+            if (cut != null) {
+                return cut;
+            }
+        }
+        throw new AssertionError("the zone published no cut in %d exchanges".formatted(MAX_EXCHANGE_COUNT));
+    }
+
+    @Override
+    public void sendFeedback(StreamId stream, byte[] feedback) {
+        links.get(stream.partition()).feedback().add(feedback);
+    }
+
+    @Override
+    public void resubscribe(StreamId stream) {
+        throw new AssertionError("stream " + stream + " was abandoned");
+    }
+}
