@@ -2,21 +2,14 @@ package com.dellwyn.skyline.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.server.peer.RecordingChannel;
 import com.dellwyn.skyline.server.peer.WindowedCall;
 import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.proto.RaftEmpty;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class ReplicationServiceTest {
@@ -54,7 +47,7 @@ class ReplicationServiceTest {
         stream.flush();
         assertThat(channel.messages).isEmpty();
 
-        channel.responder.accept(RaftEmpty.getDefaultInstance());
+        channel.sendResponse(RaftEmpty.getDefaultInstance());
         loop.start(() -> {});
         loop.stop();
         assertThat(channel.messages).hasSize(1);
@@ -65,41 +58,5 @@ class ReplicationServiceTest {
                 .setSenderNodeId(SENDER_NODE_ID)
                 .setSenderTimeMs(senderTimeMs)
                 .build();
-    }
-
-    /** Its one call is always ready. */
-    private static final class RecordingChannel extends Channel {
-        final List<Object> messages = new ArrayList<>();
-        Consumer<Object> responder;
-
-        @Override
-        public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
-            return new ClientCall<>() {
-                @Override
-                @SuppressWarnings("unchecked")
-                public void start(Listener<R> listener, Metadata headers) {
-                    responder = response -> listener.onMessage((R) response);
-                }
-
-                @Override
-                public void sendMessage(Q message) {
-                    messages.add(message);
-                }
-
-                @Override
-                public void request(int messageCount) {}
-
-                @Override
-                public void cancel(String message, Throwable cause) {}
-
-                @Override
-                public void halfClose() {}
-            };
-        }
-
-        @Override
-        public String authority() {
-            return "test";
-        }
     }
 }

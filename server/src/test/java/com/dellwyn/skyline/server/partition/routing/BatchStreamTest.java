@@ -2,16 +2,12 @@ package com.dellwyn.skyline.server.partition.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.server.peer.RecordingChannel;
 import com.dellwyn.skyline.server.proto.partition.BatchReplies;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +24,7 @@ class BatchStreamTest {
     private final List<Status.Code> replyCodes = new ArrayList<>();
     private final BatchStream stream = new BatchStream(
             1,
-            new Peers((_, _) -> new SilentChannel()),
+            new Peers((_, _) -> new RecordingChannel()),
             executor,
             (_, _, reply) ->
                     replyCodes.add(Status.fromCodeValue(reply.getErrorCode()).getCode()));
@@ -73,32 +69,5 @@ class BatchStreamTest {
     private void receiveReply(BatchReply.Builder reply) {
         stream.onNext(BatchReplies.newBuilder().addReplies(reply).build());
         CompletableFuture.runAsync(() -> {}, executor).join();
-    }
-
-    private static final class SilentChannel extends Channel {
-        @Override
-        public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
-            return new ClientCall<>() {
-                @Override
-                public void start(Listener<R> listener, Metadata headers) {}
-
-                @Override
-                public void request(int messageCount) {}
-
-                @Override
-                public void cancel(String message, Throwable cause) {}
-
-                @Override
-                public void halfClose() {}
-
-                @Override
-                public void sendMessage(Q message) {}
-            };
-        }
-
-        @Override
-        public String authority() {
-            return "test";
-        }
     }
 }
