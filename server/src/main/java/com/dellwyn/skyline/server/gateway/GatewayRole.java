@@ -9,20 +9,12 @@ import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.common.HttpStatus;
-import com.linecorp.armeria.common.MediaType;
-import com.linecorp.armeria.common.ServerCacheControl;
 import com.linecorp.armeria.common.SessionProtocol;
-import com.linecorp.armeria.common.TlsKeyPair;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.common.util.ThreadFactories;
-import com.linecorp.armeria.server.HttpService;
-import com.linecorp.armeria.server.HttpStatusException;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
-import com.linecorp.armeria.server.file.FileService;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.grpc.ServerInterceptors;
 import io.grpc.Status;
@@ -34,7 +26,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.ResourceLeakDetector;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -48,9 +39,6 @@ public final class GatewayRole implements AutoCloseable {
     private static final long HEALTH_INTERVAL_MS = 100;
     private static final long CLOSE_TIMEOUT_MS = 200;
     private static final int MAX_STREAMS_PER_CONNECTION = 10_000;
-    private static final MediaType PROMETHEUS_TEXT = MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
-    private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
-            + "img-src 'self' data:; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
     /** Each event loop has its own coordinator streams, so each costs CPU time: see journal/gateway-fan-out.md. */
     private static final int EVENT_LOOP_COUNT =
@@ -106,7 +94,9 @@ public final class GatewayRole implements AutoCloseable {
             builder.service(
                     createGrpcService(new GrpcApi(fleet, queries, admin, workers), access, limits),
                     service -> new MeteredGrpcService(service, budget));
-            addOperatorRoutes(builder, access, registry);
+            OperatorRoutes.addProbes(builder, this::checkReadiness);
+            OperatorRoutes.addMetrics(builder, access, registry, workers);
+            ConsoleRoute.addConsole(builder);
             server = builder.build();
             server.start().join();
         } catch (RuntimeException e) {
@@ -159,10 +149,7 @@ public final class GatewayRole implements AutoCloseable {
                 .disableServerHeader()
                 .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
                 .setHeader("cross-origin-resource-policy", "same-origin");
-        return tls == null
-                ? builder
-                : builder.tls(TlsKeyPair.of(
-                        tls.privateKey().toFile(), tls.certificate().toFile()));
+        return tls == null ? builder : builder.tls(tls.readKeyPair());
     }
 
     private GrpcService createGrpcService(GrpcApi api, AccessControl access, GatewayOptions.Limits limits) {
@@ -181,32 +168,6 @@ public final class GatewayRole implements AutoCloseable {
                 .maxRequestMessageLength(limits.maxRequestBytes())
                 .exceptionHandler(new Errors(limits.maxRequestBytes()))
                 .build();
-    }
-
-    private void addOperatorRoutes(ServerBuilder builder, AccessControl access, PrometheusMeterRegistry registry) {
-        builder.service("/healthz", (_, _) -> HttpResponse.of("ok\n"));
-        builder.service("/readyz", (_, _) -> {
-            Status readiness = checkReadiness();
-            return readiness.isOk()
-                    ? HttpResponse.of("ok\n")
-                    : Errors.createResponse(readiness).toHttpResponse();
-        });
-        HttpService metrics = (_, _) -> HttpResponse.of(CompletableFuture.supplyAsync(
-                () -> HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, registry.scrape()), workers));
-        builder.service("/metrics", metrics.decorate(access.createDecorator(AccessLevel.READ)));
-        FileService console = FileService.builder(GatewayRole.class.getClassLoader(), "console")
-                .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
-                .cacheControl(ServerCacheControl.REVALIDATED)
-                .build();
-        // The API's paths are excluded so that a wrong method on one stays a 405.
-        builder.route()
-                .path("regex:^/(?!v1/)")
-                .build(console.decorate((delegate, context, request) -> delegate.serve(context, request)
-                        .peekHeaders(headers -> {
-                            if (headers.status().isError()) {
-                                throw HttpStatusException.of(HttpStatus.NOT_FOUND);
-                            }
-                        })));
     }
 
     private Status checkReadiness() {
