@@ -19,9 +19,8 @@ abstract class ClientCommand implements Callable<Integer> {
 
     abstract void runWithClient(SkylineClient client, PrintWriter out) throws Exception;
 
-    /** The first query after a start waits until the whole fleet is indexed, which takes about 10 s for 2,000,000 trucks. */
     Duration getDefaultTimeout() {
-        return Duration.ofSeconds(30);
+        return ConnectionOptions.DEFAULT_TIMEOUT;
     }
 
     @Override

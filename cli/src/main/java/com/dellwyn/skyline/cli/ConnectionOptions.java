@@ -12,6 +12,9 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that connects to a cluster. */
 final class ConnectionOptions {
+    /** The first query after a start waits until the whole fleet is indexed, which takes about 10 s for 2,000,000 trucks. */
+    static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
     @Option(
             names = "--url",
             paramLabel = "URL",
@@ -37,14 +40,9 @@ final class ConnectionOptions {
     }
 
     SkylineClient openClient(Duration defaultTimeout) throws IOException {
-        return new SkylineClient(createOptions().setTimeout(getTimeout(defaultTimeout)));
-    }
-
-    /** Returns options whose timeout is the library's default unless the user gave one. */
-    ClientOptions createOptions() throws IOException {
-        ClientOptions options = new ClientOptions(urls)
+        return new SkylineClient(new ClientOptions(urls)
                 .setCaCertificate(credentials.getCaCertificate())
-                .setToken(credentials.readToken());
-        return timeout == null ? options : options.setTimeout(timeout);
+                .setToken(credentials.readToken())
+                .setTimeout(getTimeout(defaultTimeout)));
     }
 }

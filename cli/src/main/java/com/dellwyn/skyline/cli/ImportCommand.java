@@ -5,7 +5,6 @@ import com.dellwyn.skyline.cli.transfer.FileFormat;
 import com.dellwyn.skyline.cli.transfer.FleetReader;
 import com.dellwyn.skyline.cli.transfer.ImportOptions;
 import com.dellwyn.skyline.cli.transfer.Importer;
-import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.client.UpdateWriter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -77,7 +76,7 @@ final class ImportCommand implements Callable<Integer> {
         long startNanos = System.nanoTime();
         Importer.Summary summary;
         try (InputStream input = readsStandardInput ? System.in : Files.newInputStream(file);
-                var client = new SkylineClient(connection.createOptions());
+                var client = connection.openClient(ConnectionOptions.DEFAULT_TIMEOUT);
                 var progress = new ProgressBar(spec.commandLine().getErr());
                 UpdateWriter writer = client.openWriter()) {
             summary = new Importer(writer, progress).importStream(reader, input, byteCount);

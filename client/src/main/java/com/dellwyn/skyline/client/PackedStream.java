@@ -9,13 +9,10 @@ import com.dellwyn.skyline.api.WatchCommand;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,12 +37,12 @@ public final class PackedStream implements AutoCloseable {
 
     private final GatewayPool gateways;
     private final Executor listenerExecutor;
+    private final StalenessMonitor stalenessMonitor;
     private final long silenceNanos;
     private final long frameWaitNanos;
     private final Consumer<PackedStream> closeHandler;
     private final AtomicLong receivedByteCount = new AtomicLong();
     private volatile @Nullable WatchConnection connection;
-    private final AtomicReference<@Nullable Gateway> freshGateway = new AtomicReference<>();
     private volatile boolean closed;
     private boolean connecting;
     private long nextWireId;
@@ -60,6 +57,10 @@ public final class PackedStream implements AutoCloseable {
         this.closeHandler = closeHandler;
         silenceNanos = options.silenceTimeout.toNanos();
         frameWaitNanos = options.frameWaitTimeout.toNanos();
+        stalenessMonitor = new StalenessMonitor(
+                gateways,
+                silenceNanos,
+                () -> subscriptions.values().stream().findAny().map(Subscription::createProbe));
     }
 
     /** Starts a standing query. The listener can be called before this method returns. */
@@ -121,19 +122,18 @@ public final class PackedStream implements AutoCloseable {
         int silenceCount = 0;
         try {
             while (shouldConnect()) {
-                Gateway gateway =
-                        Objects.requireNonNullElseGet(freshGateway.getAndSet(null), gateways::selectForStream);
+                Gateway gateway = stalenessMonitor.takeFreshGateway().orElseGet(gateways::selectForStream);
                 var current = new WatchConnection(gateways, gateway, listenerExecutor, this::onMessage);
                 resumeQueries(current);
                 // A first answer can take longer than the timeout, so the timeout grows until one arrives.
                 long timeoutNanos = silenceNanos << Math.min(silenceCount, MAX_SILENCE_DOUBLING_COUNT);
-                Thread monitor = Thread.startVirtualThread(() -> monitorStaleness(current, gateway));
+                Thread monitor = Thread.startVirtualThread(() -> stalenessMonitor.monitorConnection(current, gateway));
                 Status status = current.awaitEnd(silenceNanos, timeoutNanos, () -> !subscriptions.isEmpty());
                 monitor.interrupt();
                 if (!closed) {
                     gateways.recordFailure(gateway, status);
                 }
-                endConnection(current, RetryPolicy.toError(RetryPolicy.describeFailure(gateway.url, status)));
+                endConnection(current, Failures.toError(Failures.describeFailure(gateway.url, status)));
                 if (current.hasReceivedFrame()) {
                     failureCount = 0;
                     silenceCount = 0;
@@ -141,39 +141,6 @@ public final class PackedStream implements AutoCloseable {
                     silenceCount++;
                 }
                 TimeUnit.NANOSECONDS.sleep(RetryPolicy.computeBackoffNanos(++failureCount));
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    /** Ends {@code current} once it is stale and another gateway is not. Searches grow rarer while none succeeds. */
-    private void monitorStaleness(WatchConnection current, Gateway gateway) {
-        try {
-            for (int searchCount = 0; ; ) {
-                TimeUnit.NANOSECONDS.sleep(
-                        searchCount == 0
-                                ? Math.max(silenceNanos / 16, silenceNanos - current.getStaleNanos())
-                                : silenceNanos << Math.min(searchCount - 1, MAX_SILENCE_DOUBLING_COUNT));
-                if (current.getStaleNanos() < silenceNanos) {
-                    searchCount = 0;
-                    continue;
-                }
-                searchCount++;
-                Optional<Gateway> found = subscriptions.values().stream()
-                        .findAny()
-                        .flatMap(query -> FreshGatewaySearch.findFreshGateway(
-                                gateways, gateway, query.createProbe(), silenceNanos));
-                if (found.isPresent()) {
-                    // When a whole cluster recovers, the probe's answer arrives before this stream's next frame.
-                    TimeUnit.NANOSECONDS.sleep(silenceNanos / 2);
-                }
-                if (found.isPresent() && current.getStaleNanos() >= silenceNanos) {
-                    freshGateway.set(found.get());
-                    current.endCall(Status.UNAVAILABLE.withDescription(
-                            gateway.url + " sends stale frames, and " + found.get().url + " is fresh"));
-                    return;
-                }
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

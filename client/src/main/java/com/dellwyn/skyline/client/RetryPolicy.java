@@ -1,25 +1,14 @@
 package com.dellwyn.skyline.client;
 
-import com.dellwyn.skyline.api.Error;
-import io.grpc.Metadata;
-import io.grpc.Status;
-import io.grpc.StatusException;
-import io.grpc.netty.shaded.io.netty.handler.ssl.NotSslRecordException;
-import java.net.URI;
-import java.security.cert.CertificateException;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLException;
 
 /** Decides which failures are retried and after what delay. Every call of the client is idempotent. */
 final class RetryPolicy {
     // A broken connection can surface as CANCELLED, INTERNAL or UNKNOWN as well as UNAVAILABLE.
     private static final Set<String> RETRYABLE_CODES =
             Set.of("UNAVAILABLE", "DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "CANCELLED", "INTERNAL", "UNKNOWN");
-
-    /** What gRPC reports when the peer closes a connection without a message. */
-    private static final String CLOSED_DESCRIPTION = "Network closed for unknown reason";
 
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int MAX_DOUBLING_COUNT = 4;
@@ -34,56 +23,5 @@ final class RetryPolicy {
     static long computeBackoffNanos(int failureCount) {
         long limitNanos = FIRST_BACKOFF_NANOS << Math.clamp(failureCount - 1, 0, MAX_DOUBLING_COUNT);
         return ThreadLocalRandom.current().nextLong(limitNanos / 2, limitNanos);
-    }
-
-    /**
-     * Returns the status of a failed call. gRPC also reports some connection failures, such as GOAWAY with
-     * ENHANCE_YOUR_CALM, as RESOURCE_EXHAUSTED or PERMISSION_DENIED, which would mean "not applied". Those have no
-     * trailers from the gateway, and become UNAVAILABLE.
-     */
-    static Status classifyFailure(Throwable failure) {
-        Status status = Status.fromThrowable(failure);
-        Metadata trailers = Status.trailersFromThrowable(failure);
-        boolean isRefusal =
-                status.getCode() == Status.Code.RESOURCE_EXHAUSTED || status.getCode() == Status.Code.PERMISSION_DENIED;
-        return isRefusal && (trailers == null || trailers.keys().isEmpty())
-                ? Status.UNAVAILABLE.withDescription(status.getDescription()).withCause(status.getCause())
-                : status;
-    }
-
-    /** Adds the gateway and the cause to the description of a failure of the transport. */
-    static Status describeFailure(URI url, Status status) {
-        Throwable cause = status.getCause();
-        if (CLOSED_DESCRIPTION.equals(status.getDescription())) {
-            return status.withDescription(url + " closed the connection"
-                    + (url.getScheme().equals("http") ? "; if it uses TLS, expected an https URL" : ""));
-        }
-        // The cause of a call that this library cancelled is its status.
-        if ((cause == null || cause instanceof StatusException) && status.getCode() != Status.Code.DEADLINE_EXCEEDED) {
-            return status;
-        }
-        if (cause == null) {
-            return status.withDescription(url + " did not respond within the timeout");
-        }
-        return status.withDescription(url + ": " + describeCause(cause));
-    }
-
-    private static String describeCause(Throwable cause) {
-        if (cause instanceof NotSslRecordException) {
-            return "the gateway does not use TLS; expected an http URL";
-        }
-        if (cause instanceof SSLException && cause.getCause() instanceof CertificateException certificateFailure) {
-            return "its TLS certificate is not trusted; check the CA certificate and the host name: "
-                    + certificateFailure.getMessage();
-        }
-        return (cause instanceof SSLException ? "TLS failed: " : "") + cause.getMessage();
-    }
-
-    static Error toError(Status status) {
-        String description = status.getDescription();
-        return Error.newBuilder()
-                .setCode(status.getCode().name())
-                .setMessage(description == null ? status.getCode().name() : description)
-                .build();
     }
 }

@@ -166,7 +166,7 @@ public final class SkylineClient implements AutoCloseable {
             try {
                 return gateways.callGateway(gateway, timeoutNanos, call);
             } catch (StatusRuntimeException e) {
-                Status status = RetryPolicy.classifyFailure(e);
+                Status status = Failures.classifyFailure(e);
                 long backoffNanos = RetryPolicy.computeBackoffNanos(attemptCount);
                 boolean retryable = RetryPolicy.isRetryable(status.getCode().name());
                 if (retryable) {
@@ -175,7 +175,7 @@ public final class SkylineClient implements AutoCloseable {
                 if (!retryable
                         || Thread.currentThread().isInterrupted()
                         || System.nanoTime() + 2 * backoffNanos >= deadlineNanos) {
-                    throw RetryPolicy.describeFailure(gateway.url, status).asRuntimeException();
+                    throw Failures.describeFailure(gateway.url, status).asRuntimeException();
                 }
                 if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
                     attemptNanos = 2 * timeoutNanos;

@@ -121,13 +121,13 @@ public final class StandingQuery {
                 change = applyAnswer(answer, revision, cut, stale);
             } catch (IllegalArgumentException e) {
                 unsubscribe();
-                onError(RetryPolicy.toError(Status.DATA_LOSS.withDescription(e.getMessage())));
+                onError(Failures.toError(Status.DATA_LOSS.withDescription(e.getMessage())));
                 return;
             }
             try {
                 listener.onChange(StandingQuery.this, change);
             } catch (RuntimeException e) {
-                markFailed(RetryPolicy.toError(Status.CANCELLED.withDescription("the listener threw " + e)));
+                markFailed(Failures.toError(Status.CANCELLED.withDescription("the listener threw " + e)));
                 throw e;
             }
         }

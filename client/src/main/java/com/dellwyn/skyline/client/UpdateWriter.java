@@ -230,12 +230,12 @@ public final class UpdateWriter implements AutoCloseable {
             if (response.getResultsCount() == request.getUpdatesCount()) {
                 return response.getResultsList();
             }
-            error = RetryPolicy.toError(Status.INTERNAL.withDescription(gateway.url + " returned "
+            error = Failures.toError(Status.INTERNAL.withDescription(gateway.url + " returned "
                     + response.getResultsCount() + " results; expected " + request.getUpdatesCount()));
         } catch (RuntimeException e) {
-            Status status = RetryPolicy.classifyFailure(e);
+            Status status = Failures.classifyFailure(e);
             gateways.recordFailure(gateway, status);
-            error = RetryPolicy.toError(RetryPolicy.describeFailure(gateway.url, status));
+            error = Failures.toError(Failures.describeFailure(gateway.url, status));
         }
         List<UpdateResult> results = new ArrayList<>();
         for (Update update : request.getUpdatesList()) {

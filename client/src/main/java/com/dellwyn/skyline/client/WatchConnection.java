@@ -165,7 +165,7 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     public void onClose(Status status, Metadata trailers) {
         Status failure = status.isOk()
                 ? Status.UNAVAILABLE.withDescription("the gateway ended the stream")
-                : RetryPolicy.classifyFailure(status.asException(trailers));
+                : Failures.classifyFailure(status.asException(trailers));
         receiverExecutor.execute(() -> endCall(failure));
     }
 

@@ -148,7 +148,7 @@ final class UpdateWriterTest {
             assertThat(applyOne(client).getCode()).isEqualTo("PERMISSION_DENIED");
         }
         RuntimeException goAway = Status.RESOURCE_EXHAUSTED.asRuntimeException(new Metadata());
-        assertThat(RetryPolicy.classifyFailure(goAway).getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+        assertThat(Failures.classifyFailure(goAway).getCode()).isEqualTo(Status.Code.UNAVAILABLE);
     }
 
     @Test
