@@ -249,8 +249,9 @@ final class ZoneRegistry {
             FacePoint centre =
                     new FacePoint(tile.face(), (tile.minU() + tile.maxU()) / 2, (tile.minV() + tile.maxV()) / 2);
             List<Integer> nodeIds = view.findZone(centre, "", key.getShard()).nodeIds();
-            entry.probe = OwnerProbe.startProbe(channels, nodeIds.isEmpty() ? nodeId : nodeIds.getFirst());
+            entry.probe = OwnerProbe.createProbe(channels, nodeIds.isEmpty() ? nodeId : nodeIds.getFirst());
         }
+        entry.probe.sendIfIdle();
         return switch (entry.probe.getResult()) {
             case REFUSED -> true;
             case SILENT -> standbyBudget.hasSpareCpu();
