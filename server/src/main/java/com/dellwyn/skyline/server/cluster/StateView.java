@@ -10,11 +10,12 @@ import com.dellwyn.skyline.server.proto.ZoneAssignment;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -35,6 +36,9 @@ public final class StateView implements ClusterView {
     /** By shard. Computed on first use, because ranking every coordinator for every zone grows quadratically. */
     private final Map<Tile, List<ZoneRoute>> routes = new ConcurrentHashMap<>();
 
+    /** By coordinator, and also computed on first use. */
+    private final Map<Integer, Map<ZoneKey, List<Integer>>> fallbackOrders = new ConcurrentHashMap<>();
+
     public StateView(ClusterState state) {
         this.state = state;
         this.regions = KdTree.decode(state.getRegionsList());
@@ -44,7 +48,7 @@ public final class StateView implements ClusterView {
         this.replicaNodeIds = state.getPartitionsList().stream()
                 .map(StateView::getHostNodeIds)
                 .toList();
-        this.assignments = Set.copyOf(listAssignments(zones));
+        this.assignments = new LinkedHashSet<>(listAssignments(zones));
     }
 
     /** Returns the view of a node that has no state yet: version 0, and no node for any partition or zone. */
@@ -153,22 +157,38 @@ public final class StateView implements ClusterView {
                 .toList();
     }
 
-    /** Orders the fallbacks by rendezvous hashing, which spreads a failed node's zones and survives other changes. */
+    /** Fallbacks that are down or leaving come last. */
     private ZoneRoute createRoute(ZoneKey zone, int coordinatorId) {
-        // Not hashCode(), which differs between processes for protobuf messages.
-        long zoneSeed = ZoneKeys.formatName(zone).hashCode();
-        Stream<Integer> fallbackIds = state.getMembersList().stream()
-                .filter(member -> member.getRolesList().contains(Roles.COORDINATOR))
-                .sorted(Comparator.comparing(Member::getDown)
-                        .thenComparing(member -> member.getDraining() || member.getStopping())
-                        .thenComparingLong(
-                                member -> new SplittableRandom((zoneSeed << 32) + member.getNodeId()).nextLong()))
-                .map(Member::getNodeId);
+        Stream<Integer> fallbackIds =
+                fallbackOrders
+                        .computeIfAbsent(coordinatorId, this::orderFallbacks)
+                        .getOrDefault(zone, List.of())
+                        .stream()
+                        .flatMap(nodeId -> findMember(nodeId).stream())
+                        .sorted(Comparator.comparing(Member::getDown)
+                                .thenComparing(member -> member.getDraining() || member.getStopping()))
+                        .map(Member::getNodeId);
         return new ZoneRoute(
                 zone,
                 Stream.concat(Stream.of(coordinatorId).filter(members::containsKey), fallbackIds)
-                        .distinct()
                         .limit(MAX_ROUTE_LENGTH)
                         .toList());
+    }
+
+    /** The zones outside the US are nearly empty, so they are divided separately. */
+    private Map<ZoneKey, List<Integer>> orderFallbacks(int coordinatorId) {
+        List<Integer> otherIds = state.getMembersList().stream()
+                .filter(member -> member.getRolesList().contains(Roles.COORDINATOR))
+                .map(Member::getNodeId)
+                .filter(nodeId -> nodeId != coordinatorId)
+                .toList();
+        Map<ZoneKey, List<Integer>> orders = new HashMap<>();
+        assignments.stream()
+                .filter(assignment -> assignment.getNodeId() == coordinatorId)
+                .map(ZoneAssignment::getZone)
+                .collect(Collectors.partitioningBy(zone -> ZoneKeys.isInUs(ZoneKeys.getTile(zone))))
+                .values()
+                .forEach(group -> orders.putAll(FallbackOrder.orderFallbacks(group, otherIds)));
+        return orders;
     }
 }

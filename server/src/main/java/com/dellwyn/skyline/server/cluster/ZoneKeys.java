@@ -5,8 +5,10 @@ import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.Locale;
 
-/** Conversions between zone keys and tiles. */
+/** Conversions between zone keys and tiles, and the area in which most zones lie. */
 public final class ZoneKeys {
+    public static final Tile CONTINENTAL_US = new Tile(0, -0.52, 0.52, -0.27, 0.27);
+
     private ZoneKeys() {}
 
     public static ZoneKey create(Tile tile, String equipment, int shard) {
@@ -19,6 +21,15 @@ public final class ZoneKeys {
 
     public static Tile getTile(ZoneKey zone) {
         return Messages.toTile(zone.getTile());
+    }
+
+    public static boolean isInUs(Tile tile) {
+        Tile us = CONTINENTAL_US;
+        return tile.face() == us.face()
+                && tile.minU() >= us.minU()
+                && tile.maxU() <= us.maxU()
+                && tile.minV() >= us.minV()
+                && tile.maxV() <= us.maxV();
     }
 
     /** Returns a name such as {@code 0:-0.5200..0.0312,-0.2700..0.2700/reefer#1}: face, u, v, equipment and shard. */

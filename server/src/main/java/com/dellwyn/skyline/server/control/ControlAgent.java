@@ -50,6 +50,7 @@ public final class ControlAgent implements AutoCloseable {
             .unstarted(this::runLoop);
     private volatile boolean stopping;
     private NodeReport acceptedReport = NodeReport.getDefaultInstance();
+    private long reportedLateCutCount;
     private long acceptedAtMs = ControlLeader.getMonotonicMs();
 
     public ControlAgent(ControlOptions options, ViewStore views, PeerChannels channels, LocalRoles roles) {
@@ -173,6 +174,7 @@ public final class ControlAgent implements AutoCloseable {
         if (!hasNews && ControlLeader.getMonotonicMs() - acceptedAtMs < getReportIntervalMs()) {
             return;
         }
+        long lateCutCount = roles.countLateCuts();
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setMember(member)
                 .setClusterId(state.getClusterId())
@@ -182,11 +184,13 @@ public final class ControlAgent implements AutoCloseable {
                 .addAllPartitionLoads(roles.getPartitionLoads())
                 .addAllZoneLoads(roles.getZoneLoads())
                 .setWarmingUp(roles.isWarmingUp())
+                .setLateCuts(lateCutCount > reportedLateCutCount)
                 .putAllMetrics(roles.getMetrics());
         ReportResponse response = client.sendReport(report.build());
         if (response.getRequestsState()) {
             response = client.sendReport(report.clone().setState(state).build());
         }
+        reportedLateCutCount = Math.max(reportedLateCutCount, lateCutCount);
         onResponse(report.build(), response);
     }
 

@@ -21,5 +21,8 @@ public interface LocalRoles {
 
     boolean isWarmingUp();
 
+    /** Returns how often the node's gateway has so far found a zone's cut older than 1 s. */
+    long countLateCuts();
+
     Map<String, Double> getMetrics();
 }

@@ -20,15 +20,30 @@ import java.util.stream.IntStream;
 
 /**
  * Runs the engines on a small synthetic fleet, so that the JVM has compiled them when the node gets real work. Vector
- * code that is not compiled is so slow that one such node delays all cuts by seconds. See journal/rebalancing.md.
+ * code that is not compiled is so slow that one such node delays all cuts by seconds. See journal/restarts.md.
  */
 public final class EngineWarmup implements Zone.Upstream {
+    /** The amount of work in one run. */
+    public enum Size {
+        /** About a second of CPU time, which gets the vector kernels to the optimizing compiler. */
+        KERNELS(300, 12, 20),
+        /** Several seconds, which also compiles their callers, and the paths of a leader change. */
+        FULL(6_000, 150, 100);
+
+        private final int trucksPerPartition;
+        private final int roundCount;
+        private final int updatesPerRound;
+
+        Size(int trucksPerPartition, int roundCount, int updatesPerRound) {
+            this.trucksPerPartition = trucksPerPartition;
+            this.roundCount = roundCount;
+            this.updatesPerRound = updatesPerRound;
+        }
+    }
+
     private static final int PARTITION_COUNT = 3;
-    private static final int TRUCKS_PER_PARTITION = 6_000;
     private static final int QUERY_COUNT = 300;
-    private static final int ROUND_COUNT = 150;
     private static final int ROUNDS_PER_TERM = 60;
-    private static final int UPDATES_PER_ROUND = 100;
     private static final int MOVES_PER_ROUND = 6;
 
     /** Contains the trucks of partition 0. Each further partition lies farther east. */
@@ -42,16 +57,20 @@ public final class EngineWarmup implements Zone.Upstream {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Zone zone = new Zone(TILE, PARTITION_COUNT, Zone.DEFAULT_RESERVE_DEPTH, this);
-    private final byte[][][] records = new byte[PARTITION_COUNT][TRUCKS_PER_PARTITION][];
+    private final Size size;
+    private final byte[][][] records;
     private final List<CandidateSource<StreamId>> sources = new ArrayList<>();
     private final List<Query> queries = new ArrayList<>();
     private long deltaCount;
 
-    private EngineWarmup() {}
+    private EngineWarmup(Size size) {
+        this.size = size;
+        records = new byte[PARTITION_COUNT][size.trucksPerPartition][];
+    }
 
     /** Returns the number of answer deltas that the engines produced. */
-    public static long runEngines() {
-        return new EngineWarmup().runRounds();
+    public static long runEngines(Size size) {
+        return new EngineWarmup(size).runRounds();
     }
 
     @Override
@@ -66,7 +85,7 @@ public final class EngineWarmup implements Zone.Upstream {
 
     private long runRounds() {
         IntStream.range(0, PARTITION_COUNT).forEach(this::startPartition);
-        for (int round = 1; round <= ROUND_COUNT; round++) {
+        for (int round = 1; round <= size.roundCount; round++) {
             for (int partition = 0; partition < PARTITION_COUNT; partition++) {
                 updateTrucks(partition, round);
             }
@@ -102,7 +121,8 @@ public final class EngineWarmup implements Zone.Upstream {
     }
 
     private void updateTrucks(int partition, long sequence) {
-        int[] slots = random.ints(UPDATES_PER_ROUND, 0, TRUCKS_PER_PARTITION).toArray();
+        int[] slots =
+                random.ints(size.updatesPerRound, 0, size.trucksPerPartition).toArray();
         byte[][] updated = new byte[slots.length][];
         for (int index = 0; index < slots.length; index++) {
             byte[] record = records[partition][slots[index]];

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.launch;
 
 import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.node.ClassArchive;
+import com.dellwyn.skyline.server.node.CompilerDirectives;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.NodeSettings;
@@ -69,7 +70,7 @@ public final class JvmOptions {
             "-XX:JavaPriority10_To_OSPriority=0");
 
     /**
-     * With less than a core per node, most code runs in the quick compiler's version for minutes. Profiling, G1's write
+     * With less than a core per node, most code runs in the quick compiler's version for minutes. G1's write
      * barriers, pools of several threads and frequent messages then cost so much that restarted nodes cannot catch up
      * with their load. See journal/overload-and-cold-start.md.
      */
@@ -77,13 +78,7 @@ public final class JvmOptions {
             "-XX:ActiveProcessorCount=1",
             "-Dskyline.sealIntervalMs=100",
             "-Dskyline.publishIntervalMs=150",
-            "-XX:+UseSerialGC",
-            "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:-C1ProfileBranches",
-            "-XX:-C1ProfileCalls",
-            "-XX:-C1ProfileVirtualCalls",
-            "-XX:-C1ProfileInlinedCalls",
-            "-XX:-C1ProfileCheckcasts");
+            "-XX:+UseSerialGC");
 
     private JvmOptions() {}
 
@@ -111,9 +106,12 @@ public final class JvmOptions {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
+                // Below this size of the class metadata, a start would collect the heap several times.
+                "-XX:MetaspaceSize=192m",
                 "-XX:+ExitOnOutOfMemoryError"));
         flags.add("-D%s=%d"
                 .formatted(Ticks.FACTOR_PROPERTY, computeTickFactor(settings.getInitialNodeCount(), coreCount)));
+        flags.addAll(CompilerDirectives.createFlags(coreCount, settings.getNodesPerMachine(), extraFlags));
         if (!hasHeapSize) {
             flags.add("-Xmx" + heapMb + "m");
         }

@@ -39,10 +39,6 @@ public final class EnginePools implements AutoCloseable {
         return partitionPool;
     }
 
-    public Executor getBackgroundPool() {
-        return backgroundPool;
-    }
-
     /** Returns the pool for a zone's next task. */
     public Executor selectZonePool(boolean isLoaded, boolean isStandby) {
         if (isLoaded) {

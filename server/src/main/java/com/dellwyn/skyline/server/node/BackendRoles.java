@@ -6,7 +6,6 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.LocalRoles;
 import com.dellwyn.skyline.server.control.ViewStore;
 import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
-import com.dellwyn.skyline.server.coordinator.EngineWarmup;
 import com.dellwyn.skyline.server.coordinator.StandbyBudget;
 import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.partition.PartitionRole;
@@ -27,14 +26,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Everything that a node serves on its peer port for the data path: replication, partitions and zones. */
 final class BackendRoles implements LocalRoles {
-    private static final Logger LOG = LoggerFactory.getLogger(BackendRoles.class);
 
     private final WarmupSchedule warmup;
     private final NodeMetrics metrics;
@@ -47,24 +42,21 @@ final class BackendRoles implements LocalRoles {
      * The partition role is created on every node, and is idle without replicas. A node that is restarted without that
      * role can therefore serve its replicas until they have moved.
      */
-    BackendRoles(NodeConfig config, PeerChannels channels, ViewStore views, NodeMetrics metrics, Resources resources) {
+    BackendRoles(
+            NodeConfig config,
+            PeerChannels channels,
+            ViewStore views,
+            NodeMetrics metrics,
+            WarmupSchedule warmup,
+            Resources resources) {
+        this.warmup = warmup;
         this.metrics = metrics;
         MeterRegistry registry = metrics.getRegistry();
         int nodeId = config.getNodeId();
         EnginePools pools = resources.addResource(new EnginePools());
-        boolean runsEngines = config.hasRole(Roles.PARTITION) || config.hasRole(Roles.COORDINATOR);
-        if (runsEngines) {
+        if (config.hasEngineRole()) {
             pools.startThreads();
         }
-        int nodesPerMachine = config.getSettings().getNodesPerMachine();
-        boolean mayWarmUp = runsEngines && Runtime.getRuntime().availableProcessors() >= nodesPerMachine;
-        boolean hasFewCores = CompilerDirectives.hasFewCores(nodesPerMachine);
-        // On few cores the warm-up would delay the start of a whole cluster, so it needs one that runs without this
-        // node.
-        warmup = new WarmupSchedule(
-                () -> mayWarmUp && (!hasFewCores || views.get().isNodeDown(nodeId)),
-                BackendRoles::warmUpEngines,
-                pools.getBackgroundPool());
         CandidateRole candidateRole = resources.addResource(new CandidateRole(pools.getPartitionPool(), registry));
         raftHost = new RaftHost(nodeId, config.getDataDirectory(), channels, registry);
         raftHost.setPlacementHint(
@@ -124,21 +116,17 @@ final class BackendRoles implements LocalRoles {
 
     @Override
     public boolean isWarmingUp() {
-        return warmup.pollWarmup();
+        return warmup.isRunning();
+    }
+
+    @Override
+    public long countLateCuts() {
+        return metrics.countLateCuts();
     }
 
     @Override
     public Map<String, Double> getMetrics() {
         return metrics.summarizeMeters();
-    }
-
-    private static void warmUpEngines() {
-        long startNs = System.nanoTime();
-        long deltaCount = EngineWarmup.runEngines();
-        LOG.info(
-                "The engines are warmed up, with {} deltas in {} ms",
-                deltaCount,
-                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
     }
 
     /** Counts Java threads only: the compilers are busy just after a start, when standby zones must load again. */

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.slf4j.Logger;
@@ -16,21 +18,48 @@ import org.slf4j.LoggerFactory;
  *
  * <p>This shortens a cold start severalfold, but the rest of the node stays at the quick compiler's speed. So it is off
  * on larger nodes. {@code -Dskyline.optimizeEngineOnly=true} turns it on where start-up matters more than throughput.
- * See journal/overload-and-cold-start.md.
+ * See journal/overload-and-cold-start.md and journal/restarts.md.
  */
-final class CompilerDirectives {
+public final class CompilerDirectives {
     private static final Logger LOG = LoggerFactory.getLogger(CompilerDirectives.class);
+    private static final String PROPERTY = "skyline.optimizeEngineOnly";
+    private static final String ENABLING_FLAG = "-D" + PROPERTY + "=true";
+
+    /** Only the optimizing compiler reads profiles, and collecting them doubles the time of a restart under load. */
+    private static final List<String> FLAGS = List.of(
+            ENABLING_FLAG,
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-C1ProfileBranches",
+            "-XX:-C1ProfileCalls",
+            "-XX:-C1ProfileVirtualCalls",
+            "-XX:-C1ProfileInlinedCalls",
+            "-XX:-C1ProfileCheckcasts");
+
     private static final String DIRECTIVES = """
-            [{match: ["com/dellwyn/skyline/engine/*.*", "jdk/incubator/vector/*.*", "jdk/internal/vm/vector/*.*"],
-              c2: {Exclude: false}},
+            [{match: "com/dellwyn/skyline/engine/*.*", c2: {Exclude: false}},
              {match: "*.*", c2: {Exclude: true}}]
             """;
 
     private CompilerDirectives() {}
 
-    static void applyIfFewCores(int nodesPerMachine, Path dataDirectory) {
-        String override = System.getProperty("skyline.optimizeEngineOnly");
-        if (override == null ? hasFewCores(nodesPerMachine) : Boolean.parseBoolean(override)) {
+    /** Returns the JVM flags for a node that has {@code extraFlags} from its user. */
+    public static List<String> createFlags(int coreCount, int nodesPerMachine, List<String> extraFlags) {
+        // Nodes that share a machine also start together, and usually share it with their clients.
+        boolean hasFewCores = coreCount <= (nodesPerMachine == 1 ? 1 : 2 * nodesPerMachine);
+        boolean isEnabled =
+                extraFlags.contains(ENABLING_FLAG) || (hasFewCores && !extraFlags.contains("-D" + PROPERTY + "=false"));
+        return isEnabled
+                ? Stream.concat(FLAGS.stream(), VectorKernels.createFlags().stream())
+                        .toList()
+                : List.of();
+    }
+
+    static boolean isEnabled() {
+        return Boolean.getBoolean(PROPERTY);
+    }
+
+    static void applyIfEnabled(Path dataDirectory) {
+        if (isEnabled()) {
             try {
                 addDirectives(dataDirectory.resolve("compiler-directives.json"));
                 LOG.info("Only the engine is compiled with full optimization, for a faster start");
@@ -38,11 +67,6 @@ final class CompilerDirectives {
                 LOG.warn("Cannot add the compiler directives, so the start is slower: {}", e.toString());
             }
         }
-    }
-
-    /** Nodes that share a machine also start together, and usually share it with their clients. */
-    static boolean hasFewCores(int nodesPerMachine) {
-        return Runtime.getRuntime().availableProcessors() <= (nodesPerMachine == 1 ? 1 : 2 * nodesPerMachine);
     }
 
     private static void addDirectives(Path file) throws IOException, JMException {

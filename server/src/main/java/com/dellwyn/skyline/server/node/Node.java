@@ -55,7 +55,8 @@ final class Node implements AutoCloseable {
         config.checkSecurityFiles();
         GatewayOptions gatewayOptions = createGatewayOptions();
         lockDataDirectory();
-        CompilerDirectives.applyIfFewCores(settings.getNodesPerMachine(), config.getDataDirectory());
+        WarmupSchedule warmup = WarmupSchedule.startWarmup(config);
+        CompilerDirectives.applyIfEnabled(config.getDataDirectory());
         HeapTrimmer.startIfSupported(resources);
         ViewStore views = new ViewStore(config.getDataDirectory(), config.getNodeId(), settings.getPartitionCount());
         NodeMetrics metrics = resources.addResource(new NodeMetrics());
@@ -64,7 +65,7 @@ final class Node implements AutoCloseable {
                 config.getNodeId(),
                 nodeId -> findPeerAddress(views, nodeId),
                 config.getSecurityDirectory().map(Credentials::getNodeTlsFiles).orElse(null)));
-        BackendRoles roles = new BackendRoles(config, network, views, metrics, resources);
+        BackendRoles roles = new BackendRoles(config, network, views, metrics, warmup, resources);
         lostNodeIds.ifPresent(roles::forceRecovery);
         resources.addResource(gatewayResources);
         ControlAgent agent = resources.addResource(new ControlAgent(createControlOptions(), views, network, roles));
@@ -77,7 +78,8 @@ final class Node implements AutoCloseable {
                 config.getNodeId(),
                 settings.getRolesList(),
                 settings.getPeerAddress());
-        CompletableFuture.anyOf(agent.getJoined(), agent.getFailure()).join();
+        CompletableFuture.anyOf(CompletableFuture.allOf(agent.getJoined(), warmup.getKernelsEnd()), agent.getFailure())
+                .join();
         if (config.hasRole(Roles.GATEWAY)) {
             FleetClient fleet = gatewayResources.addResource(new FleetClient(network, views, metrics.getRegistry()));
             gatewayResources.addResource(

@@ -86,6 +86,10 @@ public final class NodeConfig {
         return settings.getRolesList().contains(role);
     }
 
+    boolean hasEngineRole() {
+        return hasRole(Roles.PARTITION) || hasRole(Roles.COORDINATOR);
+    }
+
     public Path getDataDirectory() {
         return baseDirectory.resolve(settings.getDataDir()).normalize();
     }

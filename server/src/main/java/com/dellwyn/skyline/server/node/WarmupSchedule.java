@@ -1,33 +1,80 @@
 package com.dellwyn.skyline.server.node;
 
+import com.dellwyn.skyline.server.coordinator.EngineWarmup;
+import com.dellwyn.skyline.server.coordinator.EngineWarmup.Size;
+import com.dellwyn.skyline.server.model.EnginePools;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Runs the engines' warm-up once, as soon as it is due. See journal/inventories.md. Not thread-safe. */
+/** Runs the stages of the engines' warm-up in order, beside the node's start. See journal/restarts.md. Thread-safe. */
 final class WarmupSchedule {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmupSchedule.class);
+
     /** On a saturated machine the warm-up gets little CPU time, and the node must still take its share of the load. */
     private static final long TIMEOUT_SECONDS = 45;
 
-    private final BooleanSupplier isDue;
-    private final Runnable task;
-    private final Executor pool;
-    private @Nullable CompletableFuture<?> run;
+    private final List<Size> stages;
+    private final Consumer<Size> runner;
+    private final CompletableFuture<Void> kernelsEnd;
+    private final CompletableFuture<Void> lastStageEnd;
 
-    WarmupSchedule(BooleanSupplier isDue, Runnable task, Executor pool) {
-        this.isDue = isDue;
-        this.task = task;
-        this.pool = pool;
-        pollWarmup();
+    WarmupSchedule(List<Size> stages, Consumer<Size> runner) {
+        this.stages = stages;
+        this.runner = runner;
+        // Uncompiled kernels would delay the node's first real work, so only the later stage yields to it.
+        kernelsEnd = appendStage(CompletableFuture.completedFuture(null), Size.KERNELS, Thread.MAX_PRIORITY);
+        lastStageEnd = appendStage(kernelsEnd, Size.FULL, EnginePools.BACKGROUND_PRIORITY);
     }
 
-    /** Starts the warm-up if it is due, and returns whether it is running and within its timeout. */
-    boolean pollWarmup() {
-        if (run == null && isDue.getAsBoolean()) {
-            run = CompletableFuture.runAsync(task, pool).orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    static WarmupSchedule startWarmup(NodeConfig config) {
+        return new WarmupSchedule(
+                selectStages(config.hasEngineRole(), CompilerDirectives.isEnabled()), WarmupSchedule::runStage);
+    }
+
+    /** On few cores, the full warm-up would take its CPU time from the real work. */
+    static List<Size> selectStages(boolean hasEngineRole, boolean hasFewCores) {
+        if (!hasEngineRole) {
+            return List.of();
         }
-        return run != null && !run.isDone();
+        return hasFewCores ? List.of(Size.KERNELS) : List.of(Size.KERNELS, Size.FULL);
+    }
+
+    /** Returns whether a stage has neither ended nor timed out. */
+    boolean isRunning() {
+        return !lastStageEnd.isDone();
+    }
+
+    /** Completes normally once the first stage has ended or timed out. Until then, no answer from this node stays fresh. */
+    CompletableFuture<Void> getKernelsEnd() {
+        return kernelsEnd;
+    }
+
+    private CompletableFuture<Void> appendStage(CompletableFuture<Void> previousEnd, Size size, int priority) {
+        if (!stages.contains(size)) {
+            return previousEnd;
+        }
+        return previousEnd
+                .thenRunAsync(
+                        () -> runner.accept(size),
+                        Thread.ofPlatform().name("engine-warmup").daemon().priority(priority)::start)
+                .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(error -> {
+                    LOG.warn("The node goes on without the end of the warm-up stage {}: {}", size, error.toString());
+                    return null;
+                });
+    }
+
+    private static void runStage(Size size) {
+        long startNs = System.nanoTime();
+        long deltaCount = EngineWarmup.runEngines(size);
+        LOG.info(
+                "The warm-up stage {} has ended, with {} deltas in {} ms",
+                size,
+                deltaCount,
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
     }
 }

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 class EngineWarmupTest {
     @Test
     void changesAnswersAndNotOnlyOpensThem() {
-        assertThat(EngineWarmup.runEngines()).isGreaterThan(10_000);
+        assertThat(EngineWarmup.runEngines(EngineWarmup.Size.KERNELS)).isGreaterThan(200);
+        assertThat(EngineWarmup.runEngines(EngineWarmup.Size.FULL)).isGreaterThan(10_000);
     }
 }

@@ -1,25 +1,47 @@
 package com.dellwyn.skyline.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import java.util.ArrayList;
+import com.dellwyn.skyline.server.coordinator.EngineWarmup.Size;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
-class WarmupScheduleTest {
-    private boolean isDue;
+final class WarmupScheduleTest {
+    @Test
+    void warmsUpKernelsOnEveryNodeWithAnEngine() {
+        assertThat(WarmupSchedule.selectStages(true, true)).containsExactly(Size.KERNELS);
+        assertThat(WarmupSchedule.selectStages(true, false)).containsExactly(Size.KERNELS, Size.FULL);
+        assertThat(WarmupSchedule.selectStages(false, false)).isEmpty();
+    }
 
     @Test
-    void runsOnceWhenDueAndReportsItUntilItEnds() {
-        List<Runnable> queuedTasks = new ArrayList<>();
-        WarmupSchedule schedule = new WarmupSchedule(() -> isDue, () -> {}, queuedTasks::add);
-        assertThat(schedule.pollWarmup()).isFalse();
+    void runsUntilTheLastStageHasEnded() {
+        List<Size> startedStages = new CopyOnWriteArrayList<>();
+        CompletableFuture<Boolean> lastStageEnd = new CompletableFuture<>();
+        WarmupSchedule schedule = new WarmupSchedule(List.of(Size.KERNELS, Size.FULL), size -> {
+            startedStages.add(size);
+            if (size == Size.FULL) {
+                lastStageEnd.join();
+            }
+        });
 
-        isDue = true;
-        assertThat(schedule.pollWarmup()).isTrue();
-        queuedTasks.getFirst().run();
+        await().until(() -> startedStages.equals(List.of(Size.KERNELS, Size.FULL)));
+        assertThat(schedule.getKernelsEnd()).isCompleted();
+        assertThat(schedule.isRunning()).isTrue();
+        lastStageEnd.complete(true);
+        await().until(() -> !schedule.isRunning());
+    }
 
-        assertThat(schedule.pollWarmup()).isFalse();
-        assertThat(queuedTasks).hasSize(1);
+    @Test
+    void doesNotBlockTheStartIfAStageFails() {
+        WarmupSchedule schedule = new WarmupSchedule(List.of(Size.KERNELS), _ -> {
+            throw new IllegalStateException("planted failure");
+        });
+
+        schedule.getKernelsEnd().join();
+        assertThat(schedule.isRunning()).isFalse();
     }
 }

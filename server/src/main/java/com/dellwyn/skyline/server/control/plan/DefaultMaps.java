@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.control.plan;
 
+import static com.dellwyn.skyline.server.cluster.ZoneKeys.CONTINENTAL_US;
+
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.KdTree;
@@ -18,8 +20,6 @@ import java.util.stream.IntStream;
 
 /** The region map and the zone map of a new cluster, balanced for the population of the continental US. */
 final class DefaultMaps {
-    static final Tile CONTINENTAL_US = new Tile(0, -0.52, 0.52, -0.27, 0.27);
-
     private static final int MIN_US_ZONE_COUNT = 4;
     private static final double METRO_SHARE = 0.7;
     private static final double METRO_SIGMA_DEGREES = 0.2;
@@ -69,7 +69,7 @@ final class DefaultMaps {
                         new Divider(Axis.AXIS_V, CONTINENTAL_US.minV()),
                         CONTINENTAL_US.maxV(),
                         createOuterZone,
-                        tile -> RegionPlanner.divideEvenly(tile, createPopulation(), usOwnerIds)));
+                        tile -> EvenDivision.divideTile(tile, createPopulation(), usOwnerIds)));
         return KdTree.create(tile -> (tile.face() == 0 ? createFace : createOuterZone).apply(tile));
     }
 

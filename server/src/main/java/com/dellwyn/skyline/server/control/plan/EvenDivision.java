@@ -14,12 +14,15 @@ final class EvenDivision {
         Optional<Divider> findDivider(Samples samples, Tile tile, double lowShare);
     }
 
-    static final DividerFinder ANY_DIVIDER =
-            (samples, tile, lowShare) -> Optional.of(samples.findDivider(tile, lowShare));
-
     private EvenDivision() {}
 
-    /** Creates one leaf for each of {@code values}. A tile that {@code finder} leaves whole gets its first value. */
+    /** Creates one leaf for each of {@code values}. */
+    static Node divideTile(Tile tile, Samples samples, List<Integer> values) {
+        return divideTile(
+                tile, samples, values, (inside, part, lowShare) -> Optional.of(inside.findDivider(part, lowShare)));
+    }
+
+    /** The same, but a tile that {@code finder} leaves whole gets its first value. */
     static Node divideTile(Tile tile, Samples samples, List<Integer> values, DividerFinder finder) {
         int lowCount = values.size() / 2;
         Divider divider = lowCount == 0

@@ -33,7 +33,7 @@ final class InitialPlacement {
         for (int partition = 0; partition < partitionCount; partition++) {
             List<Integer> nodeIds = new ArrayList<>();
             for (int index = 0; index < ReplicaPlanner.REPLICA_COUNT; index++) {
-                selector.selectNode(nodeIds, id -> placement.computeCost(id, nodeIds, partitionCount), members.size())
+                selector.selectNode(nodeIds, id -> placement.computeCost(id, nodeIds, partitionCount))
                         .ifPresent(nodeIds::add);
             }
             for (int nodeId : nodeIds) {

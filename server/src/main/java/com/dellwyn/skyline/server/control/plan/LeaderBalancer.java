@@ -25,8 +25,6 @@ import java.util.stream.Collectors;
  * that no transfer caused, because the cluster may be overloaded.
  */
 final class LeaderBalancer {
-    private record TransferKey(int nodeId) {}
-
     private record LeadershipKey(int groupId, int nodeId) {}
 
     private record LoadingKey(int nodeId) {}
@@ -36,20 +34,21 @@ final class LeaderBalancer {
     /** A partition that has had no leader for this long no longer delays the transfers of the others. */
     private static final long MAX_ELECTION_MS = 60_000;
 
-    /** A node gets no costly leadership while it warms up or loads zones, unless that lasts this long, as for lack of memory. */
+    /** A node gets no costly leadership while it loads zones, unless that lasts this long, as for lack of memory. */
     private static final long MAX_LOADING_MS = 120_000;
 
     private static final long STABLE_LEADERSHIP_MS = 10_000;
     private static final long MIN_COSTLY_TRUCK_COUNT = 1000;
-    private static final int COOLDOWN_REPORT_COUNT = 6;
 
     private final Observation observation;
     private final History history;
+    private final MovePacer pacer;
     private final Map<Integer, Integer> leaderCounts = new HashMap<>();
     private final Set<Integer> involvedNodeIds = new HashSet<>();
     private final Set<Integer> loadingNodeIds = new HashSet<>();
 
-    LeaderBalancer(Observation observation, History history) {
+    LeaderBalancer(Observation observation, History history, MovePacer pacer) {
+        this.pacer = pacer;
         this.observation = observation;
         this.history = history;
     }
@@ -57,8 +56,7 @@ final class LeaderBalancer {
     List<LeaderTransfer> planTransfers(ClusterState state) {
         for (NodeReport report : observation.getLiveReports()) {
             int nodeId = report.getMember().getNodeId();
-            boolean isLoading =
-                    report.getWarmingUp() || report.getZoneLoadsList().stream().anyMatch(load -> !load.getReady());
+            boolean isLoading = report.getZoneLoadsList().stream().anyMatch(load -> !load.getReady());
             if (!history.hasPersisted(new LoadingKey(nodeId), isLoading, MAX_LOADING_MS) && isLoading) {
                 loadingNodeIds.add(nodeId);
             }
@@ -79,7 +77,7 @@ final class LeaderBalancer {
                         .ifPresent(transfers::add);
             }
         }
-        involvedNodeIds.forEach(nodeId -> history.recordAction(new TransferKey(nodeId)));
+        involvedNodeIds.forEach(pacer::recordMove);
         return transfers;
     }
 
@@ -111,7 +109,7 @@ final class LeaderBalancer {
         }
         Optional<Integer> targetId = group.getTargetNodeIdsList().stream()
                 .filter(id -> assignableIds.contains(id) && getLeaderCount(leaderId) - getLeaderCount(id) >= 2)
-                .filter(id -> !isCostly || !loadingNodeIds.contains(id))
+                .filter(id -> observation.mayTakeWork(id) && (!isCostly || !loadingNodeIds.contains(id)))
                 .min(Comparator.comparingInt(this::getLeaderCount))
                 .filter(id -> isAvailable(id, isCostly) && observation.isCaughtUp(id, group.getGroupId()));
         targetId.ifPresent(id -> {
@@ -127,11 +125,8 @@ final class LeaderBalancer {
                 .build());
     }
 
-    /** The cooldown also lets reports reflect the previous transfers, which would otherwise be repeated. */
     private boolean isAvailable(int nodeId, boolean isCostly) {
-        long cooldownMs = COOLDOWN_REPORT_COUNT * observation.getReportIntervalMs();
-        return !history.hasActedWithin(new TransferKey(nodeId), cooldownMs)
-                && (!isCostly || (observation.isSettled(nodeId) && !involvedNodeIds.contains(nodeId)));
+        return pacer.hasCooledDown(nodeId) && (!isCostly || !involvedNodeIds.contains(nodeId));
     }
 
     private Optional<Integer> findLeaderId(GroupPlacement group) {

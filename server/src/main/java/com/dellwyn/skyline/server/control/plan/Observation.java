@@ -102,15 +102,21 @@ public final class Observation {
         return getSilenceMs(nodeId) >= computeFailureTimeoutMs(nodeCount);
     }
 
-    /** Returns whether a node has been live for long enough to take work from a healthy node. */
-    boolean isSettled(int nodeId) {
-        ReceivedReport report = liveReports.get(nodeId);
-        return report != null && nowMs - report.liveSinceMs() >= SETTLING_TIME_MS;
+    /** Returns whether a node may take work from a healthy one: it has been live for a while, and has warmed up. */
+    boolean mayTakeWork(int nodeId) {
+        ReceivedReport received = liveReports.get(nodeId);
+        return received != null
+                && nowMs - received.liveSinceMs() >= SETTLING_TIME_MS
+                && !received.report().getWarmingUp();
     }
 
-    /** Returns whether a node has just failed. Its zones are then still being taken over, and it may soon be back. */
-    boolean hasRecentFailure() {
-        return receiveTimesMs.keySet().stream()
+    /**
+     * Returns whether one of {@code members} has just failed. Its zones are then still being taken over, and it may soon
+     * be back. A node that this leader has never heard counts as failed at the leader's start.
+     */
+    boolean hasRecentFailure(List<Member> members) {
+        return members.stream()
+                .map(Member::getNodeId)
                 .anyMatch(nodeId -> hasTimedOut(nodeId) && getSilenceMs(nodeId) < RECENT_FAILURE_MS);
     }
 

@@ -91,11 +91,13 @@ public final class Planner {
                 .allMatch(member -> member.getDown()
                         || observation.findReport(member.getNodeId()).isPresent())) {
             Optional<Samples> trucks = observation.sampleTrucks(current.getPartitionsCount());
-            next = new ZonePlanner(planGroups(next, observation), observation, policy, history).planZones(trucks);
+            MovePacer pacer = new MovePacer(observation, history);
+            next = new ZonePlanner(planGroups(next, observation), observation, policy, history, pacer)
+                    .planZones(trucks);
             if (trucks.isPresent()) {
                 next = planRegions(next, trucks.get());
             }
-            transfers = new LeaderBalancer(observation, history).planTransfers(next);
+            transfers = new LeaderBalancer(observation, history, pacer).planTransfers(next);
         }
         return new Decision(
                 next.equals(current)

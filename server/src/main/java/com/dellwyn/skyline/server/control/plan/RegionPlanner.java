@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.server.control.plan;
 
 import com.dellwyn.skyline.engine.geometry.FacePoint;
-import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
 import com.dellwyn.skyline.server.cluster.KdTree.Node;
@@ -70,13 +69,8 @@ final class RegionPlanner {
                     .toList();
             return partitions.isEmpty()
                     ? new Leaf(tile, List.of(tile.face() % partitionCount))
-                    : divideEvenly(tile, trucks.selectFace(tile.face()), partitions);
+                    : EvenDivision.divideTile(tile, trucks.selectFace(tile.face()), partitions);
         });
-    }
-
-    /** Divides {@code tile} into one leaf of about equal weight for each of {@code values}. */
-    static Node divideEvenly(Tile tile, Samples samples, List<Integer> values) {
-        return EvenDivision.divideTile(tile, samples, values, EvenDivision.ANY_DIVIDER);
     }
 
     static double[] countTrucks(KdTree regions, int partitionCount, Samples trucks) {
@@ -99,7 +93,7 @@ final class RegionPlanner {
             List<Integer> partitions = split.getLeaves().stream()
                     .map(leaf -> leaf.values().getFirst())
                     .toList();
-            return divideEvenly(split.tile(), trucks, partitions);
+            return EvenDivision.divideTile(split.tile(), trucks, partitions);
         }
         return new Split(
                 split.tile(),

@@ -121,7 +121,7 @@ final class ReplicaPlanner {
         for (int sourceId : sourceIds) {
             List<Integer> keptIds = removeId(targetIds, sourceId);
             Optional<Integer> betterId = selector.selectNode(keptIds)
-                    .filter(observation::isSettled)
+                    .filter(observation::mayTakeWork)
                     .filter(nodeId -> isBetterHost(nodeId, sourceId, keptIds));
             if (betterId.isPresent()) {
                 return startMove(group, keptIds, betterId.get());

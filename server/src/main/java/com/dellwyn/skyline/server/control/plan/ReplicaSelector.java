@@ -9,10 +9,9 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Selects the node for a group's next replica: on another machine, then in its least used site, then least loaded. */
 final class ReplicaSelector {
@@ -35,21 +34,14 @@ final class ReplicaSelector {
 
     /** Returns the best node to join {@code keptNodeIds}, or empty if every machine is taken. */
     Optional<Integer> selectNode(List<Integer> keptNodeIds) {
-        return selectNode(keptNodeIds, _ -> 0, 1);
+        return streamCandidatesBySite(keptNodeIds)
+                .flatMap(nodeIds -> nodeIds.findFirst().stream())
+                .min(createOrder(keptNodeIds, _ -> 0));
     }
 
-    /** The same, but ties go to the least {@code cost}. It compares the {@code maxCount} least loaded nodes of each site. */
-    Optional<Integer> selectNode(List<Integer> keptNodeIds, ToIntFunction<Integer> cost, int maxCount) {
-        Set<String> usedMachines =
-                keptNodeIds.stream().map(id -> getMember(id).getMachine()).collect(Collectors.toSet());
-        return assignableIdsBySite.values().stream()
-                .flatMap(nodeIds -> nodeIds.stream()
-                        .filter(id -> !usedMachines.contains(getMember(id).getMachine()))
-                        .limit(maxCount))
-                .min(Comparator.<Integer>comparingLong(id -> countInSameSite(id, keptNodeIds))
-                        .thenComparingInt(this::getReplicaCount)
-                        .thenComparingInt(cost)
-                        .thenComparing(Comparator.naturalOrder()));
+    /** The same, but ties go to the least {@code cost}, which takes a pass over all nodes. */
+    Optional<Integer> selectNode(List<Integer> keptNodeIds, ToIntFunction<Integer> cost) {
+        return streamCandidatesBySite(keptNodeIds).flatMap(nodeIds -> nodeIds).min(createOrder(keptNodeIds, cost));
     }
 
     long countInSameSite(int nodeId, List<Integer> otherNodeIds) {
@@ -80,5 +72,18 @@ final class ReplicaSelector {
 
     Member getMember(int nodeId) {
         return Objects.requireNonNull(members.get(nodeId), "a node that hosts a replica stays a member");
+    }
+
+    /** Returns each site's nodes on other machines than {@code keptNodeIds}, the least loaded first. */
+    private Stream<Stream<Integer>> streamCandidatesBySite(List<Integer> keptNodeIds) {
+        return assignableIdsBySite.values().stream()
+                .map(nodeIds -> nodeIds.stream().filter(id -> !sharesMachine(id, keptNodeIds)));
+    }
+
+    private Comparator<Integer> createOrder(List<Integer> keptNodeIds, ToIntFunction<Integer> cost) {
+        return Comparator.<Integer>comparingLong(id -> countInSameSite(id, keptNodeIds))
+                .thenComparingInt(this::getReplicaCount)
+                .thenComparingInt(cost)
+                .thenComparing(Comparator.naturalOrder());
     }
 }

@@ -3,14 +3,17 @@ package com.dellwyn.skyline.server.control.plan;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
-import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** One round of spreading the shards of a zone map over the coordinators, with as few moves as possible. */
 final class ZoneBalancer {
@@ -44,7 +47,7 @@ final class ZoneBalancer {
                         truckCounts.merge(zones.findLeaf(sample.point()).tile(), sample.weight(), Double::sum));
         for (Leaf leaf : zones.getLeaves()) {
             Tile tile = leaf.tile();
-            double weight = (ZoneResizer.isInUs(tile) ? US_BASE_WEIGHT : OUTER_BASE_WEIGHT)
+            double weight = (ZoneKeys.isInUs(tile) ? US_BASE_WEIGHT : OUTER_BASE_WEIGHT)
                     + truckCounts.getOrDefault(tile, 0.0) / zoneTruckLimit;
             ownerIdsByTile.put(tile, new ArrayList<>(leaf.values()));
             for (int index = 0; index < leaf.values().size(); index++) {
@@ -66,15 +69,12 @@ final class ZoneBalancer {
         }
     }
 
-    void balanceShards(Observation observation) {
+    /** A node gets one warm shard at most, and only if it {@code acceptsWarmShard}. */
+    void balanceShards(IntPredicate acceptsWarmShard) {
+        Set<Integer> warmTargetIds = new HashSet<>();
         while (true) {
             int targetId = findLeastLoadedId();
-            boolean allowsWarm = observation.isSettled(targetId)
-                    && observation
-                            .findReport(targetId)
-                            .filter(NodeReport::getWarmingUp)
-                            .isEmpty()
-                    && !observation.hasRecentFailure();
+            boolean allowsWarm = acceptsWarmShard.test(targetId) && !warmTargetIds.contains(targetId);
             Optional<Shard> next = shards.stream()
                     .filter(shard -> (allowsWarm || !shard.isWarm()) && isWorthMoving(shard, targetId))
                     .max(Comparator.comparing((Shard shard) -> !shard.isWarm())
@@ -84,6 +84,9 @@ final class ZoneBalancer {
                     || (next.get().isWarm()
                             && !activity.tryReserveChange(next.get().tile()))) {
                 return;
+            }
+            if (next.get().isWarm()) {
+                warmTargetIds.add(targetId);
             }
             moveShard(next.get(), targetId);
         }

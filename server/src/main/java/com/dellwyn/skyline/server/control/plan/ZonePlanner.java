@@ -28,9 +28,11 @@ final class ZonePlanner {
     private final Observation observation;
     private final ControlPolicy policy;
     private final History history;
+    private final MovePacer pacer;
     private final List<Integer> assignableIds;
 
-    ZonePlanner(ClusterState state, Observation observation, ControlPolicy policy, History history) {
+    ZonePlanner(ClusterState state, Observation observation, ControlPolicy policy, History history, MovePacer pacer) {
+        this.pacer = pacer;
         this.view = new StateView(state);
         this.observation = observation;
         this.policy = policy;
@@ -70,7 +72,9 @@ final class ZonePlanner {
                 activity);
         balancer.evacuateShards();
         if (trucks.isPresent()) {
-            balancer.balanceShards(observation);
+            boolean hasRecentFailure = observation.hasRecentFailure(state.getMembersList());
+            balancer.balanceShards(
+                    nodeId -> !hasRecentFailure && observation.mayTakeWork(nodeId) && pacer.hasCooledDown(nodeId));
         }
         return startTransition(balancer.buildMap(), activity);
     }
@@ -116,6 +120,8 @@ final class ZonePlanner {
 
     private ClusterState continueTransition() {
         ClusterState state = view.getState();
+        // The cooldown starts when the queries move, at the end of the transition.
+        state.getWarmingZonesList().forEach(zone -> pacer.recordMove(zone.getNodeId()));
         if (state.getWarmingZonesList().stream().allMatch(this::isReady)) {
             return activateMap(KdTree.decode(state.getNextZonesList()));
         }

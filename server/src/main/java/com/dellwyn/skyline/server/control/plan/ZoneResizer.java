@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.cluster.KdTree.Divider;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
 import com.dellwyn.skyline.server.cluster.KdTree.Node;
 import com.dellwyn.skyline.server.cluster.KdTree.Split;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.control.plan.History.Division;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
@@ -62,20 +63,12 @@ final class ZoneResizer {
     }
 
     KdTree resizeZones(KdTree zones, Samples trucks, int coordinatorCount) {
-        long usZoneCount =
-                zones.getLeaves().stream().filter(leaf -> isInUs(leaf.tile())).count();
+        long usZoneCount = zones.getLeaves().stream()
+                .filter(leaf -> ZoneKeys.isInUs(leaf.tile()))
+                .count();
         minUsZoneCount = DefaultMaps.getMinUsZoneCount(coordinatorCount);
         surplusUsZoneCount = (int) usZoneCount - minUsZoneCount;
         return KdTree.create(tile -> resizeNode(zones.faces().get(tile.face()), trucks.selectFace(tile.face())));
-    }
-
-    static boolean isInUs(Tile tile) {
-        Tile us = DefaultMaps.CONTINENTAL_US;
-        return tile.face() == us.face()
-                && tile.minU() >= us.minU()
-                && tile.maxU() <= us.maxU()
-                && tile.minV() >= us.minV()
-                && tile.maxV() <= us.maxV();
     }
 
     private Node resizeNode(Node node, Samples trucks) {
@@ -101,11 +94,11 @@ final class ZoneResizer {
         boolean isTiny = trucks.sumWeights() < MERGE_SHARE_OF_LIMITS * policy.getZoneTruckLimit()
                 && utilization < MERGE_SHARE_OF_LIMITS * policy.getZoneUtilizationLimit();
         if (!history.hasPersisted(new ConditionKey(Condition.MERGEABLE, split.tile(), 1), isTiny, IDLE_DURATION_MS)
-                || (isInUs(split.tile()) && surplusUsZoneCount <= 0)
+                || (ZoneKeys.isInUs(split.tile()) && surplusUsZoneCount <= 0)
                 || !activity.tryReserveChange(activity.isWarm(low.tile()) ? low.tile() : high.tile())) {
             return Optional.empty();
         }
-        surplusUsZoneCount -= isInUs(split.tile()) ? 1 : 0;
+        surplusUsZoneCount -= ZoneKeys.isInUs(split.tile()) ? 1 : 0;
         return Optional.of(new Leaf(split.tile(), List.of(low.values().getFirst())));
     }
 
@@ -150,7 +143,7 @@ final class ZoneResizer {
         int neededCount = countNeededZones(trucks);
         ConditionKey key = new ConditionKey(Condition.REDIVIDED, split.tile(), neededCount);
         int error = Math.abs(leaves.size() - neededCount);
-        if (!split.tile().equals(DefaultMaps.CONTINENTAL_US)
+        if (!split.tile().equals(ZoneKeys.CONTINENTAL_US)
                 || neededCount < minUsZoneCount
                 || error <= ZONE_COUNT_TOLERANCE * neededCount
                 || history.hasActedWithin(key, IDLE_DURATION_MS)

@@ -160,9 +160,27 @@ final class ReplicaPlanningTest {
     }
 
     @Test
-    void movesNoLeaderToANodeThatWarmsUp() {
+    void slowsTransfersWhileCutsAreLate() {
         SimulatedCluster cluster = new SimulatedCluster(7, createMembers(3), 40);
         cluster.truckCount = 100_000;
+        cluster.samplesPerPartition = 32;
+        cluster.cutsAreLate = true;
+        cluster.runRound();
+        cluster.leaderIds.replaceAll((_, _) -> 1);
+        cluster.runSeconds(45);
+        assertThat(cluster.countLeadersByNode()).containsEntry(1, 37L);
+
+        cluster.cutsAreLate = false;
+        cluster.runSeconds(32);
+        assertThat(cluster.countLeadersByNode()).containsEntry(1, 27L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {400, 100_000})
+    void movesNoLeaderToANodeThatWarmsUp(long truckCount) {
+        SimulatedCluster cluster = new SimulatedCluster(7, createMembers(3), 40);
+        cluster.truckCount = truckCount;
+        cluster.samplesPerPartition = 32;
         cluster.warmingUpNodeIds = Set.of(2);
         cluster.runRound();
         cluster.leaderIds.replaceAll((_, _) -> 1);

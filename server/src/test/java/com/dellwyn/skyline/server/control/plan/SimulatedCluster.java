@@ -61,13 +61,15 @@ final class SimulatedCluster {
     int samplesPerPartition = 384;
     Function<Random, Position> truckDistribution = SimulatedCluster::drawUsPosition;
     Set<Integer> warmingUpNodeIds = Set.of();
+    boolean cutsAreLate;
     boolean zonesAreWarm;
     boolean warmingCompletes = true;
     UnaryOperator<ZoneLoad.Builder> zoneModel = UnaryOperator.identity();
 
-    private final Planner planner = new Planner(POLICY);
+    private Planner planner = new Planner(POLICY);
     private final Map<Integer, ReceivedReport> reports = new HashMap<>();
     private final Random random;
+    private long leaderStartMs;
     private long nowMs;
 
     SimulatedCluster(long seed, List<Member> initialMembers, int partitionCount) {
@@ -104,6 +106,12 @@ final class SimulatedCluster {
         members.put(member.getNodeId(), member);
         liveIds.add(member.getNodeId());
         reports.remove(member.getNodeId());
+    }
+
+    void electControlLeader() {
+        planner = new Planner(POLICY);
+        reports.clear();
+        leaderStartMs = nowMs;
     }
 
     List<GroupPlacement> getGroups() {
@@ -145,7 +153,7 @@ final class SimulatedCluster {
             reports.put(nodeId, new ReceivedReport(createReport(nodeId, zones), nowMs, liveSinceMs));
         }
         Planner.Decision decision =
-                planner.planNextState(state, new Observation(nowMs, 0, members.size(), reports.values()));
+                planner.planNextState(state, new Observation(nowMs, leaderStartMs, members.size(), reports.values()));
         state = decision.state();
         decision.transfers().forEach(transfer -> leaderIds.put(transfer.getGroupId(), transfer.getTargetNodeId()));
         transferRounds.add(decision.transfers());
@@ -174,6 +182,7 @@ final class SimulatedCluster {
     private NodeReport createReport(int nodeId, List<ZoneAssignment> zones) {
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setWarmingUp(warmingUpNodeIds.contains(nodeId))
+                .setLateCuts(cutsAreLate)
                 .setMember(members.get(nodeId))
                 .setStateVersion(state.getVersion());
         voterIds.forEach((groupId, voters) -> {

@@ -14,6 +14,7 @@ import com.dellwyn.skyline.server.proto.ZoneAssignment;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -123,20 +124,56 @@ final class ZonePlanningTest {
                 .allSatisfy(route -> assertThat(cluster.getZones())
                         .contains(StateView.createAssignment(
                                 route.zone(), route.nodeIds().get(1))));
-        assertThat(failedRoutes.stream().map(route -> route.nodeIds().get(1)).distinct())
-                .hasSizeGreaterThan(1);
+        Map<Integer, Long> usZoneCounts = failedRoutes.stream()
+                .filter(route -> ZoneKeys.isInUs(ZoneKeys.getTile(route.zone())))
+                .collect(Collectors.groupingBy(route -> route.nodeIds().get(1), Collectors.counting()));
+        long maxZoneCount = Math.ceilDiv(
+                usZoneCounts.values().stream().mapToLong(Long::longValue).sum(), 3);
+        assertThat(usZoneCounts.values()).hasSize(3).allMatch(count -> count <= maxZoneCount);
     }
 
     @Test
-    void movesWarmZonesToANewNode() {
+    void movesWarmZonesToANewNodeOneAtATimeAfterItsWarmup() {
         SimulatedCluster cluster = new SimulatedCluster(7, createMembers(3), 8);
         cluster.truckCount = 2_000_000;
         cluster.runRound();
         cluster.zonesAreWarm = true;
+        cluster.samplesPerPartition = 96;
+        cluster.warmingUpNodeIds = Set.of(4);
         cluster.startNode(createMembers(4).getLast());
-        cluster.runSeconds(30);
+        cluster.runSeconds(15);
+        assertThat(countUsZonesByNode(cluster)).doesNotContainKey(4);
 
+        cluster.warmingUpNodeIds = Set.of();
+        cluster.runSeconds(3);
+        assertThat(countUsZonesByNode(cluster)).containsEntry(4, 1L);
+
+        cluster.cutsAreLate = true;
+        cluster.runSeconds(10);
+        assertThat(countUsZonesByNode(cluster)).containsEntry(4, 1L);
+
+        cluster.cutsAreLate = false;
+        cluster.runSeconds(30);
         assertThat(countUsZonesByNode(cluster).get(4)).isGreaterThanOrEqualTo(6);
+    }
+
+    @Test
+    void newControlLeaderMovesNoWarmZoneSoonAfterAFailureThatItDidNotSee() {
+        SimulatedCluster cluster = new SimulatedCluster(7, createMembers(3), 8);
+        cluster.truckCount = 2_000_000;
+        cluster.runRound();
+        cluster.zonesAreWarm = true;
+        cluster.samplesPerPartition = 96;
+        cluster.liveIds.remove(3);
+        cluster.startNode(createMembers(4).getLast());
+        cluster.electControlLeader();
+        cluster.runSeconds(7);
+        List<ZoneAssignment> zonesAfterFailover = cluster.getZones();
+
+        cluster.runSeconds(12);
+        assertThat(cluster.getZones()).isEqualTo(zonesAfterFailover);
+        cluster.runSeconds(5);
+        assertThat(cluster.getZones()).isNotEqualTo(zonesAfterFailover);
     }
 
     @Test
@@ -236,7 +273,7 @@ final class ZonePlanningTest {
 
     private static List<ZoneAssignment> getUsZones(SimulatedCluster cluster) {
         return cluster.getZones().stream()
-                .filter(zone -> ZoneResizer.isInUs(ZoneKeys.getTile(zone.getZone())))
+                .filter(zone -> ZoneKeys.isInUs(ZoneKeys.getTile(zone.getZone())))
                 .toList();
     }
 
