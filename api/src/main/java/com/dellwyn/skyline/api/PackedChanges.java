@@ -70,6 +70,10 @@ public final class PackedChanges {
         return size;
     }
 
+    public void clear() {
+        size = 0;
+    }
+
     /** Returns the encoding and empties this buffer. A buffer that grew very large is released. */
     public ByteString drain() {
         ByteString changes = ByteString.copyFrom(bytes, 0, size);

@@ -114,7 +114,7 @@ public final class Simulation implements Zone.Upstream {
         } else if (choice < 150) {
             pick(links).deliverMessages(random.nextInt(4), random.nextInt(3));
         } else if (choice == 150) {
-            pick(zones).engine.preloadBatches();
+            pick(zones).engine.tryPreloadBatches();
         } else if (choice < 172) {
             pick(zones).advanceCut();
         } else if (choice < 188) {

@@ -76,6 +76,11 @@ public final class TruckRecord {
         return ID_OFFSET + bytes[offset + ID_LENGTH_OFFSET];
     }
 
+    /** The equipment follows the id. */
+    public static int getEquipmentLength(byte[] record) {
+        return record[EQUIPMENT_LENGTH_OFFSET];
+    }
+
     public static String getId(byte[] record) {
         return new String(record, ID_OFFSET, getIdLength(record), StandardCharsets.UTF_8);
     }
@@ -87,8 +92,7 @@ public final class TruckRecord {
 
     /** Returns the equipment, or the empty string if the truck has none. */
     public static String getEquipment(byte[] record) {
-        return new String(
-                record, ID_OFFSET + getIdLength(record), record[EQUIPMENT_LENGTH_OFFSET], StandardCharsets.UTF_8);
+        return new String(record, ID_OFFSET + getIdLength(record), getEquipmentLength(record), StandardCharsets.UTF_8);
     }
 
     public static int getFixCount(byte[] record) {

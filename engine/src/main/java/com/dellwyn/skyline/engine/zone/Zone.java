@@ -123,13 +123,15 @@ public final class Zone {
 
     /**
      * Applies the queued batches of a zone that has no cut yet, without trying one. Batches that arrive meanwhile then
-     * enter the first certificates, which is far cheaper than their events.
+     * enter the first certificates, which is far cheaper than their events. Returns false if the zone has a cut.
      */
-    public void preloadBatches() {
-        if (cutCount == 0) {
-            applyBatches();
-            sendFeedback();
+    public boolean tryPreloadBatches() {
+        if (cutCount > 0) {
+            return false;
         }
+        applyBatches();
+        sendFeedback();
+        return true;
     }
 
     private void applyBatches() {

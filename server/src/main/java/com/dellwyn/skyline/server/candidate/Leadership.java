@@ -3,17 +3,15 @@ package com.dellwyn.skyline.server.candidate;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
 import com.dellwyn.skyline.engine.candidate.ShippingCounters;
 import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
+import com.dellwyn.skyline.server.model.EngineTicks;
 import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.peer.BoundedSender;
-import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -30,15 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Leadership implements CandidateSource.Sink<Subscription> {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
-
-    /** The property trades freshness for CPU time; see journal/comparisons.md. */
-    private static final long TICK_MS = Long.getLong("skyline.sealIntervalMs", 25L * Ticks.FACTOR);
-
-    /** All partitions seal together, so that their batches share network writes, and just after their commits. */
-    private static final Duration TICK_PHASE = Duration.ofMillis(15L * Ticks.FACTOR);
-
-    private static final long MIN_LOGGED_TICK_MS = 1_000;
-    private static final RateLimiter SLOW_TICK_LOG_LIMITER = RateLimiter.create(0.5);
 
     private final int partition;
     private final long term;
@@ -75,14 +64,18 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     }
 
     void start() {
+        long delayNs = EngineTicks.computeSealDelayNanos();
+        long dueNs = System.nanoTime() + delayNs;
         var _ = pool.schedule(
                 () -> {
-                    tickTimer.record(this::runTick);
+                    if (!isStopped) {
+                        runTick(dueNs);
+                    }
                     if (!isStopped) {
                         start();
                     }
                 },
-                Ticks.computeDelayNanos(Duration.ofMillis(TICK_MS), TICK_PHASE),
+                delayNs,
                 TimeUnit.NANOSECONDS);
     }
 
@@ -108,8 +101,12 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         if (kind != Kind.DELTA || changes.length > 0 || !dependencies.isEmpty()) {
             ZoneBatch.Builder batch = ZoneBatch.newBuilder()
                     .setSubscription(subscription.id())
-                    .setAnnouncement(kind == Kind.ANNOUNCEMENT)
-                    .setSnapshot(kind == Kind.SNAPSHOT)
+                    .setKind(
+                            switch (kind) {
+                                case ANNOUNCEMENT -> ZoneBatch.Kind.KIND_ANNOUNCEMENT;
+                                case SNAPSHOT -> ZoneBatch.Kind.KIND_SNAPSHOT;
+                                case DELTA -> ZoneBatch.Kind.KIND_DELTA;
+                            })
                     .setChanges(UnsafeByteOperations.unsafeWrap(changes));
             message.addBatches((dependencies.isEmpty() ? batch : batch.putAllDependencies(dependencies)).build());
         }
@@ -121,10 +118,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         messages.clear();
     }
 
-    private void runTick() {
-        if (isStopped) {
-            return;
-        }
+    private void runTick(long dueNs) {
         long startNs = System.nanoTime();
         try {
             for (int count = tasks.size(); count > 0; count--) {
@@ -141,10 +135,9 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
                         e);
             }
         }
-        long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
-        if (elapsedMs > MIN_LOGGED_TICK_MS && SLOW_TICK_LOG_LIMITER.tryAcquire()) {
-            LOG.warn("A tick of partition {} took {} ms, which delays every cut", partition, elapsedMs);
-        }
+        long endNs = System.nanoTime();
+        tickTimer.record(endNs - startNs, TimeUnit.NANOSECONDS);
+        EngineTicks.logIfSlow(() -> "partition " + partition, dueNs, startNs, endNs);
         ShippingCounters counters = source.getCounters();
         shippedCounter.increment((double) (counters.getShippedCount() - reportedShippedCount));
         filteredCounter.increment((double) (counters.getFilteredCount() - reportedFilteredCount));

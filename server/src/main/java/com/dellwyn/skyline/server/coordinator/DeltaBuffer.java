@@ -1,12 +1,9 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.PackedChanges;
-import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.zone.AnswerSink;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
-import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import java.util.function.Consumer;
 
@@ -55,7 +52,7 @@ final class DeltaBuffer implements AnswerSink {
                             truck,
                             TruckRecord.ID_OFFSET,
                             TruckRecord.getIdLength(truck),
-                            encodeMember(truck, probability));
+                            MemberEncoder.encodeMember(truck, probability, parameters.pickup()));
         } else {
             borrowBuffer().addUpsert(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), probability);
         }
@@ -72,19 +69,8 @@ final class DeltaBuffer implements AnswerSink {
         if (!isDeltaStarted) {
             isDeltaStarted = true;
             // Discards what a zone that failed in the middle of a delta has left.
-            var _ = buffer.drain();
+            buffer.clear();
         }
         return buffer;
-    }
-
-    private byte[] encodeMember(byte[] truck, double probability) {
-        return Member.newBuilder()
-                .setTruckId(TruckRecord.getId(truck))
-                .setProbability(probability)
-                .setTruck(Messages.toTruck(truck))
-                .setExpectedDistanceMiles(Candidate.computeExpectedMiles(truck, parameters.pickup()))
-                .setFixesObservedAtMs(TruckRecord.getFixTimeMs(truck))
-                .build()
-                .toByteArray();
     }
 }

@@ -125,10 +125,13 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
     }
 
     private static Kind getKind(ZoneBatch batch) {
-        if (batch.getAnnouncement()) {
-            return Kind.ANNOUNCEMENT;
-        }
-        return batch.getSnapshot() ? Kind.SNAPSHOT : Kind.DELTA;
+        return switch (batch.getKind()) {
+            case KIND_ANNOUNCEMENT -> Kind.ANNOUNCEMENT;
+            case KIND_SNAPSHOT -> Kind.SNAPSHOT;
+            case KIND_DELTA -> Kind.DELTA;
+            case UNRECOGNIZED ->
+                throw new IllegalArgumentException("a batch has the unknown kind " + batch.getKindValue());
+        };
     }
 
     private synchronized void send(SubscriptionCommands.Builder message) {

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.model.EnginePools;
+import com.dellwyn.skyline.server.model.EngineTicks;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.peer.BoundedSender;
@@ -16,7 +17,6 @@ import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -44,8 +44,11 @@ final class ZoneActor implements Zone.Upstream {
     private static final int RESERVE_DEPTH = Integer.getInteger("skyline.reserveDepth", Zone.DEFAULT_RESERVE_DEPTH);
 
     private static final long MAX_TICK_LATENCY_NS = TimeUnit.MILLISECONDS.toNanos(300);
-    private static final long MIN_LOGGED_LATENCY_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final RateLimiter SLOW_TICK_LOG_LIMITER = RateLimiter.create(0.5);
+
+    /** The timer is not exact, so half a period is left out. */
+    private static final long MIN_TICK_GAP_NS =
+            EngineTicks.PUBLISH_INTERVAL.minus(EngineTicks.PERIOD.dividedBy(2)).toNanos();
+
     /** Above this, one thread would fall behind whenever the machine is busy. See journal/hot-zones.md. */
     private static final double MAX_SINGLE_THREAD_UTILIZATION = 0.6;
 
@@ -67,6 +70,7 @@ final class ZoneActor implements Zone.Upstream {
 
     private volatile boolean hasFailed;
     private volatile boolean isStandby;
+    private volatile boolean isTickUrgent = true;
     private volatile long tickRequestNs;
     private volatile long tickLatencyNs;
 
@@ -131,9 +135,12 @@ final class ZoneActor implements Zone.Upstream {
         batches.add(batch);
     }
 
+    /** Queues a tick, unless the last one is recent and has not ended without a cut. */
     void requestTick() {
-        if (isTickQueued.compareAndSet(false, true)) {
-            tickRequestNs = System.nanoTime();
+        long nowNs = System.nanoTime();
+        if ((isTickUrgent || nowNs - tickRequestNs >= MIN_TICK_GAP_NS) && isTickQueued.compareAndSet(false, true)) {
+            isTickUrgent = false;
+            tickRequestNs = nowNs;
             submit(tickTimer, this::runTick);
         }
     }
@@ -186,8 +193,7 @@ final class ZoneActor implements Zone.Upstream {
         long startNs = System.nanoTime();
         isTickQueued.set(false);
         receiveQueuedBatches();
-        if (!queries.hasCut()) {
-            zone.preloadBatches();
+        if (zone.tryPreloadBatches()) {
             receiveQueuedBatches();
         }
         long refetchCount = zone.getRefetchCount();
@@ -216,13 +222,11 @@ final class ZoneActor implements Zone.Upstream {
                     TimeUnit.NANOSECONDS.toMillis(meter.getLoadCpuNs()));
         }
         meter.updateLoad(zone, queries::listSpecs);
-        tickLatencyNs = System.nanoTime() - requestNs;
-        if (tickLatencyNs > MIN_LOGGED_LATENCY_NS && hasSettled() && !isStandby && SLOW_TICK_LOG_LIMITER.tryAcquire()) {
-            LOG.warn(
-                    "A tick of zone {} took {} ms, after {} ms in its queue",
-                    ZoneKeys.formatName(key),
-                    TimeUnit.NANOSECONDS.toMillis(requestNs + tickLatencyNs - startNs),
-                    TimeUnit.NANOSECONDS.toMillis(startNs - requestNs));
+        isTickUrgent = cut == null || !hasSettled();
+        long endNs = System.nanoTime();
+        tickLatencyNs = endNs - requestNs;
+        if (hasSettled() && !isStandby) {
+            EngineTicks.logIfSlow(() -> "zone " + ZoneKeys.formatName(key), requestNs, startNs, endNs);
         }
     }
 

@@ -48,10 +48,6 @@ final class ZoneQueries {
         this.executor = executor;
     }
 
-    boolean hasCut() {
-        return header.getCutCount() > 0;
-    }
-
     List<QuerySpec> listSpecs() {
         return gateways.values().stream().flatMap(GatewayQueries::streamSpecs).toList();
     }

@@ -5,9 +5,9 @@ import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.model.EnginePools;
+import com.dellwyn.skyline.server.model.EngineTicks;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.peer.PeerChannels;
-import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -34,9 +33,6 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 final class ZoneRegistry {
-    /** The property trades freshness for CPU time; see journal/comparisons.md. */
-    private static final long TICK_MS = Long.getLong("skyline.publishIntervalMs", Math.max(50, 25L * Ticks.FACTOR));
-
     private static final int TICKS_PER_STANDBY_TICK = 5;
     private static final long UNASSIGNED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -87,8 +83,11 @@ final class ZoneRegistry {
 
         Entry(ZoneActor actor) {
             this.actor = actor;
-            long phaseMs = ThreadLocalRandom.current().nextLong(TICK_MS);
-            ticks = timer.scheduleAtFixedRate(this::onTick, phaseMs, TICK_MS, TimeUnit.MILLISECONDS);
+            ticks = timer.scheduleAtFixedRate(
+                    this::onTick,
+                    EngineTicks.computeZoneDelayNanos(),
+                    EngineTicks.PERIOD.toNanos(),
+                    TimeUnit.NANOSECONDS);
         }
 
         /** During a failover, the standby zones that get no queries leave the CPU to those that do. */

@@ -35,10 +35,15 @@ public final class JvmOptions {
 
     /**
      * The engine is bound by cache and TLB misses, so it gains from compressed references and huge pages, which ZGC
-     * lacks. An object that survives one collection is almost always a truck's new state. See journal/memory.md.
+     * lacks. An object that survives one collection is almost always a truck's new state. The same queries
+     * and connections are written many times between two collections, so their cards are left for the pause. See journal/memory.md.
      */
     private static final List<String> COLLECTOR_FLAGS = List.of(
-            "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=25", "-XX:MaxTenuringThreshold=1", "-XX:+UseCompactObjectHeaders");
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=25",
+            "-XX:G1RSetUpdatingPauseTimePercent=50",
+            "-XX:MaxTenuringThreshold=1",
+            "-XX:+UseCompactObjectHeaders");
 
     /**
      * The heap grows only when it must, and shrinks at the collections that the node's heap trimmer starts. Small regions
@@ -76,8 +81,7 @@ public final class JvmOptions {
      */
     private static final List<String> SHARED_CORE_FLAGS = List.of(
             "-XX:ActiveProcessorCount=1",
-            "-Dskyline.sealIntervalMs=100",
-            "-Dskyline.publishIntervalMs=150",
+            "-Dskyline.sealIntervalMs=150",
             "-XX:+UseSerialGC");
 
     private JvmOptions() {}
