@@ -74,7 +74,7 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
 
     /**
      * Loads a new certificate into {@code result}. {@code previous} suggests the first ring and, with
-     * {@code mayKeepWitnesses}, a partition's witnesses.
+     * {@code mayKeepWitnesses}, the witnesses.
      */
     void build(int slot, @Nullable Certificate previous, boolean mayKeepWitnesses, Certificate result) {
         Ball ball = trucks.getBall(slot);
@@ -85,7 +85,7 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
         ownRadius = ball.radius() + margin;
         frame.centreOn(ball.x(), ball.y(), ball.z());
         resetSectors();
-        if (listsRivals || !mayKeepWitnesses || previous == null || !reuseWitnesses(criteria, previous)) {
+        if (!mayKeepWitnesses || previous == null || !reuseWitnesses(criteria, previous)) {
             searchRivals(criteria, previous);
         }
         float reach = computeReach();
@@ -167,14 +167,23 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
                 && rings.getSearchedExtent() > 4 * MIN_PARTITION_REACH;
     }
 
-    /** A partition needs only some witnesses. Returns whether the previous ones still bound the reach about as well. */
+    /**
+     * A partition, and a zone for a closed truck, need only some witnesses. Returns whether the previous ones still bound
+     * the reach about as well.
+     */
     private boolean reuseWitnesses(long criteria, Certificate previous) {
+        boolean mustClose = scope instanceof Scope.Inside;
+        if (mustClose && !previous.isClosed()) {
+            return false;
+        }
         previousSlots.clear();
         for (int listIndex = 0; listIndex < previous.getRivalCount(); listIndex++) {
             previousSlots.add(previous.getRivalSlot(listIndex));
         }
         index.visitDominatorsAmong(frontier, previousSlots, criteria, this);
-        if (computeReach() <= Math.min(MAX_REUSED_REACH, REUSED_REACH_GROWTH * previous.getReach())) {
+        if (mustClose
+                ? openSectors == 0
+                : computeReach() <= Math.min(MAX_REUSED_REACH, REUSED_REACH_GROWTH * previous.getReach())) {
             return true;
         }
         resetSectors();

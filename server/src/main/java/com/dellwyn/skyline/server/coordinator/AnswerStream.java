@@ -29,7 +29,7 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
     }
 
     /** Sends a heartbeat and returns true, or releases the queries of a stream that has ended and returns false. */
-    synchronized boolean sendHeartbeat(boolean isCutOff) {
+    synchronized boolean sendHeartbeat(List<Integer> unreachableNodeIds) {
         if (usedZones.elementSet().stream().anyMatch(ZoneActor::hasFailed)) {
             sender.close(Status.UNAVAILABLE.withDescription("a zone of this stream failed"));
         }
@@ -37,7 +37,9 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
             List.copyOf(zonesByQueryKey.keySet()).forEach(this::closeQuery);
             return false;
         }
-        sender.send(ZoneFrames.newBuilder().setCutOff(isCutOff).build());
+        sender.send(ZoneFrames.newBuilder()
+                .addAllUnreachableNodeIds(unreachableNodeIds)
+                .build());
         return true;
     }
 

@@ -95,7 +95,7 @@ public final class CoordinatorRole implements AutoCloseable {
     private void runMaintenance() {
         try {
             if (++maintenanceCount % Math.min(Ticks.FACTOR, MAX_HEARTBEAT_FACTOR) == 0) {
-                streams.removeIf(stream -> !stream.sendHeartbeat(links.isCutOff()));
+                streams.removeIf(stream -> !stream.sendHeartbeat(links.getUnreachableNodeIds()));
             }
             ClusterView view = views.get();
             zones.reconcile(view);

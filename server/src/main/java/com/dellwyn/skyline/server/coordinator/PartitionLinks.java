@@ -17,8 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * coordinator needs no leader discovery. Thread-safe.
  */
 final class PartitionLinks {
-    /** Longer than the control group takes to mark a dead node as down. */
-    private static final long CUT_OFF_DELAY_NANOS = TimeUnit.SECONDS.toNanos(7);
+    /** Longer than a gateway counts a dead node as a leader. */
+    private static final long UNREACHABLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long FAILOVER_DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -28,7 +28,7 @@ final class PartitionLinks {
     private final Set<ZoneActor> zones = new HashSet<>();
     private final Set<Integer> nodeIds = new HashSet<>();
     private final Map<Integer, Long> disconnectTimesNanos = new HashMap<>();
-    private volatile boolean isCutOff;
+    private volatile List<Integer> unreachableNodeIds = List.of();
     private long viewVersion = -1;
     private volatile long failoverEndNanos = System.nanoTime();
 
@@ -48,7 +48,7 @@ final class PartitionLinks {
         if (links.values().stream().anyMatch(link -> link.isClosed() && link.hasReceivedBatch())) {
             failoverEndNanos = System.nanoTime() + FAILOVER_DURATION_NANOS;
         }
-        updateCutOff(view);
+        updateUnreachableNodes();
         links.forEach((nodeId, link) -> {
             if (link.isClosed() || !nodeIds.contains(nodeId)) {
                 link.close();
@@ -70,9 +70,8 @@ final class PartitionLinks {
         return System.nanoTime() - failoverEndNanos < 0;
     }
 
-    /** Returns whether some node with partitions is up, but has long been unreachable from here. */
-    boolean isCutOff() {
-        return isCutOff;
+    List<Integer> getUnreachableNodeIds() {
+        return unreachableNodeIds;
     }
 
     synchronized void subscribe(ZoneActor zone) {
@@ -97,17 +96,19 @@ final class PartitionLinks {
         links.values().forEach(PartitionLink::close);
     }
 
-    private void updateCutOff(ClusterView view) {
+    private void updateUnreachableNodes() {
         long nowNanos = System.nanoTime();
         disconnectTimesNanos.keySet().retainAll(links.keySet());
         links.forEach((nodeId, link) -> {
-            if (link.isConnected() || view.isNodeDown(nodeId)) {
+            if (link.isConnected()) {
                 disconnectTimesNanos.remove(nodeId);
             } else {
                 disconnectTimesNanos.putIfAbsent(nodeId, nowNanos);
             }
         });
-        isCutOff = disconnectTimesNanos.values().stream()
-                .anyMatch(timeNanos -> nowNanos - timeNanos > CUT_OFF_DELAY_NANOS);
+        unreachableNodeIds = disconnectTimesNanos.entrySet().stream()
+                .filter(entry -> nowNanos - entry.getValue() > UNREACHABLE_DELAY_NANOS)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 }

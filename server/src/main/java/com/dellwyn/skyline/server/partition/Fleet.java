@@ -39,4 +39,7 @@ public interface Fleet {
      * index, or -1 if the partition confirmed none within about 1.3 s. Concurrent calls share their messages.
      */
     CompletableFuture<long[]> confirmSequences();
+
+    /** Returns whether the node has confirmed a sequence within the last 2 s, and so is a leader that this gateway reaches. */
+    boolean isLiveLeader(int nodeId);
 }

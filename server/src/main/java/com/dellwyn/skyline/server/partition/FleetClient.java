@@ -85,6 +85,11 @@ public final class FleetClient implements Fleet, AutoCloseable {
     }
 
     @Override
+    public boolean isLiveLeader(int nodeId) {
+        return confirmer.isLiveLeader(nodeId);
+    }
+
+    @Override
     public void close() {
         router.close();
     }

@@ -32,7 +32,7 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
     final List<OpenQuery> receivedOpenings = new CopyOnWriteArrayList<>();
     final Set<ZoneKey> standbyZones = ConcurrentHashMap.newKeySet();
     volatile boolean isSilent;
-    volatile boolean isCutOff;
+    volatile List<Integer> unreachableNodeIds = List.of();
     volatile Predicate<ZoneKey> coldZones = _ -> false;
 
     /** How many sequences this coordinator stays behind the fleet. */
@@ -155,7 +155,7 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
                     frame.addDeltas(createDelta(query).setQueryKey(key));
                 }
             });
-            ZoneFrames.Builder message = ZoneFrames.newBuilder().setCutOff(isCutOff);
+            ZoneFrames.Builder message = ZoneFrames.newBuilder().addAllUnreachableNodeIds(unreachableNodeIds);
             frames.values().forEach(message::addFrames);
             responses.onNext(message.build());
         }

@@ -25,6 +25,7 @@ import java.util.function.LongSupplier;
 /** Two partitions. The sequence of partition 0 indexes a history of answers, and partition 1 stays at 7. */
 class FakeFleet implements Fleet {
     static final long IDLE_SEQUENCE = 7;
+    static final int LEADER_NODE_ID = 8;
 
     final List<Update> appliedUpdates = new CopyOnWriteArrayList<>();
     final AtomicInteger openExportCount = new AtomicInteger();
@@ -75,6 +76,11 @@ class FakeFleet implements Fleet {
                         .setSequence(sequence)
                         .setApplied(false)));
         return CompletableFuture.completedFuture(response.build());
+    }
+
+    @Override
+    public boolean isLiveLeader(int nodeId) {
+        return nodeId == LEADER_NODE_ID;
     }
 
     @Override

@@ -80,16 +80,32 @@ class WatchFaultTest {
         client.waitUntilCurrent();
 
         preferred.lagSequenceCount = 1;
-        preferred.isCutOff = true;
+        preferred.unreachableNodeIds = List.of(FakeFleet.LEADER_NODE_ID);
         fleet.commitChanges(Map.of("A", 1.0));
         client.waitUntilCurrent();
         assertThat(fallback.getQueryCount()).isEqualTo(1);
 
         preferred.lagSequenceCount = 0;
-        preferred.isCutOff = false;
+        preferred.unreachableNodeIds = List.of();
         waitUntilAsserted(() -> assertThat(fallback.getQueryCount()).isZero());
         fleet.commitChanges(Map.of("B", 1.0));
         client.waitUntilCurrent();
+    }
+
+    @Test
+    void staysWithALaggingCoordinatorThatCannotReachADeadNode() {
+        WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
+        HeldAnswer held = client.subscribe("q", 45);
+        client.waitUntilCurrent();
+
+        preferred.lagSequenceCount = 1;
+        preferred.unreachableNodeIds = List.of(FakeFleet.LEADER_NODE_ID + 1);
+        fleet.commitChanges(Map.of("A", 1.0));
+        waitUntilAsserted(() -> assertThat(held.isStale).isTrue());
+        int listingCount = held.listingCount;
+        waitUntilAsserted(() -> assertThat(held.listingCount).isGreaterThan(listingCount));
+
+        assertThat(fallback.receivedOpenings).isEmpty();
     }
 
     @Test

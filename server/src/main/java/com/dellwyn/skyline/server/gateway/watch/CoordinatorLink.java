@@ -182,8 +182,8 @@ final class CoordinatorLink {
     }
 
     /**
-     * Prefers other coordinators if this one's cuts are stale although this gateway reaches every partition. Its
-     * queries stay open until their replacements answer, and do not return while it is cut off.
+     * Handles a coordinator that cannot reach a leader which this gateway reaches. Prefers other coordinators if its cuts
+     * are stale although every partition is confirmed. Its queries stay open until their replacements answer, and do not return while it is cut off.
      */
     private void onCutOff() {
         FreshnessMonitor freshness = services.freshness();
@@ -301,7 +301,7 @@ final class CoordinatorLink {
             }
             health.onMessage();
             message.getFramesList().forEach(CoordinatorLink.this::onFrame);
-            if (message.getCutOff()) {
+            if (message.getUnreachableNodeIdsList().stream().anyMatch(services.fleet()::isLiveLeader)) {
                 onCutOff();
             }
             // Each request wakes the transport's thread, so requests are batched. gRPC delivers messages in one task

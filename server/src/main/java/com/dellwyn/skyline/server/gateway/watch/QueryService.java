@@ -56,6 +56,7 @@ public final class QueryService implements AutoCloseable {
         FreshnessMonitor freshness = new FreshnessMonitor(fleet::confirmSequences, System::nanoTime);
         this.services = new WatchServices(
                 channels,
+                fleet,
                 views,
                 freshness,
                 new Readiness(System.nanoTime()),

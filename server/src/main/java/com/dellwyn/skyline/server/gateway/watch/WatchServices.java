@@ -1,12 +1,14 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import java.util.function.Supplier;
 
 /** The thread-safe collaborators that all event loops of a gateway share. */
 record WatchServices(
         PeerChannels channels,
+        Fleet fleet,
         Supplier<ClusterView> views,
         FreshnessMonitor freshness,
         Readiness readiness,

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -33,11 +34,17 @@ public final class SequenceConfirmer {
     /** How long a round may delay its successor. */
     private static final Duration MAX_ROUND_WAIT = Duration.ofMillis(50);
 
+    private static final Duration LIVE_LEADER_DURATION = Duration.ofSeconds(2);
+
     private record Reply(int nodeId, List<Integer> partitions, Map<Integer, Long> sequences) {}
 
     private final Peers peers;
     private final Supplier<ClusterView> views;
     private final Leaders leaders;
+
+    /** By node, the start of the last round in which it confirmed a sequence. */
+    private final Map<Integer, Long> confirmationTimesNanos = new ConcurrentHashMap<>();
+
     private CompletableFuture<long[]> latestRound = CompletableFuture.completedFuture(new long[0]);
     private boolean isLatestRoundOpen;
 
@@ -60,6 +67,11 @@ public final class SequenceConfirmer {
             });
         }
         return latestRound.thenApply(long[]::clone);
+    }
+
+    public boolean isLiveLeader(int nodeId) {
+        Long timeNanos = confirmationTimesNanos.get(nodeId);
+        return timeNanos != null && System.nanoTime() - timeNanos < LIVE_LEADER_DURATION.toNanos();
     }
 
     private long[] runRound() {
@@ -87,6 +99,9 @@ public final class SequenceConfirmer {
             askLeaders(partitions, askedNodeIds, replies);
             hasFailure = false;
             for (Reply reply = awaitReply(replies); reply != null; reply = replies.poll()) {
+                if (reply.sequences().values().stream().anyMatch(sequence -> sequence != UNCONFIRMED)) {
+                    confirmationTimesNanos.merge(reply.nodeId(), startNanos, Math::max);
+                }
                 for (int partition : reply.partitions()) {
                     sequences[partition] =
                             Math.max(sequences[partition], reply.sequences().getOrDefault(partition, UNCONFIRMED));
