@@ -20,7 +20,7 @@ public final class EngineTicks {
     /** A loaded zone skips ticks so that it publishes at most one cut in this time. */
     public static final Duration PUBLISH_INTERVAL = Duration.ofMillis(Long.getLong("skyline.publishIntervalMs", 100));
 
-    private static final Duration SEAL_PHASE = Duration.ofMillis(15L * Ticks.FACTOR);
+    private static final Duration SEAL_PHASE = Duration.ofMillis(30L * Ticks.FACTOR);
     private static final Duration ZONE_PHASE = SEAL_PHASE.plusMillis(15L * Ticks.FACTOR);
 
     private static final Logger LOG = LoggerFactory.getLogger(EngineTicks.class);

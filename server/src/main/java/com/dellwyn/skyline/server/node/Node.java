@@ -72,6 +72,7 @@ final class Node implements AutoCloseable {
         List<BindableService> services = new ArrayList<>(roles.getServices());
         services.addAll(agent.getServices());
         network.startServer(HostPort.parse(settings.getPeerAddress()).toSocketAddress(), services);
+        network.serveLocally(services);
         agent.start();
         LOG.info(
                 "Node {} with roles {} listens for peers on {}",

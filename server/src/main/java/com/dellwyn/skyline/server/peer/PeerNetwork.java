@@ -49,6 +49,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
     private final ChannelCredentials channelCredentials;
     private final EventLoops eventLoops = new EventLoops();
     private final Map<ConnectionKey, PeerConnection> connections = new ConcurrentHashMap<>();
+    private final Map<Lane, LocalConnection> localConnections = new ConcurrentHashMap<>();
     private final List<Server> servers = new CopyOnWriteArrayList<>();
     private final Future<?> reconnectTask;
     private volatile boolean closed;
@@ -99,6 +100,16 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
         return server.getPort();
     }
 
+    /** From now on, the node's calls to itself reach {@code services} without the network. */
+    public void serveLocally(List<BindableService> services) throws IOException {
+        for (Lane lane : Lane.values()) {
+            localConnections.put(
+                    lane,
+                    new LocalConnection(
+                            services, eventLoops.getClientGroup(lane).next()));
+        }
+    }
+
     /** The returned channel may be kept: each call goes to the node's address at that time. */
     @Override
     public Channel getChannel(int nodeId, Lane lane) {
@@ -111,6 +122,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
         reconnectTask.cancel(false);
         servers.forEach(Server::shutdownNow);
         connections.values().forEach(connection -> connection.getChannel().shutdownNow());
+        localConnections.values().forEach(LocalConnection::close);
         eventLoops.close();
     }
 
@@ -177,6 +189,10 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
             if (closed || address == null) {
                 String cause = closed ? "The peer network is closed" : "Node " + nodeId + " has no known address";
                 return new FailedCall<>(Status.UNAVAILABLE.withDescription(cause), options);
+            }
+            LocalConnection local = nodeId == localNodeId ? localConnections.get(lane) : null;
+            if (local != null) {
+                return local.getChannel().newCall(method, options);
             }
             return connections
                     .computeIfAbsent(new ConnectionKey(nodeId, lane, address), PeerNetwork.this::createConnection)
