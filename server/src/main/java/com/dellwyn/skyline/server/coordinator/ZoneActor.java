@@ -209,7 +209,7 @@ final class ZoneActor implements Zone.Upstream {
         refetchCounter.increment((double) (zone.getRefetchCount() - refetchCount));
         flushFeedback();
         if (cut != null) {
-            queries.publishCut(cut);
+            queries.publishCut(cut, System.nanoTime() - startNs);
         }
         queries.runExplanations();
         if (!hasSettled() && zone.isSettled()) {

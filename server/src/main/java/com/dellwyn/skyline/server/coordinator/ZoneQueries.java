@@ -72,15 +72,18 @@ final class ZoneQueries {
         runExplanations();
     }
 
-    /** Sends the changes that led to {@code cut}, and runs the commands that waited for it. */
-    void publishCut(long[] cut) {
+    /**
+     * Sends the changes that led to {@code cut}, and runs the commands that waited for it. In a lagging zone the next tick
+     * is already queued, and may block the cut again. So openings first get as much time as this tick has taken.
+     */
+    void publishCut(long[] cut, long tickDurationNs) {
         header = header.toBuilder()
                 .clearCut()
                 .addAllCut(Arrays.stream(cut).boxed().toList())
                 .build();
         gateways.values().forEach(queries -> queries.publishCut(header));
         gateways.values().forEach(queries -> queries.runMoves(this::isReached, header));
-        gateways.values().forEach(this::queueGroupIfWaiting);
+        openGroups(tickDurationNs);
     }
 
     void runExplanations() {
@@ -95,12 +98,26 @@ final class ZoneQueries {
     private void queueGroupIfWaiting(GatewayQueries queries) {
         if (!isGroupQueued && queries.hasWaitingCommands() && zone.isConsistent()) {
             isGroupQueued = true;
-            executor.execute(this::openGroup);
+            executor.execute(() -> {
+                isGroupQueued = false;
+                openGroups(0);
+            });
         }
     }
 
-    private void openGroup() {
-        isGroupQueued = false;
+    /** Opens one group, and more until {@code durationNs} has passed. Queues a task for the rest. */
+    private void openGroups(long durationNs) {
+        long startNs = System.nanoTime();
+        while (openGroup() == MAX_GROUP_SIZE) {
+            if (System.nanoTime() - startNs >= durationNs) {
+                gateways.values().forEach(this::queueGroupIfWaiting);
+                return;
+            }
+        }
+    }
+
+    /** Returns the number of opened queries. */
+    private int openGroup() {
         List<Query> group = new ArrayList<>();
         List<GatewayQueries> servedGateways = new ArrayList<>();
         for (int count = gateways.size(); count > 0 && group.size() < MAX_GROUP_SIZE; count--) {
@@ -114,9 +131,7 @@ final class ZoneQueries {
             zone.openQueries(group);
             servedGateways.forEach(queries -> queries.publishCut(header));
         }
-        if (group.size() == MAX_GROUP_SIZE) {
-            gateways.values().forEach(this::queueGroupIfWaiting);
-        }
+        return group.size();
     }
 
     private boolean isReached(List<Long> minCut) {

@@ -79,10 +79,8 @@ public final class JvmOptions {
      * barriers, pools of several threads and frequent messages then cost so much that restarted nodes cannot catch up
      * with their load. See journal/overload-and-cold-start.md.
      */
-    private static final List<String> SHARED_CORE_FLAGS = List.of(
-            "-XX:ActiveProcessorCount=1",
-            "-Dskyline.sealIntervalMs=150",
-            "-XX:+UseSerialGC");
+    private static final List<String> SHARED_CORE_FLAGS =
+            List.of("-XX:ActiveProcessorCount=1", "-Dskyline.sealIntervalMs=150", "-XX:+UseSerialGC");
 
     private JvmOptions() {}
 

@@ -54,6 +54,17 @@ final class PeerNetworkTest {
     }
 
     @Test
+    void callsItsOwnServicesWithoutASocket() throws IOException {
+        PeerNetwork network = createNetwork("test", null);
+        network.serveLocally(List.of(new HealthStatusManager().getHealthService()));
+
+        assertThat(callNode(network, SERVER_ID)).isEqualTo(ServingStatus.SERVING);
+        assertThatThrownBy(() -> callNode(network, 2)).hasMessageContaining("UNAVAILABLE");
+        network.close();
+        assertThatThrownBy(() -> callNode(network, SERVER_ID)).hasMessageContaining("is closed");
+    }
+
+    @Test
     void refusesCallsForAnotherNodeOrCluster() throws IOException {
         startServer(null);
 

@@ -1,0 +1,70 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.SlotChanges;
+import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.peer.BoundedSender;
+import com.dellwyn.skyline.server.peer.WindowedCall;
+import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.ZoneFrames;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ZoneQueriesTest {
+    private static final int QUERY_COUNT = 200;
+
+    private final Zone zone = new Zone(new Tile(0, -1, 1, -1, 1), 1, 2, new Zone.Upstream() {
+        @Override
+        public void sendFeedback(StreamId stream, byte[] feedback) {}
+
+        @Override
+        public void resubscribe(StreamId stream) {}
+    });
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final ZoneQueries queries = new ZoneQueries(zone, tasks::add);
+
+    @BeforeEach
+    void queueOpeningsAndASnapshot() {
+        BoundedSender<ZoneFrames> sender = new BoundedSender<>(new WindowedCall<>(), Long.MAX_VALUE);
+        QuerySpec.Builder spec = QuerySpec.newBuilder()
+                .setLatE7(400_000_000)
+                .setLonE7(-980_000_000)
+                .setThreshold(0.5);
+        for (int key = 0; key < QUERY_COUNT; key++) {
+            queries.addCommand(
+                    sender,
+                    OpenQuery.newBuilder().setQueryKey(key).setSpec(spec).build());
+        }
+        for (CandidateBatch.Kind kind : List.of(CandidateBatch.Kind.ANNOUNCEMENT, CandidateBatch.Kind.SNAPSHOT)) {
+            zone.receiveBatch(new CandidateBatch(new StreamId(0, 1, 1), kind, 0, Map.of(), SlotChanges.NONE));
+        }
+    }
+
+    @Test
+    void opensOneGroupWithTheCutAndQueuesTheOthers() {
+        queries.publishCut(zone.advanceCut(), 0);
+        assertThat(zone.getQueryCount()).isBetween(1, QUERY_COUNT / 2);
+
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+        assertThat(zone.getQueryCount()).isEqualTo(QUERY_COUNT);
+    }
+
+    @Test
+    void opensAllGroupsAfterALongTick() {
+        queries.publishCut(zone.advanceCut(), Long.MAX_VALUE);
+
+        assertThat(zone.getQueryCount()).isEqualTo(QUERY_COUNT);
+        assertThat(tasks).isEmpty();
+    }
+}
