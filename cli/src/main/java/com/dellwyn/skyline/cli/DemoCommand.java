@@ -44,6 +44,8 @@ final class DemoCommand implements Callable<Integer> {
     private static final int MAX_ROW_COUNT = 15;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration TICK = Duration.ofMillis(20);
+    /** A cold cluster's cost is per request. With one per tick, two cores are saturated and the answer lags by seconds. */
+    private static final Duration BATCH_INTERVAL = Duration.ofMillis(200);
 
     @Spec
     CommandSpec spec = CommandSpec.create();
@@ -94,7 +96,8 @@ final class DemoCommand implements Callable<Integer> {
         Pickup pickup = new QueryGenerator(workload.withVariants(Variant.DOCK))
                 .createQuery()
                 .getPickup();
-        try (var client = new SkylineClient(new ClientOptions(urls).setTimeout(START_TIMEOUT))) {
+        try (var client = new SkylineClient(
+                new ClientOptions(urls).setTimeout(START_TIMEOUT).setBatchInterval(BATCH_INTERVAL))) {
             out.printf("Loading %,d trucks...%n", fleet.getTruckCount());
             SkylineRequest query = SkylineRequest.newBuilder()
                     .setPickup(pickup)
