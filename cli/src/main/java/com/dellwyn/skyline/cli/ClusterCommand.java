@@ -38,7 +38,8 @@ final class ClusterCommand {
         @Option(
                 names = "--base-port",
                 paramLabel = "PORT",
-                description = "The first of two consecutive ports per node. Default: free ports.")
+                description =
+                        "The first of the nodes' consecutive public ports, which their peer ports follow. Default: free ports.")
         int basePort;
 
         @Override
