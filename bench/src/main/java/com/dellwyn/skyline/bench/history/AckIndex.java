@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.bench.history;
 
 import com.dellwyn.skyline.bench.history.History.Write;
+import com.google.common.collect.MapMaker;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,10 @@ final class AckIndex {
     /** At index i, the latest send time of the sequences before index i. */
     private final long[][] latestSentNs;
 
+    /** By the identity of a cut, which many frames share. */
+    private final Map<long[], Long> missingAckTimesNs =
+            new MapMaker().weakKeys().concurrencyLevel(64).makeMap();
+
     AckIndex(History history) {
         int partitionCount = history.getPartitionCount();
         sequences = new long[partitionCount][];
@@ -31,6 +36,10 @@ final class AckIndex {
 
     /** Returns the time of the earliest acknowledgement that {@code cut} does not include. */
     long findEarliestMissingAckNs(long[] cut) {
+        return missingAckTimesNs.computeIfAbsent(cut, this::searchEarliestMissingAckNs);
+    }
+
+    private long searchEarliestMissingAckNs(long[] cut) {
         long timeNs = NEVER_NS;
         for (int partition = 0; partition < sequences.length; partition++) {
             timeNs = Math.min(timeNs, earliestAckNs[partition][countIncluded(cut, partition)]);
