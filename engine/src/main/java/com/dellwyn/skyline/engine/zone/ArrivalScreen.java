@@ -18,12 +18,18 @@ final class ArrivalScreen {
     private final Parallelism parallelism;
     private final List<SupportFinder> finders;
 
-    ArrivalScreen(Area area, CertifiedFleet fleet, OfferQueue offers, int reserveDepth, Parallelism parallelism) {
+    ArrivalScreen(
+            Area area,
+            CertifiedFleet fleet,
+            SupportCounts counts,
+            OfferQueue offers,
+            int reserveDepth,
+            Parallelism parallelism) {
         this.fleet = fleet;
         this.offers = offers;
         this.reserveDepth = reserveDepth;
         this.parallelism = parallelism;
-        finders = Stream.generate(() -> new SupportFinder(area, fleet))
+        finders = Stream.generate(() -> new SupportFinder(area, fleet, counts))
                 .limit(CertifiedFleet.MAX_WORKER_COUNT)
                 .toList();
     }

@@ -20,6 +20,7 @@ final class FilterTable {
     private static final int NONE = -1;
 
     private final SupportFinder finder;
+    private final SupportCounts counts;
     private final int reserveDepth;
     private final LongConsumer onRetraction;
     private final FilterStore filters = new FilterStore();
@@ -41,8 +42,9 @@ final class FilterTable {
     private boolean isNewRound;
 
     /** {@code onRetraction} receives the origin of each filter that its partition must stop using. */
-    FilterTable(SupportFinder finder, int reserveDepth, LongConsumer onRetraction) {
+    FilterTable(SupportFinder finder, SupportCounts counts, int reserveDepth, LongConsumer onRetraction) {
         this.finder = finder;
+        this.counts = counts;
         this.reserveDepth = reserveDepth;
         this.onRetraction = onRetraction;
     }
@@ -162,6 +164,7 @@ final class FilterTable {
             firstLinksBySlot.add(NONE);
         }
         int nextLink = firstLinksBySlot.set(slot, link);
+        counts.adjustCount(slot, 1);
         supporterSlots.set(link, slot);
         nextLinks.set(link, nextLink);
         previousLinks.set(link, NONE);
@@ -180,6 +183,7 @@ final class FilterTable {
 
     private void unlinkSupporter(int link) {
         int slot = supporterSlots.set(link, NONE);
+        counts.adjustCount(slot, -1);
         int nextLink = nextLinks.getInt(link);
         int previousLink = previousLinks.getInt(link);
         if (previousLink == NONE) {

@@ -25,30 +25,38 @@ final class SupportFinder implements TruckIndex.Visitor {
     record Design(Filter filter, int[] supporterSlots) {}
 
     /** A candidate, with the strongest filter that it supports. */
-    private record Supporter(int slot, Filter strongest) {}
+    private record Supporter(int slot, Filter strongest, boolean isSaturated) {
+        int getPrice() {
+            return Criteria.getPrice(strongest.criteria());
+        }
+    }
 
+    /** A search ends after this many supporters that are not saturated, or after three times as many in all. */
     private static final int MAX_SUPPORTER_COUNT = 6;
 
     /** How far a hidden truck may approach the zone before it escapes its filter. */
     private static final float MAX_CHORD_SLACK = (float) (15_000 * Direction.METRE);
 
-    private static final Comparator<Supporter> BY_PRICE = Comparator.comparingInt(
-            supporter -> Criteria.getPrice(supporter.strongest().criteria()));
+    private static final Comparator<Supporter> BY_PREFERENCE = Comparator.comparingInt(
+            supporter -> supporter.getPrice() + (supporter.isSaturated() ? Criteria.MAX_PRICE + 1 : 0));
 
     private final Frontier frontier = new Frontier();
     private final Area area;
     private final CertifiedFleet fleet;
     private final TruckTable trucks;
+    private final SupportCounts counts;
     private final List<Supporter> supporters = new ArrayList<>();
     private Filter filter = new Filter(0, 0, 0, 0, 0);
+    private int unsaturatedCount;
 
-    SupportFinder(Area area, CertifiedFleet fleet) {
+    SupportFinder(Area area, CertifiedFleet fleet, SupportCounts counts) {
+        this.counts = counts;
         this.area = area;
         this.fleet = fleet;
         trucks = fleet.getTrucks();
     }
 
-    /** Returns a few supporters, the cheapest first, or all if there are fewer. The list is reused. */
+    /** Returns a few supporters, the preferred first, or all if there are fewer. The list is reused. */
     private List<Supporter> findSupporters(TruckIndex index, Filter newFilter) {
         filter = newFilter;
         Box box = encloseCorner(index.getPlane(), 0);
@@ -56,9 +64,10 @@ final class SupportFinder implements TruckIndex.Visitor {
             box = box.intersect(encloseCorner(index.getPlane(), corner));
         }
         supporters.clear();
+        unsaturatedCount = 0;
         index.searchDominators(frontier, filter.criteria(), box, false);
         index.visitDominators(frontier, filter.criteria(), this);
-        supporters.sort(BY_PRICE);
+        supporters.sort(BY_PREFERENCE);
         return supporters;
     }
 
@@ -105,7 +114,9 @@ final class SupportFinder implements TruckIndex.Visitor {
         }
         List<Supporter> chosen = found.subList(0, supporterCount);
         float slack = MAX_CHORD_SLACK;
+        int supporterPrice = 0;
         for (Supporter supporter : chosen) {
+            supporterPrice = Math.max(supporterPrice, supporter.getPrice());
             for (int corner = 0; corner < Area.CORNER_COUNT; corner++) {
                 slack = Math.min(
                         slack, (weakest.getChord(corner) - supporter.strongest().getChord(corner)) / 2);
@@ -113,10 +124,7 @@ final class SupportFinder implements TruckIndex.Visitor {
         }
         // Of the static criteria only the price changes often, so the others are left as weak as possible.
         long criteria = weakest.criteria();
-        int price = Math.ceilDiv(
-                Criteria.getPrice(criteria)
-                        + Criteria.getPrice(chosen.getLast().strongest().criteria()),
-                2);
+        int price = Math.ceilDiv(Criteria.getPrice(criteria) + supporterPrice, 2);
         Filter designed = new Filter(
                 Criteria.pack(price, Criteria.getRating(criteria), Criteria.getHours(criteria)),
                 weakest.chord0() - slack,
@@ -129,9 +137,11 @@ final class SupportFinder implements TruckIndex.Visitor {
     @Override
     public boolean visitDominator(int slot) {
         if (isSupporter(slot, filter)) {
-            supporters.add(
-                    new Supporter(slot, Filter.createStrongest(area, trucks.getCriteria(slot), trucks.getBall(slot))));
+            boolean isSaturated = counts.isSaturated(slot);
+            Filter strongest = Filter.createStrongest(area, trucks.getCriteria(slot), trucks.getBall(slot));
+            supporters.add(new Supporter(slot, strongest, isSaturated));
+            unsaturatedCount += isSaturated ? 0 : 1;
         }
-        return supporters.size() < MAX_SUPPORTER_COUNT;
+        return unsaturatedCount < MAX_SUPPORTER_COUNT && supporters.size() < 3 * MAX_SUPPORTER_COUNT;
     }
 }

@@ -82,12 +82,16 @@ public final class Zone {
         offers = new OfferQueue(reserveDepth > 0);
         fleet = new CertifiedFleet(new Scope.Inside(area), parallelism);
         assembler = new CutAssembler(partitionCount);
-        finder = new SupportFinder(area, fleet);
+        SupportCounts supportCounts = new SupportCounts();
+        finder = new SupportFinder(area, fleet, supportCounts);
         mirrors = new PartitionMirror[partitionCount];
         filters = new FilterTable(
-                finder, reserveDepth, origin -> getMirror(origin).feedback.addEmpty((int) origin));
+                finder,
+                supportCounts,
+                reserveDepth,
+                origin -> getMirror(origin).feedback.addEmpty((int) origin));
         store = new CandidateStore(fleet, trucks, filters::onTruckChanged);
-        ArrivalScreen screen = new ArrivalScreen(area, fleet, offers, reserveDepth, parallelism);
+        ArrivalScreen screen = new ArrivalScreen(area, fleet, supportCounts, offers, reserveDepth, parallelism);
         Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters, screen));
         evaluator = new Evaluator(trucks);
         verdictMap = new VerdictMap(tile, fleet.getTrucks());

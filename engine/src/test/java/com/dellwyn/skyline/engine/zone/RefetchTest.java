@@ -103,6 +103,35 @@ class RefetchTest implements Zone.Upstream {
     }
 
     @Test
+    void retractsFewFiltersWhenTheTwoStrongestTrucksVanish() {
+        int hiddenCount = 4_000;
+        zone = new Zone(TILE, 2, Zone.DEFAULT_RESERVE_DEPTH, this);
+        for (int slot = 0; slot < 2; slot++) {
+            changes.addCandidate(slot, createCandidate("strongest" + slot, Criteria.pack(1, 500, 1_000), 390_000_000));
+        }
+        for (int slot = 2; slot < 2 + 2 * FILTER_COUNT; slot++) {
+            changes.addCandidate(slot, createTruck(slot + "-", slot % FILTER_COUNT, 390_000_000));
+        }
+        sendBatch(NEAR, true);
+        sendBatch(DISTANT, true);
+        assertThat(zone.advanceCut()).isNotNull();
+        for (int slot = 0; slot < hiddenCount; slot++) {
+            changes.addCandidate(slot, createTruck(slot + "+", slot % FILTER_COUNT, 450_000_000));
+        }
+        sendBatch(DISTANT, false);
+        assertThat(zone.advanceCut()).isNotNull();
+        assertThat(zone.getFilterCount()).isGreaterThanOrEqualTo(hiddenCount);
+
+        feedbackByteCount = 0;
+        removeSupporters(0);
+        zone.advanceCut();
+
+        changes.addEmpty(0);
+        int retractionBytes = changes.drain().length;
+        assertThat(feedbackByteCount / retractionBytes).isBetween(1, hiddenCount / 4);
+    }
+
+    @Test
     void sendsOffersWhileASnapshotIsMissing() {
         zone = new Zone(TILE, 3, Zone.DEFAULT_RESERVE_DEPTH, this);
         feedbackByteCount = 0;
@@ -155,8 +184,11 @@ class RefetchTest implements Zone.Upstream {
 
     /** Trucks with different indices are incomparable. */
     private static byte[] createTruck(String name, int index, int latE7) {
-        byte[] id = (name + index).getBytes(StandardCharsets.UTF_8);
-        byte[] record = TruckRecord.allocate(id, new byte[0], Criteria.pack(1_000 + index, 400, index), 0, 1);
+        return createCandidate(name + index, Criteria.pack(1_000 + index, 400, index), latE7);
+    }
+
+    private static byte[] createCandidate(String id, long criteria, int latE7) {
+        byte[] record = TruckRecord.allocate(id.getBytes(StandardCharsets.UTF_8), new byte[0], criteria, 0, 1);
         TruckRecord.setFix(record, 0, latE7, -960_000_000, 1);
         return Candidate.fromRecord(record);
     }
