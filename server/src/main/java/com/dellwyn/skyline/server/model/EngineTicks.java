@@ -20,8 +20,8 @@ public final class EngineTicks {
     /** A loaded zone skips ticks so that it publishes at most one cut in this time. */
     public static final Duration PUBLISH_INTERVAL = Duration.ofMillis(Long.getLong("skyline.publishIntervalMs", 100));
 
-    private static final Duration SEAL_PHASE = Duration.ofMillis(30L * Ticks.FACTOR);
-    private static final Duration ZONE_PHASE = SEAL_PHASE.plusMillis(15L * Ticks.FACTOR);
+    private static final Duration SEAL_PHASE = Duration.ofMillis(15 + 15L * Ticks.FACTOR);
+    private static final Duration ZONE_PHASE = SEAL_PHASE.plusMillis(10 + 5L * Ticks.FACTOR);
 
     private static final Logger LOG = LoggerFactory.getLogger(EngineTicks.class);
     private static final long MIN_LOGGED_LATENCY_NS = TimeUnit.SECONDS.toNanos(1);

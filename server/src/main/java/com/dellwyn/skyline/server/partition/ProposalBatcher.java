@@ -32,7 +32,7 @@ final class ProposalBatcher {
     private static final Duration FLUSH_PERIOD = UpdateRouter.FLUSH_PERIOD.multipliedBy(2);
 
     /** Leaves time for the batches that gateways sent at the same tick to arrive, and for their redirects. */
-    private static final Duration FLUSH_PHASE = Duration.ofMillis(11L * Ticks.FACTOR);
+    private static final Duration FLUSH_PHASE = Duration.ofMillis(6 + 5L * Ticks.FACTOR);
 
     private static final int MAX_ENTRY_BYTES = 256 << 10;
 
