@@ -117,10 +117,10 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
     }
 
     @Override
-    public boolean visitDominators(int[] slots, int from, int to) {
-        visitedCount += to - from;
+    public boolean visitDominators(int[] slots, int count) {
+        visitedCount += count;
         int first = rivals.count;
-        rivals.addRivals(trucks, slots, from, to, ownSlot);
+        rivals.addRivals(trucks, slots, count, ownSlot);
         rivals.fitCurves(first, frame, ownRadius);
         Sectors.raiseBounds(rivals.a, rivals.b, rivals.boundOffsets, first, rivals.count, bounds, floors, witnesses);
         Sectors.roundDown(bounds);

@@ -3,11 +3,40 @@ package com.dellwyn.skyline.engine.certificate;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.storage.BlockStore;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** The certificates of a fleet by slot. A {@link Certificate} is a copy of one. */
 public final class CertificateStore {
     final BlockStore<float[]> blocks = new BlockStore<>(float[]::new);
+
+    /** By slot, a Bloom filter of the listed rivals. Most trucks that a departing rival may concern do not list it. */
+    private long[] signatures = {};
+
+    static long computeSignature(int rivalSlot) {
+        int hash = HashCommon.mix(rivalSlot);
+        return 1L << hash | 1L << (hash >>> 26);
+    }
+
+    void reserveSlots(int slotLimit) {
+        blocks.reserveSlots(slotLimit);
+        signatures = LongArrays.ensureCapacity(signatures, blocks.getSlotLimit());
+    }
+
+    /** Must follow each change of the list of {@code slot}. Calls for different slots may be concurrent. */
+    void updateSignature(int slot, Certificate certificate) {
+        long signature = 0;
+        for (int listIndex = 0; listIndex < certificate.getRivalCount(); listIndex++) {
+            signature |= computeSignature(certificate.getRivalSlot(listIndex));
+        }
+        signatures[slot] = signature;
+    }
+
+    /** Returns false only if the certificate of {@code slot} does not list the rival that has {@code rivalSignature}. */
+    boolean mayList(int slot, long rivalSignature) {
+        return (rivalSignature & ~signatures[slot]) == 0;
+    }
 
     boolean contains(int slot) {
         return blocks.getLength(slot) > 0;

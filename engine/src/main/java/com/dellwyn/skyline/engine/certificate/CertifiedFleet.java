@@ -160,7 +160,7 @@ public final class CertifiedFleet {
                     slot,
                     new Previous(getTrucks().getCriteria(slot), getTrucks().getBall(slot)));
         }
-        certificates.blocks.reserveSlots(slot + 1);
+        certificates.reserveSlots(slot + 1);
         if (!isChanged.get(slot)) {
             isChanged.set(slot);
             changedSlots.add(slot);

@@ -40,11 +40,11 @@ final class FoundRivals {
     private float[] zs = {};
     private float[] radii = {};
 
-    /** Appends {@code newSlots[from, to)} except {@code ownSlot}, without their curves. */
-    void addRivals(TruckTable trucks, int[] newSlots, int from, int to, int ownSlot) {
-        reserve(count + to - from + Species.MAX_FLOAT_COUNT);
+    /** Appends {@code newSlots[0, newCount)} except {@code ownSlot}, without their curves. */
+    void addRivals(TruckTable trucks, int[] newSlots, int newCount, int ownSlot) {
+        reserve(count + newCount + Species.MAX_FLOAT_COUNT);
         int end = count;
-        for (int position = from; position < to; position++) {
+        for (int position = 0; position < newCount; position++) {
             int slot = newSlots[position];
             if (slot != ownSlot) {
                 Ball ball = trucks.getBall(slot);

@@ -128,15 +128,13 @@ final class Recertifier {
         }
         hits.clear();
         index.collectInfluenced(frontier, criteria, box, hits);
+        long signature = CertificateStore.computeSignature(rivalSlot);
         for (int position = 0; position < hits.size(); position++) {
             int slot = hits.getInt(position);
-            if (fleet.isChanged.get(slot)) {
-                continue;
-            }
-            if (!fleet.isClosed.get(slot)) {
-                openEvents.addEvent(slot, rivalSlot, mayLeave, mayEnter);
-            } else if (mayLeave) {
-                closedEvents.addEvent(slot, rivalSlot, true, false);
+            boolean isOpen = !fleet.isClosed.get(slot);
+            if (((mayEnter && isOpen) || (mayLeave && certificates.mayList(slot, signature)))
+                    && !fleet.isChanged.get(slot)) {
+                (isOpen ? openEvents : closedEvents).addEvent(slot, rivalSlot, mayLeave, mayEnter && isOpen);
             }
         }
     }
@@ -242,6 +240,7 @@ final class Recertifier {
     }
 
     private void storeCertificate(int slot, boolean hasNewInfluence) {
+        certificates.updateSignature(slot, after);
         if (!certificates.blocks.tryOverwrite(slot, after.getData(), 0, after.getSize())) {
             resizedSlots.add(slot);
             resizedSlots.add(after.getSize());

@@ -19,6 +19,9 @@ public final class Frontier {
     /** Keeps the compiler from removing the prefetching reads. */
     long prefetchedSum;
 
+    /** The slots that a visitor gets at once. */
+    final int[] group = new int[2 * KeyTable.WIDTH];
+
     private int[] spare = new int[KeyTable.WIDTH];
 
     /** Returns the number of matching lanes. */
@@ -56,15 +59,9 @@ public final class Frontier {
 
     /** Replaces the blocks with their matching items, which are the blocks of the level below. */
     void descend() {
-        int keptCount = 0;
-        for (int position = 0; position < size; position++) {
-            long mask = masks[position];
-            items[keptCount] = items[position];
-            masks[keptCount] = mask;
-            keptCount += (int) ((mask | -mask) >>> 63);
-        }
+        dropUnmatchedBlocks();
         int itemCount = 0;
-        for (int position = 0; position < keptCount; position++) {
+        for (int position = 0; position < size; position++) {
             if (itemCount + KeyTable.WIDTH > spare.length) {
                 spare = Arrays.copyOf(spare, 2 * spare.length);
             }
@@ -73,6 +70,17 @@ public final class Frontier {
         reserve(itemCount);
         System.arraycopy(spare, 0, items, 0, itemCount);
         size = itemCount;
+    }
+
+    void dropUnmatchedBlocks() {
+        int keptCount = 0;
+        for (int position = 0; position < size; position++) {
+            long mask = masks[position];
+            items[keptCount] = items[position];
+            masks[keptCount] = mask;
+            keptCount += (int) ((mask | -mask) >>> 63);
+        }
+        size = keptCount;
     }
 
     void reserve(int itemCount) {

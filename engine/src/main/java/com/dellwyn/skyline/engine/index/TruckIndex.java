@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Box;
 import com.dellwyn.skyline.engine.geometry.Plane;
 import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.storage.Bits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,13 +18,13 @@ public final class TruckIndex {
     /** Slots are stored as floats, and beside one byte in an int. */
     public static final int MAX_SLOT_COUNT = 1 << 24;
 
-    /** Rows are read in groups of this size, so that their cache misses overlap. */
-    private static final int VISIT_GROUP_SIZE = 48;
+    /** Rows are read in groups of at least this size, so that their cache misses overlap. */
+    private static final int MIN_GROUP_SIZE = 40;
 
     /** Receives the trucks that a search finds, in groups. */
     public interface GroupVisitor {
-        /** Visits {@code slots[from, to)}, and returns whether the search should go on. */
-        boolean visitDominators(int[] slots, int from, int to);
+        /** Visits {@code slots[0, count)}, and returns whether the search should go on. */
+        boolean visitDominators(int[] slots, int count);
     }
 
     /** Receives the trucks that a search finds, one at a time. */
@@ -123,8 +124,8 @@ public final class TruckIndex {
 
     /** Visits, once, the result of {@link #searchDominators} for {@code criteria}. */
     public void visitDominators(Frontier frontier, long criteria, Visitor visitor) {
-        visitDominatorGroups(frontier, criteria, (slots, from, to) -> {
-            for (int position = from; position < to; position++) {
+        visitDominatorGroups(frontier, criteria, (slots, count) -> {
+            for (int position = 0; position < count; position++) {
                 if (!visitor.visitDominator(slots[position])) {
                     return false;
                 }
@@ -136,14 +137,18 @@ public final class TruckIndex {
     /** Like {@link #visitDominators}, for a visitor that handles many trucks at once. */
     public void visitDominatorGroups(Frontier frontier, long criteria, GroupVisitor visitor) {
         frontier.visitedBound = frontier.bound;
-        frontier.descend();
-        int[] items = frontier.items;
-        for (int first = 0; first < frontier.size; first += VISIT_GROUP_SIZE) {
-            int end = Math.min(frontier.size, first + VISIT_GROUP_SIZE);
-            for (int position = first; position < end; position++) {
-                items[position] = layout.slotsByItem[items[position]];
+        frontier.dropUnmatchedBlocks();
+        int[] group = frontier.group;
+        // Leaves are listed only as far as the visitor gets, which may be a few of thousands of matches.
+        for (int leaf = 0; leaf < frontier.size; ) {
+            int count = 0;
+            for (; leaf < frontier.size && count < MIN_GROUP_SIZE; leaf++) {
+                count = Bits.appendIndices(frontier.masks[leaf], frontier.items[leaf] * KeyTable.WIDTH, group, count);
             }
-            if (!visitSlots(frontier, first, end, criteria, visitor)) {
+            for (int position = 0; position < count; position++) {
+                group[position] = layout.slotsByItem[group[position]];
+            }
+            if (!visitSlots(frontier, group, count, criteria, visitor)) {
                 return;
             }
         }
@@ -157,7 +162,7 @@ public final class TruckIndex {
             frontier.items[presentCount] = slots.getInt(position);
             presentCount += trucks.contains(slots.getInt(position)) ? 1 : 0;
         }
-        visitSlots(frontier, 0, presentCount, criteria, visitor);
+        visitSlots(frontier, frontier.items, presentCount, criteria, visitor);
     }
 
     /** Adds the slots of the trucks no better than {@code criteria} whose influence meets {@code box}, and a few more. */
@@ -171,20 +176,19 @@ public final class TruckIndex {
         result.addElements(result.size(), frontier.items, 0, frontier.size);
     }
 
-    private boolean visitSlots(Frontier frontier, int first, int end, long criteria, GroupVisitor visitor) {
-        int[] slots = frontier.items;
-        int keptEnd = first;
+    private boolean visitSlots(Frontier frontier, int[] slots, int end, long criteria, GroupVisitor visitor) {
+        int keptEnd = 0;
         long sum = 0;
-        for (int position = first; position < end; position++) {
+        for (int position = 0; position < end; position++) {
             sum += trucks.getCriteria(slots[position]) + trucks.getRowEnd(slots[position]);
         }
         frontier.prefetchedSum = sum;
-        for (int position = first; position < end; position++) {
+        for (int position = 0; position < end; position++) {
             int slot = slots[position];
             slots[keptEnd] = slot;
             keptEnd += Criteria.isNoWorse(trucks.getCriteria(slot), criteria) ? 1 : 0;
         }
-        return visitor.visitDominators(slots, first, keptEnd);
+        return visitor.visitDominators(slots, keptEnd);
     }
 
     private void markUnindexed(int slot) {

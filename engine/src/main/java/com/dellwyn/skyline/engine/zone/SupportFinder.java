@@ -34,6 +34,9 @@ final class SupportFinder implements TruckIndex.Visitor {
     /** A search ends after this many supporters that are not saturated, or after three times as many in all. */
     private static final int MAX_SUPPORTER_COUNT = 6;
 
+    /** A truck that has no filter after this many dominators stays a candidate, which costs less than searching on. */
+    private static final int MAX_DESIGN_VISIT_COUNT = 512;
+
     /** How far a hidden truck may approach the zone before it escapes its filter. */
     private static final float MAX_CHORD_SLACK = (float) (15_000 * Direction.METRE);
 
@@ -48,6 +51,7 @@ final class SupportFinder implements TruckIndex.Visitor {
     private final List<Supporter> supporters = new ArrayList<>();
     private Filter filter = new Filter(0, 0, 0, 0, 0);
     private int unsaturatedCount;
+    private int remainingVisitCount;
 
     SupportFinder(Area area, CertifiedFleet fleet, SupportCounts counts) {
         this.counts = counts;
@@ -57,7 +61,8 @@ final class SupportFinder implements TruckIndex.Visitor {
     }
 
     /** Returns a few supporters, the preferred first, or all if there are fewer. The list is reused. */
-    private List<Supporter> findSupporters(TruckIndex index, Filter newFilter) {
+    private List<Supporter> findSupporters(TruckIndex index, Filter newFilter, int maxVisitCount) {
+        remainingVisitCount = maxVisitCount;
         filter = newFilter;
         Box box = encloseCorner(index.getPlane(), 0);
         for (int corner = 1; corner < Area.CORNER_COUNT; corner++) {
@@ -73,7 +78,7 @@ final class SupportFinder implements TruckIndex.Visitor {
 
     /** Returns {@code supporterCount} supporters of a filter, or all if there are fewer. */
     int[] selectSupporters(Filter newFilter, int supporterCount) {
-        return copySlots(findSupporters(fleet.getIndex(), newFilter), supporterCount);
+        return copySlots(findSupporters(fleet.getIndex(), newFilter, Integer.MAX_VALUE), supporterCount);
     }
 
     boolean isSupporter(int slot, Filter newFilter) {
@@ -108,7 +113,7 @@ final class SupportFinder implements TruckIndex.Visitor {
             return null;
         }
         Filter weakest = Filter.createWeakest(area, truckCriteria, ball);
-        List<Supporter> found = findSupporters(index, weakest);
+        List<Supporter> found = findSupporters(index, weakest, MAX_DESIGN_VISIT_COUNT);
         if (found.size() < supporterCount) {
             return null;
         }
@@ -142,6 +147,8 @@ final class SupportFinder implements TruckIndex.Visitor {
             supporters.add(new Supporter(slot, strongest, isSaturated));
             unsaturatedCount += isSaturated ? 0 : 1;
         }
-        return unsaturatedCount < MAX_SUPPORTER_COUNT && supporters.size() < 3 * MAX_SUPPORTER_COUNT;
+        return --remainingVisitCount > 0
+                && unsaturatedCount < MAX_SUPPORTER_COUNT
+                && supporters.size() < 3 * MAX_SUPPORTER_COUNT;
     }
 }
