@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.LocalStateResponse;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
 import com.dellwyn.skyline.server.proto.ReportResponse;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
@@ -30,6 +31,11 @@ public final class ControlAgent implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControlAgent.class);
     private static final int POLLS_PER_REPORT = 5;
     private static final long ZONE_HANDOVER_TIMEOUT_MS = 20_000;
+    private static final long MAX_LEADERSHIP_SPACING_MS = 8000;
+
+    /** A busy successor builds the certificates and the streams of about this many trucks per millisecond. */
+    private static final long REBUILT_TRUCKS_PER_MS = 20;
+
     private static final long LEADERSHIP_HANDOVER_TIMEOUT_MS = 2000;
     private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -85,12 +91,12 @@ public final class ControlAgent implements AutoCloseable {
         return failure;
     }
 
-    /** Hands over the node's warm zones and then its leaderships, which takes about 27 s at most. */
+    /** Hands over the node's warm zones and then its leaderships, which takes about 32 s at most. */
     @Override
     public void close() {
         stopping = true;
         try {
-            thread.join(ZONE_HANDOVER_TIMEOUT_MS + 2 * LEADERSHIP_HANDOVER_TIMEOUT_MS);
+            thread.join(ZONE_HANDOVER_TIMEOUT_MS + MAX_LEADERSHIP_SPACING_MS + 2 * LEADERSHIP_HANDOVER_TIMEOUT_MS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
@@ -105,6 +111,7 @@ public final class ControlAgent implements AutoCloseable {
             }
             if (joined.isDone()) {
                 handOverZones();
+                spaceOutPartitionTransfers();
                 handOverLeaderships();
             }
         } catch (InterruptedException | RuntimeException | Error e) {
@@ -245,10 +252,34 @@ public final class ControlAgent implements AutoCloseable {
     /** Waits for a view that shows this node as stopping, since that view also shows which others are. */
     private boolean isZoneHandoverPending() {
         StateView view = views.get();
-        boolean hasSuccessor = view.getState().getMembersList().stream()
-                .anyMatch(member -> Observation.isAssignable(member, Roles.COORDINATOR));
         return view.findMember(options.getNodeId()).filter(Member::getStopping).isEmpty()
-                || (hasSuccessor && roles.getZoneLoads().stream().anyMatch(load -> load.getQueryCount() > 0));
+                || (hasSuccessor(Roles.COORDINATOR)
+                        && roles.getZoneLoads().stream().anyMatch(load -> load.getQueryCount() > 0));
+    }
+
+    /** Returns the pause before the transfer of one of {@code partitionCount} partitions, which has {@code truckCount}. */
+    static long computeTransferPauseMs(long truckCount, int partitionCount) {
+        return Math.min(truckCount / REBUILT_TRUCKS_PER_MS, MAX_LEADERSHIP_SPACING_MS / partitionCount);
+    }
+
+    /** One at a time, because every cut waits for the slowest new leader. The first pause lets the moved queries open. */
+    private void spaceOutPartitionTransfers() throws InterruptedException {
+        List<PartitionLoad> loads = roles.getPartitionLoads();
+        long dueMs = ControlLeader.getMonotonicMs();
+        for (int index = 0; index < loads.size() && hasSuccessor(Roles.PARTITION); index++) {
+            dueMs += computeTransferPauseMs(loads.get(index).getTruckCount(), loads.size());
+            while (ControlLeader.getMonotonicMs() < dueMs - HANDOVER_POLL_INTERVAL.toMillis()) {
+                pollLeader();
+                Thread.sleep(HANDOVER_POLL_INTERVAL);
+            }
+            replicas.transferToSuccessor(views.get(), loads.get(index).getPartition(), index);
+        }
+    }
+
+    private boolean hasSuccessor(String role) {
+        return views.get().getState().getMembersList().stream()
+                .anyMatch(
+                        member -> member.getNodeId() != options.getNodeId() && Observation.isAssignable(member, role));
     }
 
     private void handOverLeaderships() throws InterruptedException {

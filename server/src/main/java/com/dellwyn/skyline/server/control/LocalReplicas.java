@@ -3,7 +3,6 @@ package com.dellwyn.skyline.server.control;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Observation;
-import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
@@ -93,27 +92,31 @@ final class LocalReplicas {
         }
     }
 
-    /**
-     * Starts a transfer of each leadership, and returns whether any leadership is left that another node could take.
-     */
+    /** Starts a transfer of each leadership, and returns whether any is left that another node could take. */
     boolean transferAllLeaderships(StateView view, int attempt) {
-        List<Integer> ledGroupIds = new ArrayList<>();
-        replicas.forEach((groupId, replica) -> {
-            String role = groupId == ReplicaHost.CONTROL_GROUP_ID ? Roles.CONTROL : Roles.PARTITION;
-            GroupPlacement placement = view.getPlacement(groupId);
-            List<Integer> successorIds = placement.getTargetNodeIdsList().stream()
-                    .filter(id -> id != nodeId
-                            && view.findMember(id)
-                                    .filter(member -> Observation.isAssignable(member, role))
-                                    .isPresent())
-                    .sorted()
-                    .toList();
-            if (isLeader(replica) && !successorIds.isEmpty()) {
-                transferLeadership(groupId, successorIds.get((ledGroupIds.size() + attempt) % successorIds.size()));
-                ledGroupIds.add(groupId);
-            }
-        });
-        return !ledGroupIds.isEmpty();
+        int startedCount = 0;
+        for (int groupId : replicas.keySet()) {
+            startedCount += transferToSuccessor(view, groupId, startedCount + attempt) ? 1 : 0;
+        }
+        return startedCount > 0;
+    }
+
+    /** Returns whether this node leads the group and has a successor. Consecutive {@code index} values rotate through those. */
+    boolean transferToSuccessor(StateView view, int groupId, int index) {
+        String role = groupId == ReplicaHost.CONTROL_GROUP_ID ? Roles.CONTROL : Roles.PARTITION;
+        List<Integer> successorIds = view.getPlacement(groupId).getTargetNodeIdsList().stream()
+                .filter(id -> id != nodeId
+                        && view.findMember(id)
+                                .filter(member -> Observation.isAssignable(member, role))
+                                .isPresent())
+                .sorted()
+                .toList();
+        Replica<?> replica = replicas.get(groupId);
+        if (replica == null || !isLeader(replica) || successorIds.isEmpty()) {
+            return false;
+        }
+        transferLeadership(groupId, successorIds.get(index % successorIds.size()));
+        return true;
     }
 
     List<ReplicaReport> createReports() {

@@ -26,7 +26,7 @@ final class NodeLauncher {
     private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(40);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(48);
     private static final int PROBE_TIMEOUT_MS = 2000;
     private static final int LOG_TAIL_LINE_COUNT = 15;
 

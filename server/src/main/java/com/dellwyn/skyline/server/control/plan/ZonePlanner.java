@@ -112,6 +112,7 @@ final class ZonePlanner {
         if (warmingZones.isEmpty()) {
             return activateMap(nextZones);
         }
+        warmingZones.forEach(zone -> pacer.recordMove(zone.getNodeId()));
         return view.getState().toBuilder()
                 .addAllNextZones(nextZones.encode())
                 .addAllWarmingZones(warmingZones)

@@ -158,6 +158,25 @@ final class ZonePlanningTest {
     }
 
     @Test
+    void givesAReturningNodeNoLeaderTogetherWithAZone() {
+        SimulatedCluster cluster = createWarmCluster();
+        cluster.truckCount = 100_000;
+        cluster.samplesPerPartition = 96;
+        cluster.runRound();
+        cluster.liveIds.remove(3);
+        cluster.runSeconds(30);
+
+        cluster.startNode(cluster.members.get(3));
+        for (int round = 0; round < 30 && cluster.state.getWarmingZonesCount() == 0; round++) {
+            cluster.runRound();
+        }
+        assertThat(cluster.state.getWarmingZonesList())
+                .extracting(ZoneAssignment::getNodeId)
+                .containsExactly(3);
+        assertThat(cluster.countLeadersByNode()).doesNotContainKey(3);
+    }
+
+    @Test
     void newControlLeaderMovesNoWarmZoneSoonAfterAFailureThatItDidNotSee() {
         SimulatedCluster cluster = new SimulatedCluster(7, createMembers(3), 8);
         cluster.truckCount = 2_000_000;
