@@ -72,6 +72,13 @@ final class ReplicaLink implements Transport {
     }
 
     void onMessage(int senderNodeId, RaftEnvelope envelope) {
+        if (envelope.getVoteRequest().getPreVote()
+                && group.getGate().getPhase() != RejoinGate.Phase.FENCED
+                && envelope.getTerm() <= group.getState().term()) {
+            // Pre-votes spread no terms. A campaigner with the only electable log would otherwise repeat a refused term
+            // for ever.
+            group.sendWhenSynced(senderNodeId, createKeepAlive());
+        }
         if (!isAdmitted(envelope)
                 || arbiter.shouldDrop(
                         senderNodeId,
@@ -153,11 +160,7 @@ final class ReplicaLink implements Transport {
         arbiter.onAppend();
         liveLeaderUntilMs = host.loop().getTimeMs() + LIVE_LEADER_SILENCE_MS;
         if (!group.getLog().isSynced()) {
-            group.sendNow(
-                    leaderNodeId,
-                    RaftEnvelope.newBuilder()
-                            .setTerm(group.getState().term())
-                            .setKeepAlive(RaftEmpty.getDefaultInstance()));
+            group.sendNow(leaderNodeId, createKeepAlive());
         }
         RaftEnvelope accepted = envelope;
         if (host.getWriteAheadLog().getRefusal() != null) {
@@ -220,7 +223,14 @@ final class ReplicaLink implements Transport {
         }
     }
 
+    private RaftEnvelope.Builder createKeepAlive() {
+        return RaftEnvelope.newBuilder().setTerm(group.getState().term()).setKeepAlive(RaftEmpty.getDefaultInstance());
+    }
+
     private void onKeepAlive(int followerNodeId, int term) {
+        if (term > group.getState().term()) {
+            group.getNode().toFollower(term);
+        }
         FollowerState follower = group.findFollower(followerNodeId);
         if (follower != null && term == group.getState().term()) {
             long noFlowSequence = -1;

@@ -58,6 +58,28 @@ class RejoinTest {
     }
 
     @Test
+    void electsTheLongestLogAlthoughRestartedReplicasHaveAHigherTerm() {
+        group.awaitConvergence();
+        // The follower campaigns in terms that no other replica learns of.
+        group.cluster.blockLink(follower, leader);
+        group.cluster.blockLink(follower, otherFollower);
+        TestGroup.getFailureCode(group.getReplica(leader).transferLeadership(follower));
+        group.write(1);
+        group.stopNode(otherFollower);
+        var unused = group.propose(leader);
+        TestGroup.createWait().until(() -> group.getLeaders().isEmpty());
+        group.stopNode(follower);
+
+        group.cluster.healLinks();
+        group.startNode(follower);
+        group.startNode(otherFollower);
+
+        assertThat(group.awaitLeader()).isEqualTo(leader);
+        group.write(1);
+        group.awaitConvergence();
+    }
+
+    @Test
     void oldDiskDoesNotElectLaggingReplicaAfterLeaderIsLost() throws IOException {
         Path backup = directory.resolve("backup");
         group.stopNode(follower);
