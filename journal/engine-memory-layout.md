@@ -113,3 +113,17 @@ and a dozen parts of 2 to 6%. Index searches are 15% in all.
 
 Reverse lists with padded balls in the zones, so that a move needs no search. A padding of 1 km leaves an estimated 600 undecided
 pairs per query, and each move would then cost 18 exact evaluations instead of 2.
+
+## False hits on independent data
+
+With independent criteria a strong truck lies in the influence boxes of thousands, and a filter has thousands of possible supporters. Cores at scale 1.0, from
+profiles of `--scale 0.24 --zones 6 --partitions 10` with seed 32, old and new at the same time. The three changes were made together.
+
+| change | part | independent | anti-correlated |
+| --- | --- | --- | --- |
+| A 64-bit Bloom filter of each list | partitions: finding and reading the certificates that an event hits | 0.41, 0.30 | 0.07, 0.06 |
+| | zones: the same | 0.52, 0.44 | 0.36, 0.39 |
+| A search lists its matches group by group, and the design of a filter gives up after 512 | finding supporters | 0.27, 0.13 | 0.12, 0.12 |
+| All | engines without moves | 3.75, 3.35 | 3.31, 3.48 |
+
+The last cell is within the noise of 10%. A closed truck that moves now tries its previous witnesses before it searches; that was not measured apart.

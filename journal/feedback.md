@@ -52,3 +52,20 @@ a second without levelling off: those trucks rarely return, and the saving was o
 
 `-Dskyline.reserveDepth` sets the number of supporters; 0 turns feedback off. With 2, the in-process run at scale 1.0 had 0 to 4
 refetches per 5 s, each when two supporters weakened in one tick. [comparisons.md](comparisons.md) has the other depths.
+
+## Saturated supporters
+
+Filters used to take the two cheapest of six supporters. On `resurface` the five dominant trucks then supported most filters, although
+ordinary trucks could have. When all five vanished at scale 1.0, a zone spent up to 530 ms on one thread finding that out, and its partitions shipped
+the hidden trucks again. A truck that supports too many filters now comes last. In process at scale 0.4, seed 22, over the 2 s around that loss, one run each:
+
+| limit per supporter | shipped per update (2.1 without the loss) | zone cores (1.3 without) |
+| --- | --- | --- |
+| none | 4.14 | 3.15 |
+| 2,000 | 3.03 | 2.67 |
+| 500 (chosen) | 2.88 | 2.58 |
+| 100 | 2.86 | 2.62 |
+
+Each zone still has one refetch, for the trucks that only the dominant ones hid. The rest is the change of the answers themselves: thousands
+of members for each of 30,000 queries. At scale 0.6 on a busy machine two such losses peaked at 1.2 and 2.8 s, the second with collector pauses of up to 240 ms
+while the heap grew.

@@ -15,7 +15,7 @@ import java.io.UncheckedIOException;
 
 /**
  * Serializes a {@link Member} with details straight from a {@link Candidate}. Building the message first takes a dozen
- * objects, for about 300,000 members a second at the full load. See journal/tick-lengths.md.
+ * objects, which was 2% of the CPU time at the full load. See journal/tick-lengths.md.
  */
 final class MemberEncoder {
     /** Every field number is below 16. */

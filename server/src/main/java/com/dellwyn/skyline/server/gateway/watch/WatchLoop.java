@@ -22,9 +22,9 @@ final class WatchLoop {
     private static final long TICK_MS = 10;
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(TICK_MS);
 
-    /** Trades freshness for CPU time: see journal/gateway-fan-out.md. */
+    /** Trades freshness for CPU time: see journal/tick-lengths.md. */
     private static final long FLUSH_INTERVAL_MS =
-            Math.clamp(Long.getLong("skyline.flushIntervalMs", 120), TICK_MS, 900);
+            Math.clamp(Long.getLong("skyline.flushIntervalMs", 110), TICK_MS, 900);
 
     /** Leaves time for two flushes before a query has gone unlisted for a second. */
     static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(Math.max(0, 900 - 2 * FLUSH_INTERVAL_MS));
