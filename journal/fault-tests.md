@@ -264,7 +264,67 @@ skipped its warm-up, because it had not been marked down. So a rolling restart o
 **128-bit vectors** made a chunk of 5,000 seeds take 5 and 9 minutes instead of 1 to 3, with the same verdict. Three stack samples were all in the Java
 fallback of `LongVector.lt`, called from `Probability.addRival`. That was on x86 with `-XX:MaxVectorSize=16`; ARM was not tried.
 
-The [unchecked promises](#promises-that-nothing-checks) remain. The history checker also has no verdict for the listing of each query once a second.
+The [unchecked promises](#promises-that-nothing-checks) remain.
+
+## Both stale flags, listings, and a smaller record
+
+**The flags.** The client library's flag hid a frame from `no_mixing` as well as from `late_frame`. The record now keeps both. `no_mixing`
+judges the gateway's flag, and `late_frame` plus `late_server_flag` is the old rule. The new `listing` verdict has the same 500 ms for transit.
+
+**Seed 51023's heap** was filled by exports, which were kept as parsed messages: with `wide-clouds`, 40,000 trucks of 32 fixes at 56 bytes, every
+13 s. After 11 exports, a histogram showed 16 million `Fix` objects in 894 MB. The feed's second read was stored too, and the check built eight oracles.
+Now fixes are packed, pages are merged as they arrive, frames lie in columns, and the answers share one oracle. The gains were not measured
+one by one.
+
+| history | heap |
+| --- | --- |
+| Seed 51023 for 575 s, with 40 exports | 1.5 GB during the check, with a verdict in the same 3 GB |
+| Generated without a cluster: 20 million updates and changes, 75 million frames, one export, 2,100 samples of which 32 were compared | 8.4 GB before the check and 8.8 GB after it, in a heap of 16 GB. The check took 9.5 minutes on 2 vCPUs, before acknowledgements were searched once per cut. |
+
+No real cluster was recorded at scale 1.0.
+
+### The faults that need more nodes
+
+Commit 93687a7, `anticorrelated`, scale 0.01 and 8 partitions. All nodes and the driver shared 4 vCPUs, which they saturated. Each seed ran once.
+
+| fault | nodes | seed | count | acknowledged updates | answers compared | `rejoin_freshness` | `listing` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `region-loss` | 5 | 61001 | 2 | 174,710 | 613 | 2,819 | 865 |
+| `node-loss` | 4 | 61002 | 2 | 156,380 | 664 | 0 | 338 |
+| `control-loss` | 6 | 61003 | 5 | 125,018 | 488 | 0 | 0 |
+
+No other verdict failed. After the first `region-loss`, a restarted node's partition tick took 19 s and its zone was ready 50 s after its first use.
+
+**`listing`.** The described gaps were 1.6 to 2.0 s. `WatchLoop` flushes one of 12 slots per tick and drops the ticks that it missed, so a starved
+event loop needs 12 of its slow iterations to visit every stream. A private build that flushed one slot per 20 ms elapsed had 35 violations with each of the
+two seeds. The described ones were all on the marked streams, with gaps of up to 7 s, and their cause was not isolated.
+
+### Seed 51023 on 4 vCPUs
+
+This load had 6 vCPUs before, and saturates 4. No verdict failed but these. The driver of f856a5f had no `listing` verdict.
+
+| commit | faults | `freshness` | `rejoin_freshness` | `listing` |
+| --- | --- | --- | --- | --- |
+| f856a5f | 8 | 950 | 16 | |
+| 4277185, with the same servers | 7 | 522 | 3,453 | 2,997 |
+| 8bdd41f | 14 | 44,301 | 89,794 | 2,127 |
+
+In the long run, one zone's ticks took 1 to 4 s for minutes.
+
+### Second opinions
+
+**The engine benchmark's queries without equipment** hid no fault. Equipment selects a zone's stream, and the engine's queries have no such
+parameter, so the benchmark asked the oracle another question than the engine. It now says nothing about the cost of zones by equipment.
+One simulated zone in six has an equipment, and `bench --variant limits` on a cluster (seed 61004, scale 0.01) verified 160 answers, none wrong.
+
+**Antipodes.** No regression seed failed without the 1 km margin. `AntipodeTest` does, for a zone's margin. It still passes without a
+partition's two rules for antipodes, presumably because clouds are padded by 2 km there. The seeds are about another bug, a bound without
+slack, and three of the four still fail with that planted. An explicit case for it did not, at nine positions.
+
+**`DemoIT`** did not fail in 7 runs of its command on 2 vCPUs, but those were saturated by the demo's 50 requests a second to cold JVMs. The zone
+needed under 200 ms of CPU time in 4 s. With 5 requests a second, the gateways' time in those 4 s fell from 1.1 s to 0.44 s. In four pairs of runs on one vCPU,
+the answer had 1, 53, 94 and 0 changes after 5 s before, and 92, 103, 113 and 26 after. The last of those was still stale at times.
+Raising the engine threads to nice 0 did not help.
 
 ## Findings
 
