@@ -309,7 +309,8 @@ This load had 6 vCPUs before, and saturates 4. No verdict failed but these. The 
 | 4277185, with the same servers | 7 | 522 | 3,453 | 2,997 |
 | 8bdd41f | 14 | 44,301 | 89,794 | 2,127 |
 
-In the long run, one zone's ticks took 1 to 4 s for minutes.
+In the long run, one zone's ticks took 1 to 4 s when its log was read. A second run at 8bdd41f, with the `--duration 120` of the
+first two rows, was ended by a timeout of 400 s before its verdict.
 
 ### Second opinions
 
