@@ -301,7 +301,7 @@ two seeds. The described ones were all on the marked streams, with gaps of up to
 
 ### Seed 51023 on 4 vCPUs
 
-This load had 6 vCPUs before, and saturates 4. No verdict failed but these. The driver of f856a5f had no `listing` verdict.
+This load had 6 vCPUs before, and saturates 4. In the table's runs, no other verdict failed. The driver of f856a5f had no `listing` verdict.
 
 | commit | faults | `freshness` | `rejoin_freshness` | `listing` |
 | --- | --- | --- | --- | --- |
@@ -310,7 +310,8 @@ This load had 6 vCPUs before, and saturates 4. No verdict failed but these. The 
 | 8bdd41f | 14 | 44,301 | 89,794 | 2,127 |
 
 In the long run, one zone's ticks took 1 to 4 s when its log was read. A second run at 8bdd41f, with the `--duration 120` of the
-first two rows, was ended by a timeout of 400 s before its verdict.
+first two rows, **failed `recovery` twice**: 388 queries got no fresh frame in the 120 s after their subscription, and 381 none after the first
+`partition`. A timeout of 400 s then ended its check. The commits in between were not bisected.
 
 ### Second opinions
 
