@@ -95,5 +95,9 @@ Only node 3 could campaign, and the others dropped its pre-votes for term 8. Not
 `--fault random --duration 300 --seed 51001` at 153cb3a, one run of 14 faults with 532,102 acknowledged updates and 1,589 compared answers. That commit also has
 unrelated savings of CPU time. It had no `freshness` violation, against 202 at ebe71f9, **358 of `rejoin_freshness`** against 1,191, and **129 of `listing`**, a newer verdict. The ten reported
 violations of `rejoin_freshness` followed `old-disk-lagging`, the first fault. Every query was fresh 25.9 s after that restart, 7.4 s after `majority-loss` and 14.7 s after `restart-all`.
+The ten reported violations of `listing` were gaps of about 2 s during the cluster's first start, before any fault.
+
+`FaultRunTest` passed twice on 4 vCPUs and twice on 2. On 2, every node was ready 73 and 76 s after `old-disk-lagging`, 39 and 67 s after `empty-disk`, and 58 and 54 s after
+`restart-all`. An [older run](overload-and-cold-start.md#three-nodes-on-2-cores) took 33, 22 and 72 s. Whether the warm-up or the busy host made the first two slower was not isolated.
 
 Not tried: loading the zones that were in use before the public port opens, so that this work does not compete with the clients' backlog.
