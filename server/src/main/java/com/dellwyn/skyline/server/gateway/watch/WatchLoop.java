@@ -112,9 +112,13 @@ final class WatchLoop {
             // The scheduler is replaying ticks that a stall made it miss.
             return;
         }
+        // A starved loop flushes at half the rate at worst, so that queries are still listed once a second.
+        int slotCount = Math.clamp(Math.ceilDiv(nowNanos - lastTickNanos, 2 * TICK_NANOS), 1, slots.size());
         lastTickNanos = nowNanos;
-        flushSlotIndex = (flushSlotIndex + 1) % slots.size();
-        slots.get(flushSlotIndex).forEach(WatchSession::startFlush);
+        for (int count = 0; count < slotCount; count++) {
+            flushSlotIndex = (flushSlotIndex + 1) % slots.size();
+            slots.get(flushSlotIndex).forEach(WatchSession::startFlush);
+        }
         retriedSessions.forEach(this::scheduleWrite);
         retriedSessions.clear();
         if (!isMaintenanceScheduled && nowNanos - lastMaintenanceNanos >= MAINTENANCE_INTERVAL_NANOS) {
