@@ -5,7 +5,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.slf4j.Logger;
@@ -25,18 +24,9 @@ public final class CompilerDirectives {
     private static final String PROPERTY = "skyline.optimizeEngineOnly";
     private static final String ENABLING_FLAG = "-D" + PROPERTY + "=true";
 
-    /** Only the optimizing compiler reads profiles, and collecting them doubles the time of a restart under load. */
-    private static final List<String> FLAGS = List.of(
-            ENABLING_FLAG,
-            "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:-C1ProfileBranches",
-            "-XX:-C1ProfileCalls",
-            "-XX:-C1ProfileVirtualCalls",
-            "-XX:-C1ProfileInlinedCalls",
-            "-XX:-C1ProfileCheckcasts");
-
     private static final String DIRECTIVES = """
-            [{match: "com/dellwyn/skyline/engine/*.*", c2: {Exclude: false}},
+            [{match: ["com/dellwyn/skyline/engine/*.*", "jdk/incubator/vector/*.*", "jdk/internal/vm/vector/*.*"],
+              c2: {Exclude: false}},
              {match: "*.*", c2: {Exclude: true}}]
             """;
 
@@ -48,10 +38,7 @@ public final class CompilerDirectives {
         boolean hasFewCores = coreCount <= (nodesPerMachine == 1 ? 1 : 2 * nodesPerMachine);
         boolean isEnabled =
                 extraFlags.contains(ENABLING_FLAG) || (hasFewCores && !extraFlags.contains("-D" + PROPERTY + "=false"));
-        return isEnabled
-                ? Stream.concat(FLAGS.stream(), VectorKernels.createFlags().stream())
-                        .toList()
-                : List.of();
+        return isEnabled ? List.of(ENABLING_FLAG) : List.of();
     }
 
     static boolean isEnabled() {
