@@ -39,12 +39,12 @@ which takes 1.2 s, building 15,000 trucks and a zone took its thread 0.7 s inste
 | The small warm-up, beside the start | 28.2, 27.2 | yes |
 | Also C2 only for the kernels, at a fiftieth of the usual counts | 26.9 | |
 | The same, and no profiling in C1 | 14.3 | no: it doubles the engine's steady CPU time in process |
-| No profiling, C2 for the engine, kernels at a fiftieth of the counts | 18.2; 16.7 with an archive | yes |
+| No profiling, C2 for the engine, kernels at a fiftieth of the counts | 18.2; 16.7 with an archive | [withdrawn](#profiles-are-needed) |
 | The same with an archive, the usual counts and a profiler | 18.0, but the warm-up took 6 to 8 s instead of 2.5 | no |
-| The kept version with an archive, zones loading at nice 0 | 18.9 | no |
+| That version with an archive, zones loading at nice 0 | 18.9 | no |
 | The same, zones loading at nice 2 and the compilers at nice 5 | 32.0 | no |
 | The same, zones loading at nice 2 and the serial collector | 31.0 | no |
-| The kept version, engine threads at nice 0 for 30 s | 31.1, 18.1, 17.1, 19.1, and 34.2 with a profiler | no |
+| That version, engine threads at nice 0 for 30 s | 31.1, 18.1, 17.1, 19.1, and 34.2 with a profiler | no |
 
 - **Profiling was the largest part.** With few cores, network code is never optimized, but it ran with C1's profiling until it was hot enough to be refused by C2.
   The price: C2 has no profiles for the engine either. At scale 0.05, the zones took about 0.85 cores instead of 0.55, and the nodes 4.3 instead of 4.2.
@@ -55,6 +55,21 @@ which takes 1.2 s, building 15,000 trucks and a zone took its thread 0.7 s inste
   The AOT cache was not tried again; see [launcher.md](launcher.md).
 
 Nodes with more cores get the small warm-up too, but keep their compiler settings. Their restarts were not measured.
+
+## Profiles are needed
+
+With `--variant yard,wide-clouds` on 4 vCPUs, the version without profiles needed 80 to over 110 s until the end of the checker's warm-up, against 54 to 66 s
+before, and once failed `recovery`. C2 had compiled `Probability.addRival` and `Sectors.raiseBounds` with calls to the Vector API's Java fallback, for good. Both carry a
+vector from one iteration to the next. Zone cores in process at scale 0.02 with those variants, one run each:
+
+| profiles | the usual counts | kernels at a fiftieth of the counts |
+| --- | --- | --- |
+| none | 0.12 | 1.40 |
+| calls only | 0.11 | 1.24 |
+| all | 0.11 | 0.10 |
+
+On the cluster the fallback also appeared at the usual counts, with no profiles and with those of calls only, but not with all. So the compiler settings are the former ones again, and
+only the small warm-up stays. With it the checker's warm-up ended after 35 s, against 63 s, side by side. Nodes with less than a core still collect no profiles.
 
 ## Moving work
 
@@ -93,7 +108,7 @@ Only node 3 could campaign, and the others dropped its pre-votes for term 8. Not
 ## Result
 
 `--fault random --duration 300 --seed 51001` at 153cb3a, one run of 14 faults with 532,102 acknowledged updates and 1,589 compared answers. That commit also has
-unrelated savings of CPU time. It had no `freshness` violation, against 202 at ebe71f9, **358 of `rejoin_freshness`** against 1,191, and **129 of `listing`**, a newer verdict. The ten reported
+unrelated savings of CPU time, and the withdrawn compiler settings. It had no `freshness` violation, against 202 at ebe71f9, **358 of `rejoin_freshness`** against 1,191, and **129 of `listing`**, a newer verdict. The ten reported
 violations of `rejoin_freshness` followed `old-disk-lagging`, the first fault. Every query was fresh 25.9 s after that restart, 7.4 s after `majority-loss` and 14.7 s after `restart-all`.
 The ten reported violations of `listing` were gaps of about 2 s during the cluster's first start, before any fault.
 

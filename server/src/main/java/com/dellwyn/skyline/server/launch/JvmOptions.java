@@ -75,12 +75,21 @@ public final class JvmOptions {
             "-XX:JavaPriority10_To_OSPriority=0");
 
     /**
-     * With less than a core per node, most code runs in the quick compiler's version for minutes. G1's write
+     * With less than a core per node, most code runs in the quick compiler's version for minutes. Profiling, G1's write
      * barriers, pools of several threads and frequent messages then cost so much that restarted nodes cannot catch up
-     * with their load. See journal/overload-and-cold-start.md.
+     * with their load. Without profiles some vector code stays slow, so larger nodes keep them. See
+     * journal/overload-and-cold-start.md and journal/restarts.md.
      */
-    private static final List<String> SHARED_CORE_FLAGS =
-            List.of("-XX:ActiveProcessorCount=1", "-Dskyline.sealIntervalMs=150", "-XX:+UseSerialGC");
+    private static final List<String> SHARED_CORE_FLAGS = List.of(
+            "-XX:ActiveProcessorCount=1",
+            "-Dskyline.sealIntervalMs=150",
+            "-XX:+UseSerialGC",
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-C1ProfileBranches",
+            "-XX:-C1ProfileCalls",
+            "-XX:-C1ProfileVirtualCalls",
+            "-XX:-C1ProfileInlinedCalls",
+            "-XX:-C1ProfileCheckcasts");
 
     private JvmOptions() {}
 

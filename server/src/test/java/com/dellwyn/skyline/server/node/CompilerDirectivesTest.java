@@ -16,11 +16,10 @@ final class CompilerDirectivesTest {
         "6, 3, -Dskyline.optimizeEngineOnly=false, false",
         "32, 1, -Dskyline.optimizeEngineOnly=true, true"
     })
-    void disablesProfilingOnlyTogetherWithTheOptimizingCompiler(
+    void reservesTheOptimizingCompilerOnFewCoresUnlessOverridden(
             int coreCount, int nodesPerMachine, String extraFlag, boolean isEnabled) {
         List<String> flags = CompilerDirectives.createFlags(coreCount, nodesPerMachine, List.of(extraFlag));
 
         assertThat(flags.contains("-Dskyline.optimizeEngineOnly=true")).isEqualTo(isEnabled);
-        assertThat(flags.contains("-XX:-C1ProfileCalls")).isEqualTo(isEnabled);
     }
 }
