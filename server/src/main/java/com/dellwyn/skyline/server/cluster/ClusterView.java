@@ -21,9 +21,6 @@ public interface ClusterView {
     /** Returns the nodes that host {@code partition} or are joining or leaving it, the preferred leader first. */
     List<Integer> getReplicaNodeIds(int partition);
 
-    /** Returns whether the control group has stopped hearing from {@code nodeId}. */
-    boolean isNodeDown(int nodeId);
-
     /** Returns the partition whose region contains {@code position}. */
     int findRegion(FacePoint position);
 

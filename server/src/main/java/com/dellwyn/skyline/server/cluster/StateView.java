@@ -99,11 +99,6 @@ public final class StateView implements ClusterView {
     }
 
     @Override
-    public boolean isNodeDown(int nodeId) {
-        return findMember(nodeId).filter(Member::getDown).isPresent();
-    }
-
-    @Override
     public long getVersion() {
         return state.getVersion();
     }

@@ -36,7 +36,8 @@ public final class JvmOptions {
     /**
      * The engine is bound by cache and TLB misses, so it gains from compressed references and huge pages, which ZGC
      * lacks. An object that survives one collection is almost always a truck's new state. The same queries
-     * and connections are written many times between two collections, so their cards are left for the pause. See journal/memory.md and journal/tick-lengths.md.
+     * and connections are written many times between two collections, so their cards are left for the pause.
+     * See journal/memory.md and journal/tick-lengths.md.
      */
     private static final List<String> COLLECTOR_FLAGS = List.of(
             "-XX:+UseG1GC",

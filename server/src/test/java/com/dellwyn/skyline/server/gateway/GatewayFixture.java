@@ -44,11 +44,6 @@ final class GatewayFixture implements AutoCloseable {
         }
 
         @Override
-        public boolean isNodeDown(int nodeId) {
-            return false;
-        }
-
-        @Override
         public long getVersion() {
             return version;
         }

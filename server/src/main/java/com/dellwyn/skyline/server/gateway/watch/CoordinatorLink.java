@@ -183,7 +183,8 @@ final class CoordinatorLink {
 
     /**
      * Handles a coordinator that cannot reach a leader which this gateway reaches. Prefers other coordinators if its cuts
-     * are stale although every partition is confirmed. Its queries stay open until their replacements answer, and do not return while it is cut off.
+     * are stale although every partition is confirmed. Its queries stay open until their replacements answer, and do not
+     * return while it is cut off.
      */
     private void onCutOff() {
         FreshnessMonitor freshness = services.freshness();
