@@ -211,14 +211,6 @@ against about 30 to 60 s in three others) was not found.
 **Failover at scale 0.5 on three nodes** took until the lost node was back, or longer. In the run whose logs were read, the two
 survivors dropped their standby zones for lack of CPU time, and took 15 to 110 s to load a zone.
 
-### Promises that nothing checks
-
-- That the feed still reaches back 10 minutes on real processes: the recorder reads 8 minutes again. `ChangeFeedTest` checks
-  it with a manual clock.
-- `Explain`, HTTP, WebSocket, TLS and updates without `observed_at_ms` under the history checker.
-- The exact rule for one-shot answers under the history checker, which allows 2 s. `ContinuousLoad` applies the exact rule
-  through the kills, restarts and drains of the local cluster tests, and `FleetReadTest` to a deposed leader.
-
 ## The check of ebe71f9
 
 A checker that wrote none of the system chose each seed before its run, and ran it once. Scale 0.02 and 8 partitions, `anticorrelated`
@@ -264,7 +256,7 @@ skipped its warm-up, because it had not been marked down. So a rolling restart o
 **128-bit vectors** made a chunk of 5,000 seeds take 5 and 9 minutes instead of 1 to 3, with the same verdict. Three stack samples were all in the Java
 fallback of `LongVector.lt`, called from `Probability.addRival`. That was on x86 with `-XX:MaxVectorSize=16`; ARM was not tried.
 
-The [unchecked promises](#promises-that-nothing-checks) remain.
+The first three [unchecked promises](#promises-that-nothing-checks), found at 3143b91, remained.
 
 ## Both stale flags, listings, and a smaller record
 
@@ -327,6 +319,83 @@ slack, and three of the four still fail with that planted. An explicit case for 
 needed under 200 ms of CPU time in 4 s. With 5 requests a second, the gateways' time in those 4 s fell from 1.1 s to 0.44 s. In four pairs of runs on one vCPU,
 the answer had 1, 53, 94 and 0 changes after 5 s before, and 92, 103, 113 and 26 after. The last of those was still stale at times.
 Raising the engine threads to nice 0 did not help.
+
+## The check of 4cce8c5
+
+A checker that wrote none of the system chose each seed before its run, and ran it once. Every run reached its verdict. Scale 0.02, 8 partitions and
+`anticorrelated` unless stated, with `-Xshare:auto`. Up to four runs had separate CPUs of one machine, at load averages of up to about 80. `--duration` was 900
+on 6 vCPUs, 270 on 10, and otherwise 60. The quick faults are `kill,pause,partition,one-way-partition,link-loss`.
+
+| faults | seed | vCPUs | count | acknowledged updates | answers compared | `freshness` | `rejoin_freshness` | `listing` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `random` | 54001 | 6 | 45 | 1,318,459 | 4,152 | 0 | 708 | 568 |
+| quick faults, `overlap,restart`, `independent` | 54002 | 6 | 56 | 1,339,639 | 4,657 | 0 | 0 | 44 |
+| quick faults, `empty-disk,old-disk,corrupt-disk`, `hotspot` | 54003 | 6 | 55 | 1,349,919 | 4,633 | 0 | 0 | 114 |
+| quick faults, `clock-jump,restart,slow-client,corrupt-disk,overload`, `resurface` | 54004 | 6 | 54 | 1,415,545 | 4,446 | 0 | 0 | 277 |
+| `region-loss`, 5 nodes | 54011 | 8 | 1 | 175,880 | 389 | 0 | 0 | 190 |
+| the same | 54031 | 10 | 9 | 444,335 | 1,353 | 0 | 0 | 33 |
+| `node-loss`, 4 nodes | 54012 | 8 | 2 | 203,634 | 507 | 0 | 0 | 66 |
+| the same | 54032 | 10 | 8 | 477,807 | 1,328 | 0 | 0 | 27 |
+| `control-loss`, 6 nodes | 54013 | 8 | 4 | 176,421 | 409 | 0 | 0 | 61 |
+| the same | 54033 | 10 | 17 | 465,534 | 1,276 | 0 | 0 | 0 |
+| `kill,partition` at scale 1.0, 40 partitions | 54021 | 32 | 2 | 8,799,261 | 519 | 42,283 | 160,974 | 5,950 |
+
+No other verdict failed, and only seed 54033 passed them all. `late_frame` and `late_server_flag` had no hit, although the client delivered 14,833 frames as
+stale because they may have waited in it. Each `ERROR` in the nodes' logs names a full or corrupt disk, in a run that injected those. The checker did not run the simulation.
+
+### The violations
+
+The report describes ten per verdict and run, so the causes of the others are an inference.
+
+| verdict | seeds | when | evidence |
+| --- | --- | --- | --- |
+| `listing`, gaps of 1.5 to 3.7 s | all that failed at scale 0.02 but 54031 | 6 to 20 s after the load began, before any fault | The JVMs were cold, and zones loaded with ticks of up to 3.7 s. In 54032, the gateways' loops then ran for 5 to 27% of each second, and waited for a CPU for 26 to 81%. |
+| `listing`, 1.5 to 6.4 s | 54011, 54031 | 12 to 19 s after the restart that ends `region-loss` | The longest gap was on the marked stream of a restarted gateway. Its busier loop ran for 26 to 37% of that time, and waited for a CPU for 43 to 74%. |
+| `rejoin_freshness`, and `listing` of 1.8 to 2.1 s | 54001 | 20 to 27 s after the restart in `restart-all` | The zones had loaded by 18 s, after ticks of 3 s. Frames then came about 2 s apart, while only one slow tick was logged. That points to the cold gateways, whose threads were not sampled. |
+| `rejoin_freshness`, and `listing` of 1.6 to 2.0 s | 54021 | 6 to 11 s after the `partition` was healed | Partition ticks took up to 5.1 s. Over 20 zones loaded at once on all three nodes, in 14 to 20 s each with 2 to 4 s of CPU time. Nodes 1 and 3 dropped standbys for lack of CPU time. |
+| `freshness` | 54021 | 4 to 6 s after every node was ready | The described answers were 2.1 to 2.5 s old. Only node 1 logged slow ticks, of 1.0 to 1.5 s with their time in the queue, and it still did when the load ended. |
+
+The threads' times are from `/proc/PID/task/TID/schedstat`, once a second. So 66703a0 did not end the `listing` violations. Why the marked streams have
+the longest gaps is still not isolated. At scale 1.0 the recorder itself paused for 11.7 s of 151 s, and its check took 2.4 minutes in a heap of at most 24 GB.
+
+### Review of the changes since f856a5f
+
+No way to a lost update, a wrong answer, a backward cut or a false `stale: false` was found. The changes to control, the cluster view, the node's start and the gateway's routes were not read.
+
+**A term from a keep-alive** (153cb3a), against the sources of MicroRaft 0.9. `toFollower` is what the library's own handlers call for a higher term. It stores the term before it
+changes any state, clears the vote only for a higher term, keeps a learner a learner, fails pending requests and reports the change of role. `GroupLog` does not wait for
+the disk, but votes and append results go through `sendWhenSynced`, and a leader's appends wait for `isTermSynced`. A term that a crash loses has therefore vouched for nothing.
+The keep-alive carries a term that has begun, never the proposed one of a pre-vote. A fenced replica neither sends nor accepts it, and the gate's floors do not change. It acknowledges no read.
+
+**`LocalConnection`**, against a copy of grpc-java's `InProcessTransport` at 04a08fe; the sources of 1.85.1 were not available. Messages keep their order, and are no longer
+serialized when they are sent, so a reused buffer would corrupt them. Each `unsafeWrap` in the candidate, feedback, update, feed and export paths wraps an array of its own. Two differences remain:
+
+- `isReady` means that the receiver has requested a message, not that a buffer has room. `BoundedSender` still bounds its backlog. `PartitionLink.isConnected` is false while the receiver handles a command,
+  so a busy node might list itself as unreachable. That could only move queries that are already stale.
+- These calls have no limit on the message size, and the faults of the TCP proxies do not reach them.
+
+**Signatures.** Every certificate is stored by `storeCertificate`, which first rebuilds the signature from the whole list. The array grows before the workers start, and events are fired in a
+phase of their own, after the workers were joined. An event that is now skipped has no entering rival and no listed one, so `isAffectedBy` would have dropped it. A closed truck's
+reused witnesses are tested again with their current criteria and balls, and are kept only if they close every sector. The limit of 512 visits applies only to the design of a new filter, not to the search for support.
+
+**Ticks, openings and the cut-off rule** change when and where a cut is published. `isReached` still requires a consistent zone for each opening, and the gateway's decision of `stale` is unchanged.
+
+### Promises that nothing checks
+
+Of the five promises, each has a verdict. These parts of them, and of docs/, have none:
+
+- That the feed still reaches back 10 minutes on real processes: the recorder reads 8 minutes again. `ChangeFeedTest` checks
+  it with a manual clock, as `HandoffTest` does for the 24 hours of a tombstone.
+- `Explain`, HTTP, WebSocket, TLS and updates without `observed_at_ms` under the history checker.
+- The exact rule for one-shot answers under the history checker, which allows 2 s. `ContinuousLoad` applies the exact rule
+  through the kills, restarts and drains of the local cluster tests, and `FleetReadTest` to a deposed leader.
+- That an acknowledged update is synced. SIGKILL keeps the page cache, so only `DiskFaultTest` and the power losses on separate machines at 3143b91 check it. Packet loss and delay were last run there too.
+- Adding and draining nodes, and `--force-recovery-without`, under the history checker. `ClusterChangeTest` and `RejoinTest` cover them.
+- The time limits of a stopping node (20, 10 and 4 s) and of a write without a leader (2.5 and 5 s), on real processes.
+- That `BoundedSender` ends a stream at its limit. No test reaches it, over either transport.
+- That a term from a keep-alive survives a restart. `RejoinTest` checks the election, and no log shows whether a fault run took that path.
+
+The variants (`limits`, which has the queries by equipment, `coarse`, `yard` and `wide-clouds`) were not run at this commit. Neither were the other faults and workloads at scale 1.0.
 
 ## Findings
 
