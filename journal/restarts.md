@@ -85,6 +85,8 @@ Seed 62002, one run each, with no wrong answer. Highest freshness, in seconds:
 **The 26 and 38 s of scale 1.0 did not reproduce at this scale, so the pacing has no shown gain.** It is kept because a zone's load takes ten times the CPU time there. The peak here
 came from the stop, when each successor built two partitions at once.
 
+At scale 1.0 on 32 vCPUs, a restart then peaked at 1.8 s instead of 38 s. That is one run, and includes [the other changes](tick-lengths.md).
+
 The pacer slows down instead of stopping while cuts are late, since the imbalance can be what makes them late.
 
 ## Fallbacks
