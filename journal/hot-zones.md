@@ -20,3 +20,9 @@ change in a zone with part of the port from 113 to 68 µs, and a move from 2.2 t
 
 With the limit at 0.6 cores, control divided three zones in that run. Threads now carry a zone beyond that, so the limit is 0.85.
 Pickup moves stay serial, at about 10 ms each among the port's trucks.
+
+## A stall that is not explained
+
+One run of `hotspot` at scale 1.0 (seed 9213, the nodes of 4cce8c5) held a p99 of 220 ms for 10 s. Then the driver's own lag rose to 150 to 300 ms, a sign of a contended host,
+and from 45 s into the window some queries did not advance for 226 s, while the median stayed near 200 ms and the nodes took 14 cores. Its logs were not kept. Suspects, none tested: a chain of refetches in the port's
+zone, and a division of that zone whose parts load at nice 8. Another contended run with that seed peaked at 7.3 s, and was steady at 230 ms for its second half.
