@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.engine.zone;
 
-import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
-import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
@@ -26,7 +24,7 @@ final class CandidateStore {
     /** The key that stands for {@code probe} in {@code slotsById}, whose other keys are slots plus one. */
     private static final int PROBE_KEY = -1;
 
-    private final CertifiedFleet fleet;
+    private final ZoneEvaluator evaluator;
     private final ZoneTrucks trucks;
     private final IntConsumer onTruckChanged;
     private final Int2IntOpenCustomHashMap slotsById = new Int2IntOpenCustomHashMap(new IdStrategy());
@@ -40,9 +38,9 @@ final class CandidateStore {
     private byte[] probe = {};
     private int probeHash;
 
-    CandidateStore(CertifiedFleet fleet, ZoneTrucks trucks, IntConsumer onTruckChanged) {
-        this.trucks = trucks;
-        this.fleet = fleet;
+    CandidateStore(ZoneEvaluator evaluator, IntConsumer onTruckChanged) {
+        trucks = evaluator.trucks;
+        this.evaluator = evaluator;
         this.onTruckChanged = onTruckChanged;
         slotsById.defaultReturnValue(-1);
     }
@@ -151,12 +149,7 @@ final class CandidateStore {
 
     private void setTruck(int slot, byte @Nullable [] truck) {
         if (!trucks.current.holdsEqual(slot, truck)) {
-            trucks.put(slot, truck);
-            if (truck == null) {
-                fleet.remove(slot);
-            } else {
-                fleet.put(slot, TruckRecord.getCriteria(truck), Candidate.getBall(truck));
-            }
+            evaluator.putTruck(slot, truck);
             onTruckChanged.accept(slot);
         }
     }

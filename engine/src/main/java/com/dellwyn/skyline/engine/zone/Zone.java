@@ -2,16 +2,13 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
-import com.dellwyn.skyline.engine.certificate.Scope;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
-import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +28,6 @@ public final class Zone {
     /** The offers for a snapshot take fewer cuts. A backlog after these comes from the load. */
     private static final int MAX_SETTLING_CUT_COUNT = 20;
 
-    private static final int OPENINGS_PER_WORKER = 4;
-
     /** Carries a zone's messages to the partitions. */
     public interface Upstream {
         /** Sends an encoded inventory, which may be empty, or offers and retractions of filters. */
@@ -45,25 +40,17 @@ public final class Zone {
     private final Upstream upstream;
     private final int reserveDepth;
     private final CertifiedFleet fleet;
-    private final ZoneTrucks trucks = new ZoneTrucks();
-    private final Prefetcher prefetcher = new Prefetcher();
     private final CutAssembler assembler;
     private final CandidateStore store;
     private final SupportFinder finder;
     private final FilterTable filters;
     private final PartitionMirror[] mirrors;
-    private final QuerySet queries = new QuerySet();
-    private final Evaluator evaluator;
-    private final VerdictMap verdictMap;
-    private final List<PickupScanner> scanners;
-    private final Parallelism parallelism;
+    private final ZoneEvaluator evaluator;
 
-    private final List<BatchObserver> observers;
     private final OfferQueue offers;
 
     private boolean isConsistent;
     private boolean hasUntriedBatches;
-    private boolean usesEvents = true;
     private int blockedRoundCount;
     private long cutCount;
     private long refetchCount;
@@ -77,10 +64,10 @@ public final class Zone {
     public Zone(Tile tile, int partitionCount, int reserveDepth, Upstream upstream, Parallelism parallelism) {
         Area area = new Area(tile);
         this.upstream = upstream;
-        this.parallelism = parallelism;
         this.reserveDepth = reserveDepth;
         offers = new OfferQueue(reserveDepth > 0);
-        fleet = new CertifiedFleet(new Scope.Inside(area), parallelism);
+        evaluator = new ZoneEvaluator(tile, parallelism);
+        fleet = evaluator.fleet;
         assembler = new CutAssembler(partitionCount);
         SupportCounts supportCounts = new SupportCounts();
         finder = new SupportFinder(area, fleet, supportCounts);
@@ -90,17 +77,9 @@ public final class Zone {
                 supportCounts,
                 reserveDepth,
                 origin -> getMirror(origin).feedback.addEmpty((int) origin));
-        store = new CandidateStore(fleet, trucks, filters::onTruckChanged);
+        store = new CandidateStore(evaluator, filters::onTruckChanged);
         ArrivalScreen screen = new ArrivalScreen(area, fleet, supportCounts, offers, reserveDepth, parallelism);
         Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store, filters, screen));
-        evaluator = new Evaluator(trucks);
-        verdictMap = new VerdictMap(tile, fleet.getTrucks());
-        observers = Stream.generate(() -> new BatchObserver(trucks, queries, verdictMap))
-                .limit(CertifiedFleet.MAX_WORKER_COUNT)
-                .toList();
-        scanners = Stream.generate(() -> new PickupScanner(fleet, trucks, verdictMap, new Evaluator(trucks)))
-                .limit(CertifiedFleet.MAX_WORKER_COUNT)
-                .toList();
     }
 
     /** Queues a batch for {@link #advanceCut}. The batches of one stream must arrive in order and without gaps. */
@@ -155,7 +134,7 @@ public final class Zone {
         if (isConsistent) {
             blockedRoundCount = 0;
             cutCount++;
-            updateAnswers();
+            evaluator.updateAnswers(offers::addSlot);
             store.freeRemovedSlots();
         } else {
             refetchCount += wasConsistent ? 1 : 0;
@@ -174,7 +153,7 @@ public final class Zone {
      * nothing: turn it on only to measure what events save. See journal/comparisons.md.
      */
     public void disableEvents() {
-        usesEvents = false;
+        evaluator.disableEvents();
         offers.disableOffers();
     }
 
@@ -197,37 +176,27 @@ public final class Zone {
     /** The same for several new queries. Their sinks may be called concurrently, each by one thread. */
     public void openQueries(List<Query> newQueries) {
         requireConsistent();
-        newQueries.forEach(queries::addQuery);
-        int workerCount = Math.min(Math.ceilDiv(newQueries.size(), OPENINGS_PER_WORKER), scanners.size());
-        parallelism.runAll(workerCount, worker -> {
-            for (int index = worker; index < newQueries.size(); index += workerCount) {
-                Query query = newQueries.get(index);
-                scanners.get(worker).sendDifference(null, query.parameters, query.sink);
-            }
-        });
+        evaluator.openQueries(newQueries);
     }
 
     /** Sends the difference to the query's sink, under the conditions of {@link #openQuery}. */
     public void moveQuery(Query query, QueryParameters parameters) {
         requireConsistent();
-        scanners.getFirst().sendDifference(query.parameters, parameters, query.sink);
-        queries.removeQuery(query);
-        query.setParameters(parameters);
-        queries.addQuery(query);
+        evaluator.moveQuery(query, parameters);
     }
 
     public void closeQuery(Query query) {
-        queries.removeQuery(query);
+        evaluator.closeQuery(query);
     }
 
     /** Evaluates any candidate against the other trucks, under the conditions of {@link #openQuery}. */
     public Explanation explainTruck(byte[] truck, Point pickup) {
         requireConsistent();
-        return Explanation.compute(trucks.current, truck, pickup);
+        return evaluator.explainTruck(truck, pickup);
     }
 
     public int getQueryCount() {
-        return queries.getQueryCount();
+        return evaluator.getQueryCount();
     }
 
     public int getCandidateCount() {
@@ -240,7 +209,7 @@ public final class Zone {
 
     /** Returns how many dominance-change events have changed a certificate. */
     public long countEvents() {
-        return fleet.countEvents();
+        return evaluator.countEvents();
     }
 
     /** Returns how often a cut had to wait for the retraction of a filter. */
@@ -290,18 +259,5 @@ public final class Zone {
             }
         });
         return filters.checkSupport();
-    }
-
-    private void updateAnswers() {
-        TileTree tree = queries.getTree();
-        fleet.recertify(observers, verdictMap.startBatch() || !usesEvents);
-        observers.forEach(observer -> observer.flush(offers::addSlot));
-        ChangeLog.sendChanges(
-                observers.stream().map(observer -> observer.changes).toList(),
-                trucks,
-                prefetcher,
-                tree.queries,
-                evaluator);
-        trucks.publishTrucks();
     }
 }
