@@ -1,7 +1,11 @@
 package com.dellwyn.skyline.cli;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
@@ -11,6 +15,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Timer;
+import java.util.concurrent.ScheduledExecutorService;
 import org.junit.jupiter.api.Test;
 
 final class ArchitectureTest {
@@ -71,6 +76,20 @@ final class ArchitectureTest {
                 .callMethod(System.class, "currentTimeMillis")
                 .orShould()
                 .callMethod(Math.class, "random")
+                .check(CLASSES);
+    }
+
+    @Test
+    void serverSchedulesTasksOnlyThroughTaskGuard() {
+        noClasses()
+                .that()
+                .resideInAPackage(ROOT + "server..")
+                .and()
+                .resideOutsideOfPackage(ROOT + "server.runtime..")
+                .should()
+                .callMethodWhere(target(owner(assignableTo(ScheduledExecutorService.class)))
+                        .and(target(nameMatching("schedule(AtFixedRate|WithFixedDelay)?"))))
+                .because("an executor hides a failure of a scheduled task, and cancels a periodic one")
                 .check(CLASSES);
     }
 

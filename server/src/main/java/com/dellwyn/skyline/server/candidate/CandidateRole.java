@@ -8,21 +8,31 @@ import com.dellwyn.skyline.server.proto.FilterFeedback;
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.BindableService;
 import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Streams the candidates of the partitions that this node leads to the zones that subscribed to this node. */
 public final class CandidateRole implements PartitionObserver, AutoCloseable {
     /** Large enough for the snapshots of all zones of a coordinator that starts cold. */
     private static final long MAX_BACKLOG_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    private static final long MIN_RESTART_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MAX_RESTART_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final Logger LOG = LoggerFactory.getLogger(CandidateRole.class);
 
     private final ScheduledExecutorService enginePool;
     private final MeterRegistry registry;
@@ -30,6 +40,11 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
 
     /** Guarded by this, so that every leadership learns of each subscription exactly once. */
     private final Map<Subscription, ZoneKey> subscriptions = new LinkedHashMap<>();
+
+    /** The latest restart of each partition after a failure. Guarded by this. */
+    private final Map<Integer, Restart> restarts = new HashMap<>();
+
+    private record Restart(long timeNs, long delayNs) {}
 
     public CandidateRole(ScheduledExecutorService enginePool, MeterRegistry registry) {
         this.enginePool = enginePool;
@@ -40,19 +55,31 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         return List.of(new CandidatesGrpc.CandidatesImplBase() {
             @Override
             public StreamObserver<SubscriptionCommands> streamCandidates(StreamObserver<SealedBatches> batches) {
-                return new CommandReceiver(new BoundedSender<>(batches, MAX_BACKLOG_BYTES));
+                CommandReceiver receiver = new CommandReceiver(new BoundedSender<>(batches, MAX_BACKLOG_BYTES));
+                // A call that this side ends gets neither onError nor onCompleted.
+                ((ServerCallStreamObserver<SealedBatches>) batches).setOnCloseHandler(receiver::onCompleted);
+                return receiver;
             }
         });
     }
 
     @Override
     public synchronized void onLeadershipAcquired(
-            int partition, long term, long sequence, byte[] @Nullable [] records, Map<Integer, Long> dependencies) {
+            int partition,
+            long term,
+            long sequence,
+            byte[] @Nullable [] records,
+            Map<Integer, Long> dependencies,
+            Runnable restart) {
+        Leadership previous = leaderships.get(partition);
+        if (previous != null && previous.getTerm() == term) {
+            closeAllStreams();
+        }
         onLeadershipLost(partition);
         Leadership leadership = new Leadership(partition, term, sequence, records, dependencies, enginePool, registry);
         subscriptions.forEach((subscription, zone) -> startStream(leadership, subscription, zone));
         leaderships.put(partition, leadership);
-        leadership.start();
+        leadership.start(failure -> scheduleRestart(partition, failure, restart));
     }
 
     @Override
@@ -77,7 +104,38 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         leaderships.keySet().forEach(this::onLeadershipLost);
     }
 
+    /** The delay doubles while failures follow their restarts closely, since each restart builds all certificates. */
+    private synchronized void scheduleRestart(int partition, Throwable failure, Runnable restart) {
+        long nowNs = System.nanoTime();
+        Restart previous = restarts.get(partition);
+        long delayNs = previous == null || nowNs - previous.timeNs() > MAX_RESTART_DELAY_NS
+                ? MIN_RESTART_DELAY_NS
+                : Math.min(2 * previous.delayNs(), MAX_RESTART_DELAY_NS);
+        restarts.put(partition, new Restart(nowNs + delayNs, delayNs));
+        registry.counter("skyline.candidate.restarts").increment();
+        LOG.error(
+                "The candidate streams of partition {} failed, and restart in {} ms",
+                partition,
+                TimeUnit.NANOSECONDS.toMillis(delayNs),
+                failure);
+        TaskGuard.scheduleTask(enginePool, delayNs, restart);
+    }
+
+    /**
+     * A stream is named by its term and subscription, so a restart within a term needs new subscriptions. Coordinators
+     * make them when their calls end. The feedback for the failed streams then matches no subscription.
+     */
+    private void closeAllStreams() {
+        for (Subscription subscription : List.copyOf(subscriptions.keySet())) {
+            subscription.sender().close(Status.UNAVAILABLE.withDescription("a partition restarted its streams"));
+            unsubscribe(subscription);
+        }
+    }
+
     private synchronized void subscribe(Subscription subscription, ZoneKey zone) {
+        if (subscription.sender().isClosed()) {
+            return;
+        }
         subscriptions.put(subscription, zone);
         leaderships.values().forEach(leadership -> startStream(leadership, subscription, zone));
     }

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -20,15 +21,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs the {@link CandidateSource} of one term of one partition: each tick takes the queued input and seals a batch.
+ * A tick that throws leaves the source in an unknown state, so the leadership stops and reports the failure once.
  */
 final class Leadership implements CandidateSource.Sink<Subscription> {
-    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
-
     private final int partition;
     private final long term;
     private final ScheduledExecutorService pool;
@@ -63,20 +61,23 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         return term;
     }
 
-    void start() {
+    void start(Consumer<Throwable> failureHandler) {
         long delayNs = EngineTicks.computeSealDelayNanos();
         long dueNs = System.nanoTime() + delayNs;
-        var _ = pool.schedule(
-                () -> {
-                    if (!isStopped) {
-                        runTick(dueNs);
-                    }
-                    if (!isStopped) {
-                        start();
-                    }
-                },
-                delayNs,
-                TimeUnit.NANOSECONDS);
+        TaskGuard.scheduleTask(pool, delayNs, () -> {
+            try {
+                if (!isStopped) {
+                    runTick(dueNs);
+                    start(failureHandler);
+                }
+            } catch (Throwable failure) {
+                // A node that shuts down stops its pool under a running tick.
+                if (!isStopped) {
+                    stop();
+                    failureHandler.accept(failure);
+                }
+            }
+        });
     }
 
     void stop() {
@@ -120,21 +121,10 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
 
     private void runTick(long dueNs) {
         long startNs = System.nanoTime();
-        try {
-            for (int count = tasks.size(); count > 0; count--) {
-                tasks.remove().accept(source);
-            }
-            source.sealBatches();
-        } catch (RuntimeException e) {
-            // A node that shuts down stops its pool under a running tick.
-            if (!isStopped) {
-                isStopped = true;
-                LOG.error(
-                        "The candidate streams of partition {} stopped, so answers are stale until its leader changes",
-                        partition,
-                        e);
-            }
+        for (int count = tasks.size(); count > 0; count--) {
+            tasks.remove().accept(source);
         }
+        source.sealBatches();
         long endNs = System.nanoTime();
         tickTimer.record(endNs - startNs, TimeUnit.NANOSECONDS);
         EngineTicks.logIfSlow(() -> "partition " + partition, dueNs, startNs, endNs);

@@ -11,14 +11,15 @@ import com.dellwyn.skyline.server.proto.LocalStateResponse;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ReportResponse;
 import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private record LocalReplica(ControlStateMachine stateMachine, Replica<Boolean> replica) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(ControlService.class);
-    private static final long TICK_INTERVAL_MS = 100;
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
     private final ControlOptions options;
     private final ViewStore views;
@@ -45,7 +46,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     }
 
     void start() {
-        var unused = leaderThread.scheduleWithFixedDelay(this::onTick, 0, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        TaskGuard.repeatTask(leaderThread, TICK_INTERVAL, this::onTick);
     }
 
     Replica<?> openReplica(LocalRoles roles, List<Integer> initialNodeIds) {
@@ -144,12 +145,15 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     }
 
     private <T> void respondAsLeader(StreamObserver<T> observer, Function<ControlLeader, T> handler) {
-        leaderThread.execute(() -> respond(
-                observer,
-                () -> handler.apply(findLeader()
-                        .orElseThrow(() -> Status.UNAVAILABLE
-                                .withDescription("The control group has no reachable leader")
-                                .asRuntimeException()))));
+        TaskGuard.scheduleTask(
+                leaderThread,
+                0,
+                () -> respond(
+                        observer,
+                        () -> handler.apply(findLeader()
+                                .orElseThrow(() -> Status.UNAVAILABLE
+                                        .withDescription("The control group has no reachable leader")
+                                        .asRuntimeException()))));
     }
 
     private static <T> void respond(StreamObserver<T> observer, Supplier<T> handler) {

@@ -11,11 +11,13 @@ import com.dellwyn.skyline.server.proto.ProbeMessage;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.BindableService;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,16 +25,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves the zones that gateways ask for. All of its state is rebuilt from the partitions. */
 public final class CoordinatorRole implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorRole.class);
-    private static final long MAINTENANCE_INTERVAL_MS = 80;
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(80);
 
     /** A gateway must get several heartbeats within its timeout. */
     private static final int MAX_HEARTBEAT_FACTOR = 2;
@@ -67,8 +65,7 @@ public final class CoordinatorRole implements AutoCloseable {
         registerGauge(registry, "skyline.zone.queries", ZoneLoad::getQueryCount);
         registerGauge(registry, "skyline.zone.candidates", ZoneLoad::getCandidateCount);
         registerGauge(registry, "skyline.zone.filters", ZoneLoad::getFilterCount);
-        maintenance = timer.scheduleWithFixedDelay(
-                this::runMaintenance, MAINTENANCE_INTERVAL_MS, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        maintenance = TaskGuard.repeatTask(timer, MAINTENANCE_INTERVAL, this::runMaintenance);
     }
 
     public List<BindableService> getServices() {
@@ -93,16 +90,12 @@ public final class CoordinatorRole implements AutoCloseable {
     }
 
     private void runMaintenance() {
-        try {
-            if (++maintenanceCount % Math.min(Ticks.FACTOR, MAX_HEARTBEAT_FACTOR) == 0) {
-                streams.removeIf(stream -> !stream.sendHeartbeat(links.getUnreachableNodeIds()));
-            }
-            ClusterView view = views.get();
-            zones.reconcile(view);
-            links.reconcile(view);
-        } catch (RuntimeException e) {
-            LOG.error("The coordinator's maintenance failed and will run again", e);
+        if (++maintenanceCount % Math.min(Ticks.FACTOR, MAX_HEARTBEAT_FACTOR) == 0) {
+            streams.removeIf(stream -> !stream.sendHeartbeat(links.getUnreachableNodeIds()));
         }
+        ClusterView view = views.get();
+        zones.reconcile(view);
+        links.reconcile(view);
     }
 
     private final class Service extends CoordinatorGrpc.CoordinatorImplBase {

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -18,7 +19,6 @@ final class SerialExecutor implements Executor {
         this.pool = pool;
     }
 
-    /** {@code task} must not throw. */
     @Override
     public void execute(Runnable task) {
         tasks.add(task);
@@ -30,7 +30,7 @@ final class SerialExecutor implements Executor {
     private void runQueuedTasks() {
         int taskCount = unfinishedCount.get();
         for (int index = 0; index < taskCount; index++) {
-            tasks.remove().run();
+            TaskGuard.runLogged(tasks.remove());
         }
         if (unfinishedCount.addAndGet(-taskCount) > 0) {
             pool.execute(this::runQueuedTasks);

@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -83,11 +84,8 @@ final class ZoneRegistry {
 
         Entry(ZoneActor actor) {
             this.actor = actor;
-            ticks = timer.scheduleAtFixedRate(
-                    this::onTick,
-                    EngineTicks.computeZoneDelayNanos(),
-                    EngineTicks.PERIOD.toNanos(),
-                    TimeUnit.NANOSECONDS);
+            ticks = TaskGuard.repeatAtFixedRate(
+                    timer, EngineTicks.computeZoneDelayNanos(), EngineTicks.PERIOD, this::onTick);
         }
 
         /** During a failover, the standby zones that get no queries leave the CPU to those that do. */

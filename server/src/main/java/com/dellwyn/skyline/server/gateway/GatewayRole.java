@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.linecorp.armeria.common.HttpHeaderNames;
@@ -36,7 +37,7 @@ import java.util.function.Supplier;
 public final class GatewayRole implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
-    private static final long HEALTH_INTERVAL_MS = 100;
+    private static final Duration HEALTH_INTERVAL = Duration.ofMillis(100);
     private static final long CLOSE_TIMEOUT_MS = 200;
     private static final int MAX_STREAMS_PER_CONNECTION = 10_000;
 
@@ -159,7 +160,8 @@ public final class GatewayRole implements AutoCloseable {
             health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
             health.setStatus(SkylineGrpc.SERVICE_NAME, status);
         };
-        var _ = eventLoops.scheduleWithFixedDelay(updateHealth, 0, HEALTH_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        updateHealth.run();
+        TaskGuard.repeatTask(eventLoops, HEALTH_INTERVAL, updateHealth);
         return GrpcService.builder()
                 .addService(ServerInterceptors.intercept(api, access))
                 .addService(health.getHealthService())

@@ -1,15 +1,13 @@
 package com.dellwyn.skyline.server.node;
 
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Starts G1's concurrent collections, and returns free heap to the operating system once a burst of allocation, such as
@@ -23,7 +21,6 @@ final class HeapTrimmer {
         SHRINK
     }
 
-    private static final Logger LOG = LoggerFactory.getLogger(HeapTrimmer.class);
     private static final Duration INTERVAL = Duration.ofSeconds(2);
     private static final long MIN_GROWTH_BYTES = 128 << 20;
 
@@ -71,11 +68,7 @@ final class HeapTrimmer {
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().name("heap-trimmer").daemon().factory());
                 resources.addResource(timer::shutdownNow);
-                var _ = timer.scheduleWithFixedDelay(
-                        () -> trimmer.trimHeap(pool, flags),
-                        INTERVAL.toMillis(),
-                        INTERVAL.toMillis(),
-                        TimeUnit.MILLISECONDS);
+                TaskGuard.repeatTask(timer, INTERVAL, () -> trimmer.trimHeap(pool, flags));
             }
         }
     }
@@ -102,18 +95,13 @@ final class HeapTrimmer {
     }
 
     private void trimHeap(MemoryPoolMXBean oldGeneration, HotSpotDiagnosticMXBean flags) {
-        try {
-            Action action = selectAction(
-                    oldGeneration.getUsage().getUsed(), Runtime.getRuntime().totalMemory());
-            if (action != Action.NONE) {
-                flags.setVMOption(
-                        FREE_PERCENT_FLAG, String.valueOf(action == Action.SHRINK ? FREE_PERCENT : NO_SHRINK_PERCENT));
-                System.gc();
-                flags.setVMOption(FREE_PERCENT_FLAG, String.valueOf(NO_SHRINK_PERCENT));
-            }
-        } catch (RuntimeException e) {
-            // An uncaught exception would cancel the timer, which starts all concurrent collections.
-            LOG.warn("Trimming the heap failed", e);
+        Action action = selectAction(
+                oldGeneration.getUsage().getUsed(), Runtime.getRuntime().totalMemory());
+        if (action != Action.NONE) {
+            flags.setVMOption(
+                    FREE_PERCENT_FLAG, String.valueOf(action == Action.SHRINK ? FREE_PERCENT : NO_SHRINK_PERCENT));
+            System.gc();
+            flags.setVMOption(FREE_PERCENT_FLAG, String.valueOf(NO_SHRINK_PERCENT));
         }
     }
 }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.node;
 import com.dellwyn.skyline.server.control.ClusterMismatchException;
 import com.dellwyn.skyline.server.peer.NameResolution;
 import com.dellwyn.skyline.server.proto.NodeSettings;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ public final class NodeMain {
     /** Does not return. */
     public static void main(String[] arguments) {
         System.setProperty(LOG_CONFIG_PROPERTY, System.getProperty(LOG_CONFIG_PROPERTY, "skyline-node-logback.xml"));
+        TaskGuard.logUncaughtFailures();
         NameResolution.configureProcess();
         try {
             runNode(List.of(arguments));

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.partition.routing.Peers;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
 import com.dellwyn.skyline.server.proto.partition.FeedRequest;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -41,11 +42,11 @@ final class FeedMaintenance implements AutoCloseable {
         this.partitions = partitions;
         this.peers = peers;
         this.views = views;
-        Tasks.repeatTask(
+        TaskGuard.repeatTask(
                 writer,
                 FLUSH_INTERVAL,
                 () -> partitions.forEach(hosted -> hosted.getFeed().flushEntries()));
-        Tasks.repeatTask(repairer, REPAIR_INTERVAL, this::repairFeeds);
+        TaskGuard.repeatTask(repairer, REPAIR_INTERVAL, this::repairFeeds);
     }
 
     @Override

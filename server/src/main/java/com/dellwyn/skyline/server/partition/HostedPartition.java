@@ -191,16 +191,9 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     @Override
     public void onLeadershipAcquired(long term) {
-        RowRange rows = state.getTrucks().copyRange(0, state.getTrucks().getSlotCount());
-        byte[] @Nullable [] records = new byte[rows.getSlotCount()][];
-        for (int slot = 0; slot < records.length; slot++) {
-            records[slot] = rows.getTruck(slot);
-        }
         lastProposalMs.set(readMonotonicMs());
         leaderTerm = term;
-        environment
-                .observer()
-                .onLeadershipAcquired(partition, term, state.getSequence(), records, state.copyDependencies());
+        startObserver(term);
         leaderTasks = new LeaderTasks(
                 this,
                 environment.remotes(),
@@ -217,6 +210,22 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             leaderTasks = null;
         }
         environment.observer().onLeadershipLost(partition);
+    }
+
+    /** Passes the whole state to the observer, unless the leadership of {@code term} has ended. */
+    private void startObserver(long term) {
+        if (leaderTerm != term) {
+            return;
+        }
+        RowRange rows = state.getTrucks().copyRange(0, state.getTrucks().getSlotCount());
+        byte[] @Nullable [] records = new byte[rows.getSlotCount()][];
+        for (int slot = 0; slot < records.length; slot++) {
+            records[slot] = rows.getTruck(slot);
+        }
+        Runnable restart = () -> getReplica().getExecutor().execute(() -> startObserver(term));
+        environment
+                .observer()
+                .onLeadershipAcquired(partition, term, state.getSequence(), records, state.copyDependencies(), restart);
     }
 
     /**

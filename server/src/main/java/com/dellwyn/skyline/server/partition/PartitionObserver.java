@@ -13,9 +13,19 @@ import org.jspecify.annotations.Nullable;
  * must also include that sequence.
  */
 public interface PartitionObserver {
-    /** Starts a leadership with the {@code TruckRecord} of each slot, and the highest dependencies so far. */
+    /**
+     * Starts a leadership with the {@code TruckRecord} of each slot, and the highest dependencies so far.
+     *
+     * @param restart makes the partition repeat this call with its current state, if it still leads {@code term}; it may
+     *     be called from any thread
+     */
     void onLeadershipAcquired(
-            int partition, long term, long sequence, byte[] @Nullable [] records, Map<Integer, Long> dependencies);
+            int partition,
+            long term,
+            long sequence,
+            byte[] @Nullable [] records,
+            Map<Integer, Long> dependencies,
+            Runnable restart);
 
     /**
      * Reports every advance of the partition's sequence, also one that changes no truck. In order, {@code slots[i]} now

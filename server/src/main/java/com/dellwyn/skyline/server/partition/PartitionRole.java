@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -57,7 +58,7 @@ public final class PartitionRole implements AutoCloseable {
         feeds = new FeedMaintenance(nodeId, partitions.values(), peers, views);
         ExportCaptures exports = new ExportCaptures();
         service = new PartitionService(partitions, exports, proposalExecutor, host.getExecutor());
-        Tasks.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeIdleExports);
+        TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeIdleExports);
     }
 
     public List<BindableService> getServices() {

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.peer;
 
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.google.protobuf.MessageLite;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -9,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 
 /** The thread-safe sending side of a server stream, which it ends when the peer leaves too many bytes unread. */
 public final class BoundedSender<T extends MessageLite> {
@@ -53,15 +53,22 @@ public final class BoundedSender<T extends MessageLite> {
      * other closely with one system call, and their receiver wakes once.
      */
     public synchronized void sendCoalesced(T message) {
-        if (message.getSerializedSize() > MAX_COALESCED_MESSAGE_BYTES) {
+        if (isClosed || message.getSerializedSize() > MAX_COALESCED_MESSAGE_BYTES) {
             send(message);
             return;
         }
         if (heldMessages.isEmpty()) {
-            var _ = COALESCING_TIMER.schedule(
-                    this::sendHeldMessages, Ticks.computeDelayNanos(COALESCING_PERIOD), TimeUnit.NANOSECONDS);
+            TaskGuard.scheduleTask(
+                    COALESCING_TIMER, Ticks.computeDelayNanos(COALESCING_PERIOD), this::onCoalescingTimer);
         }
         heldMessages.add(message);
+    }
+
+    /** Ends the stream after a failure, because the receiver must not get the messages that follow a lost one. */
+    private synchronized void onCoalescingTimer() {
+        if (!TaskGuard.runLogged(this::sendHeldMessages)) {
+            close(Status.INTERNAL.withDescription("the sender failed to write a message"));
+        }
     }
 
     private synchronized void sendHeldMessages() {

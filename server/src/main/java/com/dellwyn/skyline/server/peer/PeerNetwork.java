@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.peer;
 
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
@@ -22,6 +23,7 @@ import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,13 +72,10 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
         this.addressResolver = addressResolver;
         this.tls = tls;
         this.channelCredentials = createChannelCredentials(tls);
-        this.reconnectTask = eventLoops
-                .getClientGroup(Lane.CONSENSUS)
-                .scheduleWithFixedDelay(
-                        () -> connections.values().forEach(PeerConnection::reconnectIfBroken),
-                        RECONNECT_INTERVAL_MS,
-                        RECONNECT_INTERVAL_MS,
-                        TimeUnit.MILLISECONDS);
+        this.reconnectTask = TaskGuard.repeatTask(
+                eventLoops.getClientGroup(Lane.CONSENSUS),
+                Duration.ofMillis(RECONNECT_INTERVAL_MS),
+                () -> connections.values().forEach(PeerConnection::reconnectIfBroken));
     }
 
     /** Serves {@code services} until {@link #close}, and returns the port, which is a free one if port 0 was given. */

@@ -25,6 +25,18 @@ class SerialExecutorTest {
         assertThat(runOrder).containsExactly("busy 3", "other", "busy 2", "busy 1");
     }
 
+    @Test
+    void taskThatThrowsDoesNotBlockLaterTasks() {
+        SerialExecutor executor = new SerialExecutor(Runnable::run);
+
+        executor.execute(() -> {
+            throw new AssertionError("injected");
+        });
+        executor.execute(() -> runOrder.add("later"));
+
+        assertThat(runOrder).containsExactly("later");
+    }
+
     private void submitChain(SerialExecutor executor, int taskCount) {
         executor.execute(() -> {
             runOrder.add("busy " + taskCount);

@@ -24,7 +24,12 @@ final class PartitionCluster implements AutoCloseable {
     private static final PartitionObserver NO_OBSERVER = new PartitionObserver() {
         @Override
         public void onLeadershipAcquired(
-                int partition, long term, long sequence, byte[][] records, Map<Integer, Long> dependencies) {}
+                int partition,
+                long term,
+                long sequence,
+                byte[][] records,
+                Map<Integer, Long> dependencies,
+                Runnable restart) {}
 
         @Override
         public void onEntryApplied(
@@ -39,10 +44,17 @@ final class PartitionCluster implements AutoCloseable {
     private final List<List<Integer>> placement;
     private final Map<Integer, PartitionRole> roles = new ConcurrentHashMap<>();
     private final List<FleetClient> gateways = new ArrayList<>();
+    private final PartitionObserver observer;
     private volatile ClusterView view;
 
     /** {@code placement} lists the nodes of each partition. */
     PartitionCluster(Path directory, List<List<Integer>> placement) {
+        this(directory, placement, NO_OBSERVER);
+    }
+
+    /** All nodes share {@code observer}. */
+    PartitionCluster(Path directory, List<List<Integer>> placement, PartitionObserver observer) {
+        this.observer = observer;
         this.raft = new RaftTestCluster(directory);
         this.placement = placement;
         shiftRegions(0);
@@ -97,7 +109,7 @@ final class PartitionCluster implements AutoCloseable {
                             host,
                             raft.getChannels(nodeId),
                             () -> view,
-                            NO_OBSERVER,
+                            observer,
                             new SimpleMeterRegistry()));
             return roles.get(nodeId).getServices();
         });

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Context;
@@ -261,7 +262,15 @@ final class CoordinatorLink {
     private void scheduleSend() {
         if (!isSendScheduled) {
             isSendScheduled = true;
-            eventLoop.execute(this::sendCommands);
+            eventLoop.execute(this::sendCommandsOrFail);
+        }
+    }
+
+    /** After a failure the coordinator may lack commands, so all queries of this link are opened again. */
+    private void sendCommandsOrFail() {
+        if (!TaskGuard.runLogged(this::sendCommands)) {
+            isSendScheduled = false;
+            fail(Status.INTERNAL.withDescription("the gateway failed to send its commands"));
         }
     }
 

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.peer.Ticks;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -68,11 +69,11 @@ public final class QueryService implements AutoCloseable {
         // Probes of several gateways that arrive together share the leaders' rounds of messages.
         Duration probeInterval = Duration.ofMillis(FreshnessMonitor.PROBE_INTERVAL_MS);
         workers.execute(freshness::sendProbe);
-        this.prober = eventLoops.scheduleAtFixedRate(
-                () -> workers.execute(freshness::sendProbe),
+        this.prober = TaskGuard.repeatAtFixedRate(
+                eventLoops,
                 Ticks.computeDelayNanos(probeInterval),
-                probeInterval.toNanos(),
-                TimeUnit.NANOSECONDS);
+                probeInterval,
+                () -> workers.execute(freshness::sendProbe));
     }
 
     /** Must be called on {@code eventLoop}, as must every method of the session. */

@@ -1,20 +1,18 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs tasks in order on an event loop, which reads its sockets between slices of about 1 ms. Netty itself runs tasks
  * for up to a second, so a burst of first answers would delay updates, probes and window updates. Thread-safe.
  */
 final class SlicedExecutor implements Executor {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SlicedExecutor.class);
     private static final long MIN_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -37,22 +35,18 @@ final class SlicedExecutor implements Executor {
     /** Netty takes due scheduled tasks only after it has polled the sockets, unlike those of {@code execute}. */
     private void scheduleSlice() {
         long scheduledNanos = System.nanoTime();
-        var _ = eventLoop.schedule(() -> runSlice(scheduledNanos), 0, TimeUnit.NANOSECONDS);
+        TaskGuard.scheduleTask(eventLoop, 0, () -> runSlice(scheduledNanos));
     }
 
     /** A slice lasts as long as it has waited, so a flood of requests leaves these tasks half of the thread. */
     private void runSlice(long scheduledNanos) {
         long startNanos = System.nanoTime();
         long endNanos = startNanos + Math.clamp(startNanos - scheduledNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
-        try {
-            for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-                task.run();
-                if (System.nanoTime() - endNanos >= 0) {
-                    break;
-                }
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            TaskGuard.runLogged(task);
+            if (System.nanoTime() - endNanos >= 0) {
+                break;
             }
-        } catch (RuntimeException | Error e) {
-            LOGGER.error("A task of the watch loop failed", e);
         }
         isScheduled.set(false);
         if (!tasks.isEmpty() && !isScheduled.getAndSet(true)) {

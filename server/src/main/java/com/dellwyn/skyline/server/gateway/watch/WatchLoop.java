@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,15 +11,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The watch sessions and coordinator streams of one event loop. That thread reads the deltas, owns the queries and
  * writes to the sockets, so the data path has no locks. Sessions are spread over the ticks of the flush interval.
  */
 final class WatchLoop {
-    private static final Logger LOGGER = LoggerFactory.getLogger(WatchLoop.class);
     static final Status SHUTDOWN_STATUS = Status.UNAVAILABLE.withDescription("the gateway is shutting down");
     private static final long TICK_MS = 10;
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(TICK_MS);
@@ -55,7 +54,7 @@ final class WatchLoop {
         for (long slot = 0; slot < FLUSH_INTERVAL_MS / TICK_MS; slot++) {
             slots.add(new LinkedHashSet<>());
         }
-        this.ticker = eventLoop.scheduleAtFixedRate(this::onTick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+        this.ticker = TaskGuard.repeatAtFixedRate(eventLoop, TICK_NANOS, Duration.ofNanos(TICK_NANOS), this::onTick);
     }
 
     WatchSession openSession(FrameSink sink) {
@@ -82,7 +81,7 @@ final class WatchLoop {
 
     /** Runs {@code task} after {@code delayNanos}, in turn with this loop's other work. */
     void scheduleTask(Runnable task, long delayNanos) {
-        var _ = eventLoop.schedule(() -> tasks.execute(task), delayNanos, TimeUnit.NANOSECONDS);
+        TaskGuard.scheduleTask(eventLoop, delayNanos, () -> tasks.execute(task));
     }
 
     void retryWriteAtNextTick(WatchSession session) {
@@ -140,10 +139,7 @@ final class WatchLoop {
     /** A session that fails is closed: it may have lost changes, and must not stop the others. */
     private static void writeBatch(WatchSession session) {
         session.isWriteScheduled = false;
-        try {
-            session.writeBatch();
-        } catch (RuntimeException e) {
-            LOGGER.error("Failed to write to a watch stream", e);
+        if (!TaskGuard.runLogged(session::writeBatch)) {
             session.abort(Status.INTERNAL.withDescription("the gateway failed to write a frame"));
         }
     }

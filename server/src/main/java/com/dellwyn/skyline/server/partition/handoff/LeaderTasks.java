@@ -106,7 +106,7 @@ public final class LeaderTasks {
             task.run();
         } catch (StatusRuntimeException | RejectedExecutionException exception) {
             LOG.debug("A task of partition {} failed and will be repeated", local.getPartition(), exception);
-        } catch (RuntimeException exception) {
+        } catch (RuntimeException | Error exception) {
             LOG.error("A task of partition {} failed unexpectedly", local.getPartition(), exception);
         }
     }

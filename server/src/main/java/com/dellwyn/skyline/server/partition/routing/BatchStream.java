@@ -4,6 +4,7 @@ import com.dellwyn.skyline.server.partition.state.Screenings;
 import com.dellwyn.skyline.server.proto.partition.BatchReplies;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.google.common.collect.LinkedListMultimap;
 import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
@@ -105,7 +106,7 @@ final class BatchStream implements StreamObserver<BatchReplies> {
 
     @Override
     public void onNext(BatchReplies replies) {
-        Tasks.scheduleTask(executor, 0, () -> {
+        TaskGuard.scheduleTask(executor, 0, () -> {
             if (!isClosed) {
                 replies.getRepliesList().forEach(this::onReply);
             }
@@ -119,7 +120,7 @@ final class BatchStream implements StreamObserver<BatchReplies> {
 
     @Override
     public void onCompleted() {
-        Tasks.scheduleTask(executor, 0, this::closeStream);
+        TaskGuard.scheduleTask(executor, 0, this::closeStream);
     }
 
     private void onReply(BatchReply reply) {

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.routing;
 
 import com.dellwyn.skyline.server.peer.Ticks;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,7 +40,7 @@ public final class Pacer {
             long nowNanos = System.nanoTime();
             long delayNanos =
                     nowNanos - loadEndNanos < 0 ? Ticks.computeDelayNanos(period, phase) : earliestNanos - nowNanos;
-            Tasks.scheduleTask(executor, delayNanos, this::runFlush);
+            TaskGuard.scheduleTask(executor, delayNanos, this::runFlush);
         }
     }
 

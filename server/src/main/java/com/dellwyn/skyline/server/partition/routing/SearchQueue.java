@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.routing;
 
 import com.dellwyn.skyline.server.proto.partition.Ownership;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.time.Duration;
@@ -39,7 +40,7 @@ final class SearchQueue {
                 continue;
             }
             if (waitingTrucks.isEmpty()) {
-                Tasks.scheduleTask(executor, SEARCH_DELAY.toNanos(), this::startSearch);
+                TaskGuard.scheduleTask(executor, SEARCH_DELAY.toNanos(), this::startSearch);
             }
             truck.wasSearched = true;
             waitingTrucks.add(new WaitingTruck(truck, outage));
@@ -51,7 +52,7 @@ final class SearchQueue {
         waitingTrucks.clear();
         search.findOwners(
                 searched.stream().map(waiting -> waiting.truck().id).toList(),
-                owners -> Tasks.scheduleTask(executor, 0, () -> onSearchEnded(searched, owners)));
+                owners -> TaskGuard.scheduleTask(executor, 0, () -> onSearchEnded(searched, owners)));
     }
 
     private void onSearchEnded(List<WaitingTruck> searched, Map<ByteString, Ownership> owners) {

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.routing;
 
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -40,24 +41,13 @@ public final class Tasks {
         return executor;
     }
 
-    @CanIgnoreReturnValue
-    public static Future<?> scheduleTask(ScheduledExecutorService executor, long delayNanos, Runnable task) {
-        return executor.schedule(() -> runLogged(task), delayNanos, TimeUnit.NANOSECONDS);
-    }
-
-    @CanIgnoreReturnValue
-    public static Future<?> repeatTask(ScheduledExecutorService executor, Duration delay, Runnable task) {
-        return executor.scheduleWithFixedDelay(
-                () -> runLogged(task), delay.toNanos(), delay.toNanos(), TimeUnit.NANOSECONDS);
-    }
-
     /** Runs {@code task}, which may block, on a new virtual thread that no gRPC context cancels. */
     public static <T> CompletableFuture<T> startBlocking(Supplier<T> task) {
         CompletableFuture<T> future = new CompletableFuture<>();
         Thread.startVirtualThread(() -> {
             try {
                 future.complete(task.get());
-            } catch (RuntimeException exception) {
+            } catch (RuntimeException | Error exception) {
                 future.completeExceptionally(toStatus(exception).asRuntimeException());
             }
         });
@@ -99,7 +89,7 @@ public final class Tasks {
     @SuppressWarnings("FutureReturnValueIgnored") // runLogged leaves the returned future nothing to report.
     public static <T> void observeFuture(
             CompletableFuture<T> future, Consumer<T> onResult, Consumer<Status> onFailure) {
-        future.whenComplete((result, failure) -> runLogged(() -> {
+        future.whenComplete((result, failure) -> TaskGuard.runLogged(() -> {
             if (failure == null) {
                 onResult.accept(result);
             } else {
@@ -134,13 +124,5 @@ public final class Tasks {
     static StatusRuntimeException restoreInterrupt() {
         Thread.currentThread().interrupt();
         return createUnavailable("the thread was interrupted");
-    }
-
-    private static void runLogged(Runnable task) {
-        try {
-            task.run();
-        } catch (RuntimeException exception) {
-            LOG.error("Task failed", exception);
-        }
     }
 }

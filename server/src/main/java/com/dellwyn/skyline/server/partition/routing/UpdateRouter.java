@@ -14,6 +14,7 @@ import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.proto.partition.Screening;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.Status;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -129,7 +130,7 @@ public final class UpdateRouter implements AutoCloseable {
         if (!isTimerScheduled
                 && !(requests.isEmpty() && streams.values().stream().allMatch(BatchStream::isIdle))) {
             isTimerScheduled = true;
-            Tasks.scheduleTask(executor, Ticks.computeDelayNanos(TIMER_PERIOD), this::onTimer);
+            TaskGuard.scheduleTask(executor, Ticks.computeDelayNanos(TIMER_PERIOD), this::onTimer);
         }
     }
 
@@ -161,7 +162,7 @@ public final class UpdateRouter implements AutoCloseable {
     private void scheduleRedirects() {
         if (!areRedirectsScheduled) {
             areRedirectsScheduled = true;
-            Tasks.scheduleTask(executor, REDIRECT_DELAY_NANOS, () -> {
+            TaskGuard.scheduleTask(executor, REDIRECT_DELAY_NANOS, () -> {
                 areRedirectsScheduled = false;
                 sendDueBatches();
             });
@@ -316,7 +317,7 @@ public final class UpdateRouter implements AutoCloseable {
 
     private void retryAfterHandoff(PendingTruck truck, int partition) {
         long delayNanos = HANDOFF_RETRY_NANOS * Math.min(truck.handoffRetryCount++, MAX_HANDOFF_RETRY_STEPS);
-        Tasks.scheduleTask(executor, delayNanos, () -> resumeAtOwner(truck, partition));
+        TaskGuard.scheduleTask(executor, delayNanos, () -> resumeAtOwner(truck, partition));
     }
 
     private BatchStream getStream(int nodeId) {

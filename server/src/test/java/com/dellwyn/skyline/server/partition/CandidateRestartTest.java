@@ -1,0 +1,164 @@
+package com.dellwyn.skyline.server.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.server.candidate.CandidateRole;
+import com.dellwyn.skyline.server.proto.CandidatesGrpc;
+import com.dellwyn.skyline.server.proto.FilterFeedback;
+import com.dellwyn.skyline.server.proto.SealedBatches;
+import com.dellwyn.skyline.server.proto.SubscriptionCommands;
+import com.dellwyn.skyline.server.proto.TileBounds;
+import com.dellwyn.skyline.server.proto.ZoneBatch;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.proto.ZoneSubscription;
+import com.google.common.base.Throwables;
+import io.grpc.ManagedChannel;
+import io.grpc.Server;
+import io.grpc.inprocess.InProcessChannelBuilder;
+import io.grpc.inprocess.InProcessServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
+import io.micrometer.core.instrument.distribution.pause.PauseDetector;
+import io.micrometer.core.instrument.noop.NoopTimer;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A real partition and its candidate streams, whose tick is made to throw. */
+class CandidateRestartTest {
+    private final AtomicReference<Throwable> nextTickFailure = new AtomicReference<>();
+
+    /** Each tick ends by recording its duration. */
+    private final MeterRegistry registry = new SimpleMeterRegistry() {
+        @Override
+        protected Timer newTimer(Meter.Id id, DistributionStatisticConfig config, PauseDetector detector) {
+            return new NoopTimer(id) {
+                @Override
+                public void record(long amount, TimeUnit unit) {
+                    Throwable failure = nextTickFailure.getAndSet(null);
+                    if (failure != null) {
+                        Throwables.throwIfUnchecked(failure);
+                    }
+                }
+            };
+        }
+    };
+
+    static Stream<Throwable> createFailures() {
+        return Stream.of(new IllegalStateException("injected"), new AssertionError("injected"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("createFailures")
+    void streamsRestartInTheSameTermWithEveryTruck(Throwable failure, @TempDir Path directory) throws Exception {
+        try (ScheduledExecutorService pool = Executors.newScheduledThreadPool(1);
+                CandidateRole role = new CandidateRole(pool, registry);
+                PartitionCluster cluster = new PartitionCluster(directory, List.of(List.of(1)), role)) {
+            String name = InProcessServerBuilder.generateName();
+            Server server = InProcessServerBuilder.forName(name)
+                    .addService(role.getServices().getFirst())
+                    .build()
+                    .start();
+            ManagedChannel channel = InProcessChannelBuilder.forName(name).build();
+            try {
+                SealedBatches empty = new Subscriber(channel, 1).awaitSnapshot();
+                Subscriber interrupted = new Subscriber(channel, 2);
+                interrupted.awaitSnapshot();
+
+                nextTickFailure.set(failure);
+                await().until(() -> nextTickFailure.get() == null);
+                long sequence = cluster.createGateway()
+                        .applyUpdates(UpdateRequest.newBuilder()
+                                .addUpdates(TestUpdates.createTruck("after-the-failure", 0))
+                                .build())
+                        .get()
+                        .getResults(0)
+                        .getSequence();
+
+                await().until(() -> interrupted.isClosed);
+                Subscriber renewed = new Subscriber(channel, 3);
+                assertThat(renewed.awaitSnapshot().getTerm()).isEqualTo(empty.getTerm());
+                await().until(() -> renewed.messages.getLast().getSequence() >= sequence);
+                assertThat(renewed.messages.stream().flatMap(message -> message.getBatchesList().stream()))
+                        .anyMatch(batch -> batch.getChanges().toStringUtf8().contains("after-the-failure"));
+            } finally {
+                channel.shutdownNow();
+                server.shutdownNow();
+            }
+        }
+    }
+
+    /** Subscribes one zone, and answers its announcement with an empty inventory. */
+    private static final class Subscriber implements StreamObserver<SealedBatches> {
+        final List<SealedBatches> messages = new CopyOnWriteArrayList<>();
+        volatile boolean isClosed;
+        private final long subscriptionId;
+        private final StreamObserver<SubscriptionCommands> commands;
+
+        Subscriber(ManagedChannel channel, long subscriptionId) {
+            this.subscriptionId = subscriptionId;
+            commands = CandidatesGrpc.newStub(channel).streamCandidates(this);
+        }
+
+        SealedBatches awaitSnapshot() {
+            TileBounds face = TileBounds.newBuilder()
+                    .setMinU(-1)
+                    .setMaxU(1)
+                    .setMinV(-1)
+                    .setMaxV(1)
+                    .build();
+            commands.onNext(SubscriptionCommands.newBuilder()
+                    .addSubscribe(ZoneSubscription.newBuilder()
+                            .setSubscription(subscriptionId)
+                            .setZone(ZoneKey.newBuilder().setTile(face)))
+                    .build());
+            long term = awaitBatch(ZoneBatch.Kind.KIND_ANNOUNCEMENT).getTerm();
+            commands.onNext(SubscriptionCommands.newBuilder()
+                    .addFeedback(FilterFeedback.newBuilder()
+                            .setSubscription(subscriptionId)
+                            .setTerm(term))
+                    .build());
+            return awaitBatch(ZoneBatch.Kind.KIND_SNAPSHOT);
+        }
+
+        @Override
+        public void onNext(SealedBatches message) {
+            messages.add(message);
+        }
+
+        @Override
+        public void onError(Throwable error) {
+            isClosed = true;
+        }
+
+        @Override
+        public void onCompleted() {
+            isClosed = true;
+        }
+
+        private SealedBatches awaitBatch(ZoneBatch.Kind kind) {
+            return await().until(
+                            () -> messages.stream()
+                                    .filter(message -> message.getBatchesList().stream()
+                                            .anyMatch(batch -> batch.getKind() == kind))
+                                    .findFirst(),
+                            Optional::isPresent)
+                    .orElseThrow();
+        }
+    }
+}
