@@ -30,7 +30,7 @@ final class LoadOptions {
     @Option(
             names = "--workload",
             paramLabel = "NAME",
-            description = "Required: independent, anticorrelated, resurface or hotspot.")
+            description = "Required: independent, anticorrelated, resurface, hotspot, overlap, metro or depot.")
     @Nullable
     String workloadName;
 
@@ -52,14 +52,20 @@ final class LoadOptions {
             paramLabel = "NAME",
             split = ",",
             description = "Stress modifiers: coarse, yard, wide-clouds, dock, threshold-min, threshold-max,"
-                    + " repricing, burst, limits.")
+                    + " repricing, burst, limits, identical, far-fixes, many-far-fixes, dominant-churn.")
     List<String> variantNames = List.of();
 
     @Option(
             names = "--hotspot-size",
             paramLabel = "N",
-            description = "Trucks at the port of the hotspot workload, at scale 1.0. Default: 50000.")
+            description = "Trucks at the port: of hotspot at scale 1.0, of overlap at any scale. Default: 50000.")
     int hotspotSize = Workload.DEFAULT_HOTSPOT_SIZE;
+
+    @Option(
+            names = "--port-pickups",
+            paramLabel = "N",
+            description = "Run N queries at the port of hotspot or overlap, and no others.")
+    int portPickupCount;
 
     @Option(names = "--protocol", paramLabel = "NAME", description = "grpc, http or websocket. Default: grpc.")
     String protocolName = Protocol.GRPC.toString();
@@ -106,6 +112,7 @@ final class LoadOptions {
                         .map(name -> parseName("--variant", name, Variant.values()))
                         .collect(Collectors.toSet()),
                 hotspotSize,
+                portPickupCount,
                 Integer.parseInt(shardMatcher.group(1)),
                 Integer.parseInt(shardMatcher.group(2)));
         if (workload.shardCount() > 1 && (seed == null || (startEpochSeconds == null && startFile == null))) {

@@ -40,8 +40,13 @@ public final class EngineBenchmark {
     @Option(names = "--variant", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
     Set<Variant> variants = EnumSet.noneOf(Variant.class);
 
-    @Option(names = "--hotspot-size", description = "The trucks at the port, at scale 1.0.")
+    @Option(
+            names = "--hotspot-size",
+            description = "The trucks at the port: of hotspot at scale 1.0, of overlap at any scale.")
     int hotspotSize = Workload.DEFAULT_HOTSPOT_SIZE;
+
+    @Option(names = "--port-pickups", description = "Unless 0, the number of queries, all of them at the port.")
+    int portPickupCount;
 
     @Option(names = "--scale", description = "1.0 is 2,000,000 trucks, 60,000 updates/s and 30,000 queries.")
     double scale = 0.2;
@@ -114,7 +119,7 @@ public final class EngineBenchmark {
         requireRange("--recompute-ticks", recomputeTickCount, 0, 1_000);
         requireRange("--samples", sampleCount, 1, 200);
         Arrays.stream(intervalSeconds).forEach(seconds -> requireRange("--intervals", seconds, 1, 3_600));
-        Workload workload = new Workload(kind, scale, seed, variants, hotspotSize, 0, 1);
+        Workload workload = new Workload(kind, scale, seed, variants, hotspotSize, portPickupCount, 0, 1);
         switch (mode) {
             case STEADY -> runSteady(workload);
             case NAIVE -> {

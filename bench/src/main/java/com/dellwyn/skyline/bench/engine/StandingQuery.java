@@ -22,6 +22,7 @@ final class StandingQuery implements AnswerSink {
     private Subscribe request;
     private Zone zone;
     private Query query;
+    private long entryCount;
 
     /** Opens the query in its zone, which must be consistent. Several threads may do that at once. */
     StandingQuery(EngineCluster cluster, Subscribe request, boolean isSampled) {
@@ -65,8 +66,14 @@ final class StandingQuery implements AnswerSink {
         return cluster.isCutCurrent(zone);
     }
 
+    /** Returns the number of upserts and removals so far, the first answer included. */
+    long getEntryCount() {
+        return entryCount;
+    }
+
     @Override
     public void onUpsert(byte[] truck, double probability) {
+        entryCount++;
         ENCODERS.get().addUpsert(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), probability);
         if (isSampled) {
             members.put(TruckRecord.getId(truck), probability);
@@ -75,6 +82,7 @@ final class StandingQuery implements AnswerSink {
 
     @Override
     public void onRemoval(byte[] truck) {
+        entryCount++;
         ENCODERS.get().addRemoval(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck));
         if (isSampled) {
             members.remove(TruckRecord.getId(truck));

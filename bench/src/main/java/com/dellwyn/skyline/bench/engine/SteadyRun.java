@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** Runs the updates, queries and moves of a workload through an {@link EngineCluster}, and verifies sampled answers. */
 final class SteadyRun {
-    private static final int SAMPLED_QUERY_COUNT = 8;
+    private static final int SAMPLED_QUERY_COUNT = 11;
 
     record Settings(
             int partitionCount,
@@ -26,6 +26,7 @@ final class SteadyRun {
     /**
      * The figures of one interval. Cores are seconds of CPU time per virtual second.
      *
+     * @param entriesPerSecond the upserts and removals of all answers, those of pickup moves included
      * @param maxHoldMs the longest virtual time for which a zone held its cut for a refetch
      * @param laggingVerifiedCount how many of the verified answers were at a cut that excluded some entries
      */
@@ -35,6 +36,7 @@ final class SteadyRun {
             double zoneCores,
             double moveCores,
             double shippedPerUpdate,
+            double entriesPerSecond,
             double meanCandidateCount,
             int maxCandidateCount,
             long refetchCount,
@@ -84,6 +86,7 @@ final class SteadyRun {
         long firstUpdateCount = fleet.getUpdateCount();
         long firstShippedCount = cluster.countShippedChanges();
         long firstRefetchCount = cluster.countRefetches();
+        long firstEntryCount = countEntries();
         long maxHoldMs = 0;
         int verifiedCount = 0;
         int laggingVerifiedCount = 0;
@@ -108,12 +111,17 @@ final class SteadyRun {
                 moveTimer.drainSeconds() / seconds,
                 (double) (cluster.countShippedChanges() - firstShippedCount)
                         / (fleet.getUpdateCount() - firstUpdateCount),
+                (countEntries() - firstEntryCount) / seconds,
                 candidateCounts.getAverage(),
                 candidateCounts.getMax(),
                 cluster.countRefetches() - firstRefetchCount,
                 maxHoldMs,
                 verifiedCount,
                 laggingVerifiedCount);
+    }
+
+    private long countEntries() {
+        return queries.stream().mapToLong(StandingQuery::getEntryCount).sum();
     }
 
     private void runTick() {

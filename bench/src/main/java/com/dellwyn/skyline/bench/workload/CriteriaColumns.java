@@ -1,12 +1,13 @@
 package com.dellwyn.skyline.bench.workload;
 
 import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.bench.workload.Profile.Correlation;
 import java.util.SplittableRandom;
 
 /**
- * The price, rating and hours of each truck, as costs in [0, 1] where lower is better. Independent costs are uniform.
- * Anti-correlated costs are uniform, conditioned on a sum of 1.5 + N(0, 0.08). A change redraws one cost from its
- * distribution given the other two (a Gibbs step), so the joint distribution is stationary.
+ * The price, rating and hours of each truck, as costs in [0, 1] where lower is better. Costs are uniform, conditioned on
+ * the profile's {@link Correlation}. A change redraws one cost from its distribution given the other two (a Gibbs step),
+ * so the joint distribution is stationary.
  */
 final class CriteriaColumns {
     enum Criterion {
@@ -16,29 +17,53 @@ final class CriteriaColumns {
     }
 
     private static final double MEAN_SUM = 1.5;
-    private static final double SUM_SIGMA = 0.08;
+    private static final double MAX_HOURS = 14;
+    private static final Range HOURS_PER_STEP = new Range(0.01, 0.05);
 
     private final float[] priceCosts;
     private final float[] ratingCosts;
     private final float[] hoursCosts;
-    private final boolean isIndependent;
-    private final boolean isCoarse;
+    private final Profile.Criteria profile;
     private final SplittableRandom random;
 
-    CriteriaColumns(Workload workload, int truckCount, SplittableRandom random) {
+    CriteriaColumns(Profile.Criteria profile, int truckCount, SplittableRandom random) {
         this.priceCosts = new float[truckCount];
         this.ratingCosts = new float[truckCount];
         this.hoursCosts = new float[truckCount];
-        this.isIndependent = workload.kind() == WorkloadKind.INDEPENDENT;
-        this.isCoarse = workload.hasVariant(Variant.COARSE);
+        this.profile = profile;
         this.random = random;
         for (int truck = 0; truck < truckCount; truck++) {
             do {
                 ratingCosts[truck] = random.nextFloat();
-                hoursCosts[truck] = random.nextFloat();
+                hoursCosts[truck] = profile.correlation() == Correlation.POSITIVE
+                        ? drawCost(2 * ratingCosts[truck])
+                        : random.nextFloat();
                 priceCosts[truck] = drawCost(ratingCosts[truck] + hoursCosts[truck]);
-            } while (priceCosts[truck] < 0 || priceCosts[truck] > 1);
+            } while (!isValidCost(priceCosts[truck]) || !isValidCost(hoursCosts[truck]));
         }
+    }
+
+    float getCostSum(int truck) {
+        return priceCosts[truck] + ratingCosts[truck] + hoursCosts[truck];
+    }
+
+    void setPriceCost(int truck, float cost) {
+        priceCosts[truck] = cost;
+    }
+
+    /**
+     * Lowers the hours by a few minutes. Returns true if they ran out: the truck then has the best hours again, and a new
+     * price and rating that keep the correlation.
+     */
+    boolean consumeHours(int truck) {
+        hoursCosts[truck] += (float) (HOURS_PER_STEP.drawUniform(random) / MAX_HOURS);
+        if (hoursCosts[truck] <= 1) {
+            return false;
+        }
+        hoursCosts[truck] -= 1;
+        redrawCost(truck, Criterion.PRICE);
+        redrawCost(truck, Criterion.RATING);
+        return true;
     }
 
     void setAllCosts(int truck, float cost) {
@@ -48,33 +73,55 @@ final class CriteriaColumns {
     }
 
     void redrawCost(int truck, Criterion criterion) {
-        float[] costs = switch (criterion) {
-            case PRICE -> priceCosts;
-            case RATING -> ratingCosts;
-            case HOURS -> hoursCosts;
-        };
-        float otherCostSum = priceCosts[truck] + ratingCosts[truck] + hoursCosts[truck] - costs[truck];
+        float[] costs = getCosts(criterion);
+        float otherCostSum = getCostSum(truck) - costs[truck];
         // Ending the rejection sampling early keeps the current cost, which is a sample of the same distribution.
         for (int attempt = 0; attempt < 100; attempt++) {
             float cost = drawCost(otherCostSum);
-            if (cost >= 0 && cost <= 1) {
+            if (isValidCost(cost)) {
                 costs[truck] = cost;
                 return;
             }
         }
     }
 
-    /** Sets a price of 1.50 to 4.00 dollars, a rating of 5 to 1, or 14 to 0 hours. */
-    Update.Builder writeField(int truck, Criterion criterion, Update.Builder update) {
+    /**
+     * Sets a price of 1.50 to 4.00 dollars, a rating of 5 to 1, or 14 to 0 hours. Unless {@code tariffCount} is 0, a
+     * positive cost is first replaced by the centre of one of that many equal intervals.
+     */
+    void writeField(int truck, Criterion criterion, int tariffCount, Update.Builder update) {
+        double cost = getCosts(criterion)[truck];
+        if (criterion != Criterion.PRICE) {
+            cost = Math.max(0, (cost - profile.bestShare()) / (1 - profile.bestShare()));
+        }
+        if (tariffCount > 0 && cost > 0) {
+            cost = (Math.ceil(cost * tariffCount) - 0.5) / tariffCount;
+        }
+        switch (criterion) {
+            case PRICE -> update.setPricePerMile(round(1.5 + 2.5 * cost, profile.priceStepCount()));
+            case RATING -> update.setRating(round(5 - 4.0 * cost, profile.otherStepCount()));
+            case HOURS -> update.setHoursLeft(round(MAX_HOURS - MAX_HOURS * cost, profile.otherStepCount()));
+        }
+    }
+
+    private float[] getCosts(Criterion criterion) {
         return switch (criterion) {
-            case PRICE -> update.setPricePerMile(round(1.5 + 2.5 * priceCosts[truck], isCoarse ? 20 : 1_000));
-            case RATING -> update.setRating(round(5 - 4.0 * ratingCosts[truck], isCoarse ? 2 : 100));
-            case HOURS -> update.setHoursLeft(round(14 - 14.0 * hoursCosts[truck], isCoarse ? 2 : 100));
+            case PRICE -> priceCosts;
+            case RATING -> ratingCosts;
+            case HOURS -> hoursCosts;
         };
     }
 
     private float drawCost(float otherCostSum) {
-        return isIndependent ? random.nextFloat() : (float) random.nextGaussian(MEAN_SUM - otherCostSum, SUM_SIGMA);
+        return switch (profile.correlation()) {
+            case NONE -> random.nextFloat();
+            case NEGATIVE -> (float) random.nextGaussian(MEAN_SUM - otherCostSum, profile.sigma());
+            case POSITIVE -> (float) random.nextGaussian(otherCostSum / 2, profile.sigma());
+        };
+    }
+
+    private static boolean isValidCost(float cost) {
+        return cost >= 0 && cost <= 1;
     }
 
     private static double round(double value, int stepsPerUnit) {

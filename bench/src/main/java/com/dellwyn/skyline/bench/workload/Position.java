@@ -14,6 +14,19 @@ record Position(double lat, double lon) {
         return new Position(lat + northMeters / METERS_PER_DEGREE, lon + eastMeters / getMetersPerLongitudeDegree());
     }
 
+    /** Like {@link #moveBy}, but exact on the sphere at any distance. */
+    Position moveAlongGreatCircle(double meters, double heading) {
+        double angle = Math.toRadians(meters / METERS_PER_DEGREE);
+        double sinLat = Math.sin(Math.toRadians(lat));
+        double cosLat = Math.cos(Math.toRadians(lat));
+        double newSinLat = sinLat * Math.cos(angle) + cosLat * Math.sin(angle) * Math.cos(heading);
+        double lonChange =
+                Math.atan2(Math.sin(heading) * Math.sin(angle) * cosLat, Math.cos(angle) - sinLat * newSinLat);
+        return new Position(
+                Math.toDegrees(Math.asin(Math.clamp(newSinLat, -1, 1))),
+                Math.IEEEremainder(lon + Math.toDegrees(lonChange), 360));
+    }
+
     /** Returns a uniformly distributed point of the disc around this one. */
     Position drawWithin(double radiusMeters, SplittableRandom random) {
         double north;

@@ -9,17 +9,29 @@ import java.util.SplittableRandom;
 
 /** Generates the standing queries, an endless stream of their pickup moves, and further queries. Not thread-safe. */
 public final class QueryGenerator {
-    private static final double METRO_SHARE = 0.9;
     private static final int DETAILS_INTERVAL = 50;
-    /** 1,000 of 30,000 pickups are at the port, and as many at the yard. */
-    private static final int SITE_INTERVAL = 30;
-
+    private static final int YARD_INTERVAL = 30;
+    private static final int IDENTICAL_INTERVAL = 300;
+    private static final double YARD_RADIUS_METERS = 2_000;
+    private static final double DEPOT_RADIUS_METERS = 200;
     private static final double DOCK_RADIUS_METERS = 50;
+    private static final double LONG_MOVE_METERS = 50_000;
+    private static final double SHORT_MOVE_SHARE = 0.9 / 0.99;
+
+    /** Where a query's pickup stays. The lowest query indexes include each site that the workload has. */
+    private enum Site {
+        PORT,
+        YARD,
+        DEPOT,
+        IDENTICAL,
+        NONE
+    }
 
     /** A move of the standing query with index {@code queryIndex}. */
     public record IndexedMove(int queryIndex, Move move) {}
 
     private final Workload workload;
+    private final Profile profile;
     private final Geography geography;
     private final SplittableRandom queryRandom;
     private final SplittableRandom moveRandom;
@@ -29,7 +41,8 @@ public final class QueryGenerator {
 
     public QueryGenerator(Workload workload) {
         this.workload = workload;
-        geography = new Geography(workload.seed());
+        profile = workload.createProfile();
+        geography = new Geography(workload.seed(), profile);
         queryRandom = workload.createRandom(1);
         moveRandom = workload.createRandom(2);
         pickups = new Position[workload.getQueryCount()];
@@ -60,14 +73,18 @@ public final class QueryGenerator {
         return query.build();
     }
 
-    /** Moves a random query: 90% under 2 km, 9% up to 50 km, 1% anywhere. Pickups of a site stay at that site. */
+    /** Moves a random query. Pickups of a site stay at that site. */
     public IndexedMove createNextMove() {
         int index = moveRandom.nextInt(pickups.length);
         double draw = moveRandom.nextDouble();
-        double meters = draw < 0.9 ? moveRandom.nextDouble(2_000) : moveRandom.nextDouble(2_000, 50_000);
+        double shortMeters = profile.pickups().shortMoveMeters();
+        double localShare = 1 - profile.pickups().jumpShare();
+        double meters = draw < SHORT_MOVE_SHARE * localShare
+                ? moveRandom.nextDouble(shortMeters)
+                : moveRandom.nextDouble(shortMeters, LONG_MOVE_METERS);
         if (workload.hasVariant(Variant.DOCK)) {
             pickups[index] = geography.getPort().drawWithin(DOCK_RADIUS_METERS, moveRandom);
-        } else if (draw >= 0.99 || isAtPort(index) || isAtYard(index)) {
+        } else if (draw >= localShare || findSite(index) != Site.NONE) {
             pickups[index] = drawPickup(index, moveRandom);
         } else {
             pickups[index] = pickups[index].moveBy(meters, moveRandom.nextDouble(2 * Math.PI));
@@ -80,21 +97,41 @@ public final class QueryGenerator {
         if (workload.hasVariant(Variant.DOCK)) {
             return geography.getPort();
         }
-        if (isAtPort(index) || isAtYard(index)) {
-            Position site = isAtPort(index) ? geography.getPort() : geography.getYard();
-            return site.drawWithin(Geography.PORT_RADIUS_METERS, random);
+        return switch (findSite(index)) {
+            case PORT -> geography.getPort().drawWithin(profile.port().radiusMeters(), random);
+            case YARD -> geography.getYard().drawWithin(YARD_RADIUS_METERS, random);
+            case DEPOT -> geography.drawDepotYard(random).drawWithin(DEPOT_RADIUS_METERS, random);
+            case IDENTICAL -> geography.getIdenticalSite().drawWithin(DOCK_RADIUS_METERS, random);
+            case NONE -> drawTerrainPickup(random);
+        };
+    }
+
+    private Position drawTerrainPickup(SplittableRandom random) {
+        Profile.Pickups shares = profile.pickups();
+        if (shares.dockShare() > 0 && random.nextDouble() < shares.dockShare()) {
+            return geography.drawDock(random);
         }
-        return random.nextDouble() < METRO_SHARE
-                ? geography.drawMetroPosition(random)
+        if (random.nextDouble() < shares.metroShare()) {
+            return geography.drawMetroPosition(random);
+        }
+        return profile.terrain().highwayShare() > 0
+                ? geography.drawHighwayPoint(random).position()
                 : Geography.drawUniformPosition(random);
     }
 
-    private boolean isAtPort(int index) {
-        return workload.kind() == WorkloadKind.HOTSPOT && index % SITE_INTERVAL == 0;
-    }
-
-    private boolean isAtYard(int index) {
-        return workload.hasVariant(Variant.YARD) && index % SITE_INTERVAL == 10;
+    private Site findSite(int index) {
+        int portInterval = profile.port().pickupInterval();
+        int depotInterval = profile.depots().pickupInterval();
+        if (portInterval > 0 && index % portInterval == 0) {
+            return Site.PORT;
+        }
+        if (workload.hasVariant(Variant.YARD) && index % YARD_INTERVAL == 10) {
+            return Site.YARD;
+        }
+        if (workload.hasVariant(Variant.IDENTICAL) && index % IDENTICAL_INTERVAL == 2) {
+            return Site.IDENTICAL;
+        }
+        return depotInterval > 0 && (index - 1) % depotInterval == 0 ? Site.DEPOT : Site.NONE;
     }
 
     private double drawThreshold() {
@@ -102,7 +139,14 @@ public final class QueryGenerator {
         if (workload.hasVariant(Variant.THRESHOLD_MAX) && (!hasMinimum || queryRandom.nextBoolean())) {
             return 1;
         }
-        return hasMinimum ? 1e-6 : queryRandom.nextInt(5, 91) / 100.0;
+        if (hasMinimum) {
+            return 1e-6;
+        }
+        Range range = profile.pickups().thresholds();
+        return range.min() < 0.01
+                ? range.drawLogUniform(queryRandom)
+                : queryRandom.nextInt((int) Math.round(100 * range.min()), (int) Math.round(100 * range.max()) + 1)
+                        / 100.0;
     }
 
     private void drawLimits(Subscribe.Builder query) {

@@ -21,7 +21,15 @@ public enum Variant {
     /** In seconds 20 to 25 of each minute, the update rate is 5 times the steady rate. */
     BURST,
     /** Trucks have one of three equipment types. Half of the queries name one, and half have limits. */
-    LIMITS;
+    LIMITS,
+    /** 20,000 more trucks at every scale have equal criteria and one equal fix, and one pickup in 300 is next to it. */
+    IDENTICAL,
+    /** 1% of the clouds have one fix 7,000 to 15,000 km from their others. */
+    FAR_FIXES,
+    /** The same for 10% of the clouds. */
+    MANY_FAR_FIXES,
+    /** Each of 8 trucks with the best criteria vanishes, returns or reprices every 2 s. */
+    DOMINANT_CHURN;
 
     /** Returns the name on the command line. */
     @Override

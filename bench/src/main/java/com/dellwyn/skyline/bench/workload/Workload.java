@@ -8,7 +8,10 @@ import java.util.SplittableRandom;
  * The parameters of a load. Equal parameters generate equal trucks, updates, queries and moves. All counts and rates
  * that this record returns are those of one shard; shards share the geography and have disjoint ids.
  *
- * @param hotspotSize the number of trucks at the port of {@link WorkloadKind#HOTSPOT}, at scale 1.0
+ * @param hotspotSize the number of trucks at the port: of {@link WorkloadKind#HOTSPOT} at scale 1.0, and of {@link
+ *     WorkloadKind#OVERLAP} at every scale
+ * @param portPickupCount unless 0, the number of queries at every scale, all of them at the port. Each truck then gets
+ *     as many updates as at scale 1.0, so a small scale has the whole load of the port.
  */
 public record Workload(
         WorkloadKind kind,
@@ -16,12 +19,15 @@ public record Workload(
         long seed,
         Set<Variant> variants,
         int hotspotSize,
+        int portPickupCount,
         int shardIndex,
         int shardCount) {
     public static final int DEFAULT_HOTSPOT_SIZE = 50_000;
 
+    static final int FULL_SCALE_TRUCK_COUNT = 2_000_000;
     static final List<String> EQUIPMENT_TYPES = List.of("dry_van", "reefer", "flatbed");
 
+    private static final int MAX_PORT_PICKUP_COUNT = 1_000_000;
     private static final double MIN_SHARD_SCALE = 1e-4;
     private static final double MAX_SHARD_SCALE = 20;
 
@@ -36,33 +42,50 @@ public record Workload(
         if (hotspotSize < 0) {
             throw new IllegalArgumentException("hotspot size is %d, but must be at least 0".formatted(hotspotSize));
         }
+        if (portPickupCount < 0 || portPickupCount > MAX_PORT_PICKUP_COUNT) {
+            throw new IllegalArgumentException("port pickup count is %d, but must be in [0, %d]"
+                    .formatted(portPickupCount, MAX_PORT_PICKUP_COUNT));
+        }
+        if (portPickupCount > 0 && kind != WorkloadKind.HOTSPOT && kind != WorkloadKind.OVERLAP) {
+            throw new IllegalArgumentException(
+                    "port pickup count is %d, but workload %s has no port; use hotspot or overlap"
+                            .formatted(portPickupCount, kind));
+        }
         variants = Set.copyOf(variants);
     }
 
     /** Creates a workload with one shard and no variants. */
     public Workload(WorkloadKind kind, double scale, long seed) {
-        this(kind, scale, seed, Set.of(), DEFAULT_HOTSPOT_SIZE, 0, 1);
+        this(kind, scale, seed, Set.of(), DEFAULT_HOTSPOT_SIZE, 0, 0, 1);
     }
 
     public Workload withVariants(Variant... newVariants) {
-        return new Workload(kind, scale, seed, Set.of(newVariants), hotspotSize, shardIndex, shardCount);
+        return new Workload(
+                kind, scale, seed, Set.of(newVariants), hotspotSize, portPickupCount, shardIndex, shardCount);
+    }
+
+    public Profile createProfile() {
+        return NamedProfiles.createProfile(this);
     }
 
     /** Returns the steady rate, without bursts and repricing. */
     public double getUpdatesPerSecond() {
-        return 60_000 * scale / shardCount;
+        double fleetShare = portPickupCount > 0 && kind == WorkloadKind.OVERLAP
+                ? (FULL_SCALE_TRUCK_COUNT * scale + hotspotSize) / (FULL_SCALE_TRUCK_COUNT + hotspotSize)
+                : scale;
+        return 60_000 * fleetShare / shardCount;
     }
 
     public double getMovesPerSecond() {
-        return 1_000 * scale / shardCount;
+        return (portPickupCount > 0 ? portPickupCount / 30.0 : 1_000 * scale) / shardCount;
     }
 
     public int getQueryCount() {
-        return scaleCount(30_000);
+        return portPickupCount > 0 ? divideAmongShards(portPickupCount) : scaleCount(30_000);
     }
 
     public int getConnectionCount() {
-        return scaleCount(6_000);
+        return portPickupCount > 0 ? Math.ceilDiv(getQueryCount(), 5) : scaleCount(6_000);
     }
 
     boolean hasVariant(Variant variant) {
@@ -71,6 +94,10 @@ public record Workload(
 
     int scaleCount(int countAtScaleOne) {
         return (int) Math.ceil(countAtScaleOne * scale / shardCount - 1e-6);
+    }
+
+    int divideAmongShards(int totalCount) {
+        return Math.ceilDiv(totalCount, shardCount);
     }
 
     /** Returns a number that no other shard derives from any local index. */

@@ -11,7 +11,13 @@ public enum WorkloadKind {
     /** Anti-correlated, plus dominant trucks that are removed and return. */
     RESURFACE,
     /** Anti-correlated, plus many trucks and pickups within 2 km of one port. */
-    HOTSPOT;
+    HOTSPOT,
+    /** Like {@link #HOTSPOT}, with clouds of 1 to 5 km at the port, and as many trucks there at every scale. */
+    OVERLAP,
+    /** Few, dense metro areas and highways, with heavy-tailed cloud widths. */
+    METRO,
+    /** Like {@link #METRO}, with a third of the fleet parked on shared fixes, and some clouds with a distant fix. */
+    DEPOT;
 
     /** Returns the name on the command line. */
     @Override

@@ -17,7 +17,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,7 +55,7 @@ final class EngineBenchmarkTest {
 
     @Test
     void answersWithLimitsAreExact() {
-        Workload workload = new Workload(WorkloadKind.ANTICORRELATED, 0.002, 11, Set.of(Variant.LIMITS), 50_000, 0, 1);
+        Workload workload = WORKLOAD.withVariants(Variant.LIMITS);
         SteadyRun run = new SteadyRun(workload, new SteadyRun.Settings(8, 4, 2, 25, 50, 50));
 
         assertThat(run.runTicks(40).verifiedCount()).isEqualTo(40);

@@ -91,7 +91,7 @@ class WorkloadTest {
     @Test
     void hotspotTrucksAndPickupsStayAtThePort() {
         Workload workload = new Workload(WorkloadKind.HOTSPOT, 0.004, 4);
-        Position port = new Geography(workload.seed()).getPort();
+        Position port = new Geography(workload.seed(), workload.createProfile()).getPort();
         FleetGenerator generator = new FleetGenerator(workload);
         Map<String, Fix> firstFixes = new HashMap<>();
         Stream.concat(createFleet(generator).stream(), createUpdates(generator, 300).stream())
@@ -140,7 +140,7 @@ class WorkloadTest {
     @Test
     void shardsDivideTheFleet() {
         List<String> truckIds = IntStream.range(0, 4)
-                .mapToObj(index -> new Workload(SMALL.kind(), SMALL.scale(), 1, Set.of(), 0, index, 4))
+                .mapToObj(index -> new Workload(SMALL.kind(), SMALL.scale(), 1, Set.of(), 0, 0, index, 4))
                 .flatMap(shard -> createFleet(new FleetGenerator(shard)).stream())
                 .map(Update::getTruckId)
                 .toList();
