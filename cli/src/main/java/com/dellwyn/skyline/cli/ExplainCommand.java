@@ -3,6 +3,7 @@ package com.dellwyn.skyline.cli;
 import com.dellwyn.skyline.api.ExplainRequest;
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.MessageFields;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.cli.output.AnswerTable;
 import com.dellwyn.skyline.cli.output.Json;
@@ -10,6 +11,7 @@ import com.dellwyn.skyline.client.SkylineClient;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,16 +25,22 @@ final class ExplainCommand extends ClientCommand {
     @Mixin
     PickupOptions pickup = new PickupOptions();
 
+    @Option(
+            names = "--threshold",
+            paramLabel = "PROBABILITY",
+            description = "Also say whether it is in the answer at this threshold.")
+    @Nullable
+    Double threshold;
+
     @Option(names = "--json", description = "Print JSON, in the form of the HTTP API.")
     boolean json;
 
     @Override
     void runWithClient(SkylineClient client, PrintWriter out) {
-        ExplainRequest.Builder request = ExplainRequest.newBuilder()
-                .setTruckId(truckId)
-                .setPickup(pickup.toPickup())
-                .addAllMinCut(pickup.minCut);
-        Optional.ofNullable(pickup.equipment).ifPresent(request::setEquipment);
+        ExplainRequest.Builder request = MessageFields.copyCommonFields(
+                        pickup.createRequest().build(), ExplainRequest.newBuilder())
+                .setTruckId(truckId);
+        Optional.ofNullable(threshold).ifPresent(request::setThreshold);
         ExplainResponse response = client.explainTruck(request.build());
         if (json) {
             out.println(Json.formatMessage(response));
@@ -41,6 +49,12 @@ final class ExplainCommand extends ClientCommand {
         Member truck = toMember(response.getTruck(), response.getProbability(), response.getExpectedDistanceMiles());
         AnswerTable.formatMembers(List.of(truck), "PROBABILITY").forEach(out::println);
         out.println();
+        if (response.getExclusionsCount() > 0) {
+            out.println(
+                    "It is not in the answer, because of: " + String.join(", ", response.getExclusionsList()) + ".");
+        } else if (response.getInAnswer()) {
+            out.println("It is in the answer.");
+        }
         String stale = AnswerTable.formatStale(response.getStale());
         if (response.getRivalsCount() == 0) {
             out.println("No truck beats it" + stale + ".");
@@ -52,6 +66,9 @@ final class ExplainCommand extends ClientCommand {
                         toMember(rival.getTruck(), rival.getDominanceProbability(), rival.getExpectedDistanceMiles()))
                 .toList();
         AnswerTable.formatMembers(rivals, "P(BEATS IT)").forEach(out::println);
+        out.printf(
+                "%,d of %,d shown. Trucks that another rival beats with certainty change no probability, and may not be counted.%n",
+                rivals.size(), response.getRivalCount());
     }
 
     private static Member toMember(Truck truck, double probability, double distanceMiles) {

@@ -2,7 +2,6 @@ package com.dellwyn.skyline.cli;
 
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.cli.output.AnswerTable;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,22 +17,6 @@ final class QueryOptions {
             paramLabel = "PROBABILITY",
             description = "The lowest probability to list, from 1e-6 to 1.")
     double threshold;
-
-    @Option(names = "--max-distance-miles", paramLabel = "MILES", description = "Count only fixes within this radius.")
-    @Nullable
-    Double maxDistanceMiles;
-
-    @Option(names = "--max-price-per-mile", paramLabel = "DOLLARS", description = "The highest price to list.")
-    @Nullable
-    Double maxPricePerMile;
-
-    @Option(names = "--min-rating", paramLabel = "RATING", description = "The lowest rating to list.")
-    @Nullable
-    Double minRating;
-
-    @Option(names = "--min-hours-left", paramLabel = "HOURS", description = "The fewest hours left to list.")
-    @Nullable
-    Double minHoursLeft;
 
     @Option(names = "--json", description = "Print JSON, in the form of the HTTP and WebSocket API.")
     boolean json;
@@ -59,16 +42,9 @@ final class QueryOptions {
     }
 
     SkylineRequest toRequest() {
-        SkylineRequest.Builder request = SkylineRequest.newBuilder()
-                .setPickup(pickup.toPickup())
+        return pickup.createRequest()
                 .setThreshold(threshold)
-                .addAllMinCut(pickup.minCut)
-                .setIncludeDetails(details || !json);
-        Optional.ofNullable(pickup.equipment).ifPresent(request::setEquipment);
-        Optional.ofNullable(maxDistanceMiles).ifPresent(request::setMaxDistanceMiles);
-        Optional.ofNullable(maxPricePerMile).ifPresent(request::setMaxPricePerMile);
-        Optional.ofNullable(minRating).ifPresent(request::setMinRating);
-        Optional.ofNullable(minHoursLeft).ifPresent(request::setMinHoursLeft);
-        return request.build();
+                .setIncludeDetails(details || !json)
+                .build();
     }
 }

@@ -21,6 +21,7 @@ public final class ClientOptions {
     Duration attemptTimeout = Duration.ofSeconds(5);
     Duration silenceTimeout = Duration.ofSeconds(3);
     Duration frameWaitTimeout = Duration.ofMillis(500);
+    Duration maxFrameDelay = Duration.ofSeconds(1);
     Duration batchInterval = Duration.ofMillis(5);
     int maxPendingUpdates = 100_000;
 
@@ -40,6 +41,7 @@ public final class ClientOptions {
         attemptTimeout = other.attemptTimeout;
         silenceTimeout = other.silenceTimeout;
         frameWaitTimeout = other.frameWaitTimeout;
+        maxFrameDelay = other.maxFrameDelay;
         batchInterval = other.batchInterval;
         maxPendingUpdates = other.maxPendingUpdates;
     }
@@ -83,6 +85,12 @@ public final class ClientOptions {
     /** Sets for how long a frame may wait in this process. One that may have waited longer is delivered as stale. */
     public ClientOptions setFrameWaitTimeout(Duration frameWaitTimeout) {
         this.frameWaitTimeout = requirePositive("frameWaitTimeout", frameWaitTimeout);
+        return this;
+    }
+
+    /** Sets how long a frame may take from the gateway to its listener. One that may have taken longer is stale. */
+    public ClientOptions setMaxFrameDelay(Duration maxFrameDelay) {
+        this.maxFrameDelay = requirePositive("maxFrameDelay", maxFrameDelay);
         return this;
     }
 

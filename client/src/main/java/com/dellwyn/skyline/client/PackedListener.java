@@ -16,7 +16,8 @@ public interface PackedListener {
 
     /**
      * Receives an entry that the gateway sent with {@code stale: false}, but that may have waited in this process for
-     * longer than {@link ClientOptions#setFrameWaitTimeout}. By default it counts as stale.
+     * longer than {@link ClientOptions#setFrameWaitTimeout}, or have taken longer than {@link
+     * ClientOptions#setMaxFrameDelay} to get here. By default it counts as stale.
      */
     default void onDelayedAnswer(PackedAnswer answer, int revision, long[] cut) {
         onAnswer(answer, revision, cut, true);

@@ -40,6 +40,7 @@ public final class PackedStream implements AutoCloseable {
     private final StalenessMonitor stalenessMonitor;
     private final long silenceNanos;
     private final long frameWaitNanos;
+    private final long maxFrameDelayMs;
     private final Consumer<PackedStream> closeHandler;
     private final AtomicLong receivedByteCount = new AtomicLong();
     private volatile @Nullable WatchConnection connection;
@@ -57,6 +58,7 @@ public final class PackedStream implements AutoCloseable {
         this.closeHandler = closeHandler;
         silenceNanos = options.silenceTimeout.toNanos();
         frameWaitNanos = options.frameWaitTimeout.toNanos();
+        maxFrameDelayMs = options.maxFrameDelay.toMillis();
         stalenessMonitor = new StalenessMonitor(
                 gateways,
                 silenceNanos,
@@ -123,7 +125,8 @@ public final class PackedStream implements AutoCloseable {
         try {
             while (shouldConnect()) {
                 Gateway gateway = stalenessMonitor.takeFreshGateway().orElseGet(gateways::selectForStream);
-                var current = new WatchConnection(gateways, gateway, listenerExecutor, this::onMessage);
+                var clock = new StreamClock(System.nanoTime(), maxFrameDelayMs);
+                var current = new WatchConnection(gateways, gateway, clock, listenerExecutor, this::onMessage);
                 resumeQueries(current);
                 // A first answer can take longer than the timeout, so the timeout grows until one arrives.
                 long timeoutNanos = silenceNanos << Math.min(silenceCount, MAX_SILENCE_DOUBLING_COUNT);
@@ -192,19 +195,25 @@ public final class PackedStream implements AutoCloseable {
             for (PackedFrame frame : message.getFramesList()) {
                 long[] cut = source.decodeCut(frame);
                 for (PackedAnswer answer : frame.getAnswersList()) {
-                    deliverAnswer(answer, cut, frame.getStale(), arrivalNanos);
+                    long nowNanos = System.nanoTime();
+                    boolean isDelayed = nowNanos - arrivalNanos > frameWaitNanos
+                            || (message.hasSentAtMs() && source.clock.isLate(message.getSentAtMs(), nowNanos));
+                    deliverAnswer(answer, cut, frame.getStale(), isDelayed);
                 }
+            }
+            if (message.hasSentAtMs() && source.clock.shouldSync(message.getSentAtMs(), System.nanoTime())) {
+                source.syncClock();
             }
             message.getErrorsList().forEach(error -> onQueryError(source, error));
         }
     }
 
-    private void deliverAnswer(PackedAnswer answer, long[] cut, boolean stale, long arrivalNanos) {
+    private void deliverAnswer(PackedAnswer answer, long[] cut, boolean stale, boolean isDelayed) {
         Subscription subscription = subscriptions.get(answer.getQueryId());
         if (subscription != null) {
             subscription.lastCut = cut;
             int revision = subscription.revisionOffset + answer.getRevision();
-            if (!stale && System.nanoTime() - arrivalNanos > frameWaitNanos) {
+            if (!stale && isDelayed) {
                 callListener(subscription, () -> subscription.listener.onDelayedAnswer(answer, revision, cut));
             } else {
                 callListener(subscription, () -> subscription.listener.onAnswer(answer, revision, cut, stale));

@@ -74,6 +74,11 @@ public final class StandingQuery {
         return subscription.move(pickup, threshold);
     }
 
+    /** Replaces the pickup, the threshold, the limits and the equipment, as {@link Subscription#move(SkylineRequest)}. */
+    public int move(SkylineRequest newQuery) {
+        return subscription.move(newQuery);
+    }
+
     /** Ends the query. Its last answer stays readable, and is marked stale. */
     public void unsubscribe() {
         subscription.unsubscribe();

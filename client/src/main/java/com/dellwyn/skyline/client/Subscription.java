@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.client;
 
+import com.dellwyn.skyline.api.MessageFields;
 import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.SkylineRequest;
@@ -44,15 +45,32 @@ public final class Subscription {
 
     /** Moves the pickup and sets the threshold, and returns the revision of the answers for them. */
     public int move(Pickup pickup, double threshold) {
-        // The gateway does not count a move that it refuses, so an invalid one must not be sent.
+        synchronized (stream.commandLock) {
+            return move(
+                    query.toBuilder().setPickup(pickup).setThreshold(threshold).build());
+        }
+    }
+
+    /**
+     * Replaces the pickup, the threshold, the limits and the equipment with those of {@code newQuery}, and returns the
+     * revision of the answers for them. Its {@code min_cut} and {@code include_details} are ignored. If the gateway
+     * refuses a limit or the equipment, the query ends.
+     */
+    public int move(SkylineRequest newQuery) {
+        Pickup pickup = newQuery.getPickup();
         requireInRange("pickup.lat", pickup.hasLat() ? pickup.getLat() : Double.NaN, -90, 90);
         requireInRange("pickup.lon", pickup.hasLon() ? pickup.getLon() : Double.NaN, -180, 180);
-        requireInRange("threshold", threshold, MIN_THRESHOLD, 1);
+        requireInRange("threshold", newQuery.getThreshold(), MIN_THRESHOLD, 1);
         synchronized (stream.commandLock) {
-            query = query.toBuilder().setPickup(pickup).setThreshold(threshold).build();
+            query = newQuery.toBuilder()
+                    .setIncludeDetails(query.getIncludeDetails())
+                    .clearMinCut()
+                    .addAllMinCut(query.getMinCutList())
+                    .build();
             if (stream.subscriptions.containsKey(wireId)) {
-                Move.Builder move =
-                        Move.newBuilder().setQueryId(wireId).setPickup(pickup).setThreshold(threshold);
+                Move.Builder move = MessageFields.copyCommonFields(query, Move.newBuilder())
+                        .setQueryId(wireId)
+                        .setClearLimits(true);
                 stream.sendCommand(WatchCommand.newBuilder().setMove(move).build());
             }
             return ++revision;
@@ -91,19 +109,11 @@ public final class Subscription {
         revisionOffset = revision - 1;
         stream.subscriptions.put(wireId, this);
 
-        Subscribe.Builder subscribe = Subscribe.newBuilder()
-                .setQueryId(wireId)
-                .setIncludeDetails(query.getIncludeDetails())
-                .addAllMinCut(
-                        lastCut.length == 0
-                                ? query.getMinCutList()
-                                : Arrays.stream(lastCut).boxed().toList());
-        // The two messages name the pickup, the threshold and the limits alike.
-        query.getAllFields().forEach((field, value) -> {
-            if (field.hasPresence()) {
-                subscribe.setField(Subscribe.getDescriptor().findFieldByName(field.getName()), value);
-            }
-        });
+        Subscribe.Builder subscribe =
+                MessageFields.copyCommonFields(query, Subscribe.newBuilder()).setQueryId(wireId);
+        if (lastCut.length > 0) {
+            subscribe.clearMinCut().addAllMinCut(Arrays.stream(lastCut).boxed().toList());
+        }
         stream.sendCommand(WatchCommand.newBuilder().setSubscribe(subscribe).build());
     }
 

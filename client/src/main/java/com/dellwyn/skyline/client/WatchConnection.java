@@ -32,6 +32,8 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
         void onMessage(WatchConnection source, PackedFrames message, long arrivalNanos);
     }
 
+    final StreamClock clock;
+
     private final Gateway gateway;
     private final EventLoops.Loop loop;
     private final ManagedChannel channel;
@@ -58,7 +60,9 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     private boolean backlogged;
 
     /** {@code receiverExecutor} must run its tasks one at a time and in order. */
-    WatchConnection(GatewayPool gateways, Gateway gateway, Executor receiverExecutor, Receiver receiver) {
+    WatchConnection(
+            GatewayPool gateways, Gateway gateway, StreamClock clock, Executor receiverExecutor, Receiver receiver) {
+        this.clock = clock;
         this.gateway = gateway;
         this.receiverExecutor = receiverExecutor;
         this.receiver = receiver;
@@ -71,10 +75,15 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
         gateway.addCall(cancelHandler);
         call.start(this, new Metadata());
         call.request(PREFETCHED_MESSAGE_COUNT);
+        syncClock();
     }
 
-    void sendCommand(WatchCommand command) {
+    synchronized void sendCommand(WatchCommand command) {
         call.sendMessage(command);
+    }
+
+    void syncClock() {
+        sendCommand(clock.createSyncCommand(System.nanoTime()));
     }
 
     boolean hasReceivedFrame() {
@@ -145,6 +154,8 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
         if (!connected) {
             connected = true;
             arrivalNanos = System.nanoTime();
+            // The first command has waited for the connection.
+            syncClock();
         }
     }
 

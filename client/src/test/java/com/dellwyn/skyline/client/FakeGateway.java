@@ -80,7 +80,9 @@ class FakeGateway extends SkylineGrpc.SkylineImplBase implements AutoCloseable {
         return new StreamObserver<>() {
             @Override
             public void onNext(WatchCommand command) {
-                call.commands.add(command);
+                if (!command.hasSyncClock()) {
+                    call.commands.add(command);
+                }
             }
 
             @Override

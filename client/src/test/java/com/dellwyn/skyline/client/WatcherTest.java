@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.PackedFrame;
@@ -273,6 +274,41 @@ final class WatcherTest {
         assertThatThrownBy(() -> query.move(createPickup(91, 0))).hasMessageContaining("pickup.lat is 91.0");
         query.unsubscribe();
         assertThat(call.takeCommand().getUnsubscribe().getQueryId()).isEqualTo(queryId);
+    }
+
+    @Test
+    void moveReplacesTheLimitsAndTheEquipment() throws Exception {
+        StandingQuery query = client.openWatcher().subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        String queryId = call.takeCommand().getSubscribe().getQueryId();
+
+        query.move(QUERY.toBuilder().clearMinRating().setEquipment("flatbed").build());
+
+        assertThat(call.takeCommand().getMove())
+                .isEqualTo(Move.newBuilder()
+                        .setQueryId(queryId)
+                        .setPickup(QUERY.getPickup())
+                        .setThreshold(0.3)
+                        .setClearLimits(true)
+                        .setEquipment("flatbed")
+                        .build());
+    }
+
+    @Test
+    void frameThatWasDelayedInTransitIsStale() throws Exception {
+        StandingQuery query = client.openWatcher().subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        PackedAnswer.Builder answer = PackedAnswer.newBuilder()
+                .setQueryId(call.takeCommand().getSubscribe().getQueryId())
+                .setRevision(1);
+        PackedFrames.Builder message =
+                PackedFrames.newBuilder().addFrames(PackedFrame.newBuilder().addAnswers(answer));
+
+        call.frames().onNext(message.setSentAtMs(-14_000).build());
+        assertThat(query.awaitAnswer(_ -> true, TIMEOUT).stale()).isTrue();
+
+        call.frames().onNext(message.setSentAtMs(TIMEOUT.toMillis()).build());
+        query.awaitAnswer(held -> !held.stale(), TIMEOUT);
     }
 
     private SkylineClient createClient(Duration silenceTimeout) {

@@ -44,8 +44,12 @@ final class RecordedLoad implements AutoCloseable {
     RecordedLoad(Endpoints endpoints, Workload workload) throws IOException {
         this.workload = workload;
         tasks = new LoadTasks();
-        client = new SkylineClient(
-                endpoints.createClientOptions().setTimeout(CLIENT_TIMEOUT).setMaxPendingUpdates(MAX_PENDING_UPDATES));
+        // The client must not mark a frame that waited in the gateway, because the checker looks for those.
+        client = new SkylineClient(endpoints
+                .createClientOptions()
+                .setTimeout(CLIENT_TIMEOUT)
+                .setMaxFrameDelay(Duration.ofDays(1))
+                .setMaxPendingUpdates(MAX_PENDING_UPDATES));
         history = new History(client.getStatus().getPartitionsCount());
         feed = new Feed(history.getPartitionCount(), violations);
         gateways = new Gateways(endpoints);

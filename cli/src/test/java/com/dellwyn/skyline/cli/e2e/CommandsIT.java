@@ -51,6 +51,12 @@ final class CommandsIT {
         assertThat(table.stdout()).matches("TRUCK .*\nT3 +1 .* 1.750 .*flatbed\nT1 .*\n2 of 3 trucks.*\n");
         assertThat(cluster.startCommand("explain T2" + PICKUP, minCut).awaitSuccess())
                 .matches("(?s).*\nT2 +0.25 .*beat it.*\nT1 +0.75 .*");
+        assertThat(cluster.startCommand("explain T1 --max-distance-miles 5" + QUERY, minCut)
+                        .awaitSuccess())
+                .matches("(?s).*\nT1 +0.75 .*It is in the answer.*");
+        assertThat(cluster.startCommand("explain T2 --threshold 0.3 --min-rating 5 --equipment tanker" + PICKUP, minCut)
+                        .awaitSuccess())
+                .contains("not in the answer, because of: threshold, min_rating, equipment.");
     }
 
     @Test

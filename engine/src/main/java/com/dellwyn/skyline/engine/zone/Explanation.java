@@ -9,18 +9,23 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Why a truck has its probability for a pickup. The rivals are the zone's candidates that can dominate it; any other
+ * Why a truck has its probability for a query. The rivals are the zone's candidates that can dominate it; any other
  * truck that can is itself dominated with certainty by one of them.
+ *
+ * @param probability counts only the fixes within the query's radius, and ignores its other limits
  */
-public record Explanation(double probability, List<Rival> rivals) {
+public record Explanation(
+        double probability, boolean reachesThreshold, boolean hasFixWithinRadius, List<Rival> rivals) {
     /** A candidate, and the chance that it dominates the explained truck. */
     @SuppressWarnings("ArrayRecordComponent") // Rivals are never compared or modified.
     public record Rival(byte[] truck, double dominanceProbability) {}
 
-    static Explanation compute(TruckStore trucks, byte[] truck, Point pickup) {
+    static Explanation compute(TruckStore trucks, byte[] truck, QueryParameters parameters) {
+        Point pickup = parameters.pickup();
         Probability overall = new Probability();
         Probability pairwise = new Probability();
-        overall.reset(truck, pickup, Long.MAX_VALUE);
+        overall.reset(truck, pickup, parameters.maxSquaredChord());
+        boolean hasFixWithinRadius = overall.getValue() > 0;
         List<Rival> rivals = new ArrayList<>();
         byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
         for (int slot = 0; slot < trucks.getSlotLimit(); slot++) {
@@ -36,6 +41,7 @@ public record Explanation(double probability, List<Rival> rivals) {
                 }
             }
         }
-        return new Explanation(overall.getValue(), rivals);
+        double probability = overall.getValue();
+        return new Explanation(probability, probability >= parameters.getCutoff(), hasFixWithinRadius, rivals);
     }
 }

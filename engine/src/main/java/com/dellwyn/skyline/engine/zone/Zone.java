@@ -3,7 +3,6 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.Area;
-import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
@@ -190,9 +189,9 @@ public final class Zone {
     }
 
     /** Evaluates any candidate against the other trucks, under the conditions of {@link #openQuery}. */
-    public Explanation explainTruck(byte[] truck, Point pickup) {
+    public Explanation explainTruck(byte[] truck, QueryParameters parameters) {
         requireConsistent();
-        return evaluator.explainTruck(truck, pickup);
+        return evaluator.explainTruck(truck, parameters);
     }
 
     public int getQueryCount() {

@@ -4,7 +4,6 @@ import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.Scope;
 import com.dellwyn.skyline.engine.geometry.Area;
-import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
@@ -96,8 +95,8 @@ final class ZoneEvaluator {
         queries.removeQuery(query);
     }
 
-    Explanation explainTruck(byte[] truck, Point pickup) {
-        return Explanation.compute(trucks.current, truck, pickup);
+    Explanation explainTruck(byte[] truck, QueryParameters parameters) {
+        return Explanation.compute(trucks.current, truck, parameters);
     }
 
     int getQueryCount() {

@@ -5,10 +5,15 @@ import com.dellwyn.skyline.api.Rival;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.zone.Explanation;
+import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
+import com.dellwyn.skyline.server.proto.QuerySpec;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -19,10 +24,11 @@ final class Explainer {
     private Explainer() {}
 
     static ExplainResponse explainRecord(Zone zone, List<Long> cut, ExplainRecordRequest request) {
-        Point pickup = Point.fromE7(request.getLatE7(), request.getLonE7());
+        QueryParameters parameters = GatewayQueries.toParameters(request.getSpec());
+        Point pickup = parameters.pickup();
         Ball pickupBall = Ball.encloseDirection(pickup.toDirection());
         byte[] truck = Candidate.fromRecord(Messages.toRecord(request.getTruck()));
-        Explanation explanation = zone.explainTruck(truck, pickup);
+        Explanation explanation = zone.explainTruck(truck, parameters);
         List<Rival> rivals = explanation.rivals().stream()
                 .sorted(Comparator.comparingDouble((Explanation.Rival rival) -> -rival.dominanceProbability())
                         .thenComparingDouble(
@@ -40,6 +46,27 @@ final class Explainer {
                 .setProbability(explanation.probability())
                 .setExpectedDistanceMiles(Candidate.computeExpectedMiles(truck, pickup))
                 .addAllRivals(rivals)
+                .setRivalCount(explanation.rivals().size())
+                .addAllExclusions(listExclusions(request.getSpec(), TruckRecord.getCriteria(truck), explanation))
                 .build();
+    }
+
+    private static List<String> listExclusions(QuerySpec spec, long criteria, Explanation explanation) {
+        List<String> fields = new ArrayList<>();
+        if (!explanation.hasFixWithinRadius()) {
+            fields.add("max_distance_miles");
+        } else if (!explanation.reachesThreshold()) {
+            fields.add("threshold");
+        }
+        if (spec.hasMaxPrice() && Criteria.getPrice(criteria) > spec.getMaxPrice()) {
+            fields.add("max_price_per_mile");
+        }
+        if (Criteria.getRating(criteria) < spec.getMinRating()) {
+            fields.add("min_rating");
+        }
+        if (Criteria.getHours(criteria) < spec.getMinHours()) {
+            fields.add("min_hours_left");
+        }
+        return fields;
     }
 }

@@ -122,7 +122,7 @@ final class GatewayQueries {
         return true;
     }
 
-    private static QueryParameters toParameters(QuerySpec spec) {
+    static QueryParameters toParameters(QuerySpec spec) {
         boolean hasLimits = spec.hasMaxPrice() || spec.getMinRating() > 0 || spec.getMinHours() > 0;
         int maxPrice = spec.hasMaxPrice() ? spec.getMaxPrice() : Criteria.MAX_PRICE;
         return new QueryParameters(

@@ -138,6 +138,41 @@ class WatchTest {
     }
 
     @Test
+    void moveChangesKeepsAndClearsLimitsAndEquipment() {
+        WatchClient client = new WatchClient(fixture, Transport.WEB_SOCKET);
+        client.subscribe("q", 45);
+        client.waitUntilCurrent();
+
+        assertOpeningAfterMove(client, "\"min_rating\": 4, \"equipment\": \"Dry Van\"", "dry_van", "min_rating: 400");
+        client.sendText("{\"move\": {\"query_id\": \"q\", \"equipment\": \"reefer\", \"min_rating\": 6}}");
+        assertOpeningAfterMove(client, "\"max_price_per_mile\": 2", "dry_van", "max_price: 2000 min_rating: 400");
+        assertOpeningAfterMove(client, "\"clear_limits\": true, \"min_hours_left\": 8", "", "min_hours: 800");
+        waitUntilAsserted(() -> assertThat(client.errors)
+                .extracting(Error::getMessage)
+                .containsExactly("min_rating is 6, but must be in [0, 5]"));
+    }
+
+    private void assertOpeningAfterMove(WatchClient client, String moveFields, String equipment, String limits) {
+        client.sendText("{\"move\": {\"query_id\": \"q\", " + moveFields + "}}");
+        waitUntilAsserted(() -> {
+            OpenQuery open = coordinator.receivedOpenings.getLast();
+            assertThat(open.getZone().getEquipment()).isEqualTo(equipment);
+            assertThat(open.getSpec().toString())
+                    .isEqualToIgnoringWhitespace("lat_e7: 450000000 lon_e7: -960000000 threshold: 0.3 " + limits);
+        });
+    }
+
+    @Test
+    void stampsFramesInTheClientsClockAfterSyncClock() {
+        WatchClient client = new WatchClient(fixture, Transport.WEB_SOCKET);
+        client.sendText("{\"sync_clock\": {\"client_time_ms\": 7000000}}");
+        client.subscribe("q", 45);
+        client.waitUntilCurrent();
+
+        assertThat(client.texts.getFirst()).containsPattern(",\"sent_at_ms\":70\\d{5},\"stale\":false}$");
+    }
+
+    @Test
     void holdsTheFirstAnswerBelowMinCut() {
         coordinator.lagSequenceCount = 1;
         long sequence = fleet.commitChanges(Map.of("A", 1.0));

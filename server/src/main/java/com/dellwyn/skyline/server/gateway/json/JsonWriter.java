@@ -69,6 +69,9 @@ public final class JsonWriter {
             writeValue(json, frame.getCutList());
             json.writeFieldName("answers");
             writeValue(json, frame.getAnswersList());
+            if (frame.hasSentAtMs()) {
+                json.writeNumberField("sent_at_ms", frame.getSentAtMs());
+            }
             json.writeBooleanField("stale", frame.getStale());
         } else {
             for (FieldDescriptor field : message.getDescriptorForType().getFields()) {

@@ -14,7 +14,7 @@ import io.grpc.StatusRuntimeException;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Evaluates one truck for one pickup. A coordinator may have pruned the truck, so its record is read before and after
+ * Evaluates one truck for one query. A coordinator may have pruned the truck, so its record is read before and after
  * the evaluation: equal versions prove that the record is the truck's state at the evaluation's cut.
  */
 final class Explainer {
@@ -31,7 +31,7 @@ final class Explainer {
 
     /** Blocks the calling thread. */
     ExplainResponse explainTruck(ExplainRequest request) {
-        QueryDefinition definition = QueryDefinition.parse(request.getPickup(), request.getEquipment());
+        QueryDefinition definition = QueryDefinition.parse(request);
         Cut minCut =
                 Cut.parseMinCut(request.getMinCutList(), services.views().get().getPartitionCount());
         Cut confirmed = services.freshness().confirmCut().join();
@@ -39,7 +39,9 @@ final class Explainer {
         GetTruckResponse latest = fleet.getTruck(request.getTruckId()).join();
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             GetTruckResponse read = latest;
-            requireEquipment(read.getTruck(), definition.equipment());
+            if (!request.hasThreshold()) {
+                requireEquipment(read.getTruck(), definition.equipment());
+            }
             Cut requiredCut = Cut.create(
                     confirmed.getPartitionCount(),
                     partition -> Math.max(
@@ -54,10 +56,7 @@ final class Explainer {
             }
             latest = fleet.getTruck(request.getTruckId()).join();
             if (latest.getVersion() == read.getVersion()) {
-                Cut cut = Cut.create(response.getCutCount(), response::getCut);
-                return response.toBuilder()
-                        .setStale(services.freshness().isStale(cut))
-                        .build();
+                return completeResponse(response.toBuilder(), definition, request.hasThreshold());
             }
         }
         throw Status.ABORTED
@@ -66,12 +65,23 @@ final class Explainer {
                 .asRuntimeException();
     }
 
+    private ExplainResponse completeResponse(
+            ExplainResponse.Builder response, QueryDefinition definition, boolean hasThreshold) {
+        if (!hasEquipment(response.getTruck(), definition.equipment())) {
+            response.addExclusions("equipment");
+        }
+        if (hasThreshold) {
+            response.setInAnswer(response.getExclusionsCount() == 0);
+        }
+        Cut cut = Cut.create(response.getCutCount(), response::getCut);
+        return response.setStale(services.freshness().isStale(cut)).build();
+    }
+
     private ExplainResponse explainRecord(QueryDefinition definition, Truck truck, Cut minCut) {
         ClusterView.ZoneRoute route = services.views().get().findZone(definition.pickup(), definition.equipment(), 0);
         ExplainRecordRequest request = ExplainRecordRequest.newBuilder()
                 .setZone(route.zone())
-                .setLatE7(definition.spec().getLatE7())
-                .setLonE7(definition.spec().getLonE7())
+                .setSpec(definition.spec())
                 .setTruck(truck)
                 .addAllMinCut(minCut.toList())
                 .build();
@@ -92,8 +102,12 @@ final class Explainer {
                 .asRuntimeException();
     }
 
+    private static boolean hasEquipment(Truck truck, String equipment) {
+        return equipment.isEmpty() || equipment.equals(truck.getEquipment());
+    }
+
     private static void requireEquipment(Truck truck, String equipment) {
-        if (!equipment.isEmpty() && !equipment.equals(truck.getEquipment())) {
+        if (!hasEquipment(truck, equipment)) {
             throw Status.FAILED_PRECONDITION
                     .withDescription("truck_id \"%s\" has equipment \"%s\", so it is in no answer for equipment \"%s\""
                             .formatted(truck.getTruckId(), truck.getEquipment(), equipment))

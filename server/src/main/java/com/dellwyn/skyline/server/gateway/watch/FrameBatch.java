@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** The content of one write to one client: errors, then answers grouped by cut. A query appears at most once. */
 final class FrameBatch {
@@ -15,13 +16,20 @@ final class FrameBatch {
     record Frame(Cut cut, List<PackedAnswer> answers) {}
 
     private final FreshnessMonitor freshness;
+    private final OptionalLong sentAtMs;
     private final Map<Cut, Frame> frames = new LinkedHashMap<>();
     private final List<Error> errors = new ArrayList<>();
     private int answerCount;
     private long byteCount;
 
-    FrameBatch(FreshnessMonitor freshness) {
+    /** {@code sentAtMs} is a time on the client's clock, or empty if the client has not synchronized it. */
+    FrameBatch(FreshnessMonitor freshness, OptionalLong sentAtMs) {
         this.freshness = freshness;
+        this.sentAtMs = sentAtMs;
+    }
+
+    OptionalLong getSentAtMs() {
+        return sentAtMs;
     }
 
     void addAnswer(Cut cut, PackedAnswer answer) {

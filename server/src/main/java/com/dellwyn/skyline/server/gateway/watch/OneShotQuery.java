@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.MessageFields;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.Subscribe;
@@ -24,7 +25,8 @@ final class OneShotQuery implements FrameSink {
     /** Throws INVALID_ARGUMENT for a bad {@code request}. */
     OneShotQuery(SkylineRequest request, WatchServices services) {
         this.services = services;
-        this.definition = QueryDefinition.parse(convertToSubscribe(request));
+        this.definition = QueryDefinition.parse(
+                MessageFields.copyCommonFields(request, Subscribe.newBuilder()).build());
         this.minCut =
                 Cut.parseMinCut(request.getMinCutList(), services.views().get().getPartitionCount());
     }
@@ -78,13 +80,5 @@ final class OneShotQuery implements FrameSink {
                         || !cut.covers(confirmed)
                         || services.freshness().isStale(cut))
                 .build();
-    }
-
-    private static Subscribe convertToSubscribe(SkylineRequest request) {
-        Subscribe.Builder subscribe = Subscribe.newBuilder();
-        request.getAllFields()
-                .forEach((field, value) ->
-                        subscribe.setField(Subscribe.getDescriptor().findFieldByName(field.getName()), value));
-        return subscribe.build();
     }
 }

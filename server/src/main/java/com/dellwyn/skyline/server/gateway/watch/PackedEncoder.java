@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Encodes {@link PackedFrames}. Generated code would write {@code stale} before the answers, and omit false. */
@@ -30,12 +31,15 @@ public final class PackedEncoder extends MessageEncoder {
             frames.add(measureFrame(frame, previousCut));
             previousCut = frame.cut();
         }
-        if (frames.isEmpty() || GRPC_PREFIX_BYTES + computePayloadBytes(batch.getErrors(), frames) <= maxSharedBytes) {
-            output.accept(encodeMessage(batch.getErrors(), frames));
+        OptionalLong sentAtMs = batch.getSentAtMs();
+        if (frames.isEmpty()
+                || GRPC_PREFIX_BYTES + computePayloadBytes(batch.getErrors(), frames, sentAtMs) <= maxSharedBytes) {
+            output.accept(encodeMessage(batch.getErrors(), frames, sentAtMs));
             return;
         }
         for (int index = 0; index < frames.size(); index++) {
-            output.accept(encodeMessage(index == 0 ? batch.getErrors() : List.of(), List.of(frames.get(index))));
+            output.accept(
+                    encodeMessage(index == 0 ? batch.getErrors() : List.of(), List.of(frames.get(index)), sentAtMs));
         }
     }
 
@@ -57,8 +61,9 @@ public final class PackedEncoder extends MessageEncoder {
         return new SizedFrame(frame, previousCut, cutDeltaByteCount, byteCount);
     }
 
-    private static int computePayloadBytes(List<Error> errors, List<SizedFrame> frames) {
-        int byteCount = 0;
+    private static int computePayloadBytes(List<Error> errors, List<SizedFrame> frames, OptionalLong sentAtMs) {
+        int byteCount =
+                sentAtMs.isPresent() ? TAG_BYTES + CodedOutputStream.computeInt64SizeNoTag(sentAtMs.getAsLong()) : 0;
         for (Error error : errors) {
             byteCount += computeFieldBytes(error.getSerializedSize());
         }
@@ -72,12 +77,15 @@ public final class PackedEncoder extends MessageEncoder {
         return TAG_BYTES + CodedOutputStream.computeUInt32SizeNoTag(contentByteCount) + contentByteCount;
     }
 
-    private static OutboundMessage encodeMessage(List<Error> errors, List<SizedFrame> frames) {
-        int payloadByteCount = computePayloadBytes(errors, frames);
+    private static OutboundMessage encodeMessage(List<Error> errors, List<SizedFrame> frames, OptionalLong sentAtMs) {
+        int payloadByteCount = computePayloadBytes(errors, frames, sentAtMs);
         byte[] bytes = allocateGrpcMessage(payloadByteCount);
         CodedOutputStream output = CodedOutputStream.newInstance(bytes, GRPC_PREFIX_BYTES, payloadByteCount);
         List<Flag> flags = new ArrayList<>(frames.size());
         try {
+            if (sentAtMs.isPresent()) {
+                output.writeInt64(PackedFrames.SENT_AT_MS_FIELD_NUMBER, sentAtMs.getAsLong());
+            }
             for (Error error : errors) {
                 output.writeMessage(PackedFrames.ERRORS_FIELD_NUMBER, error);
             }

@@ -58,6 +58,7 @@ public final class PlainEncoder extends MessageEncoder {
         for (FrameBatch.Frame frame : batch.getFrames()) {
             WatchFrame.Builder builder =
                     WatchFrame.newBuilder().addAllCut(frame.cut().toList());
+            batch.getSentAtMs().ifPresent(builder::setSentAtMs);
             int byteCount = 0;
             for (PackedAnswer packed : frame.answers()) {
                 Answer answer = expandAnswer(packed);

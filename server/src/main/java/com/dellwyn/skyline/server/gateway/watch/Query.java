@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.google.protobuf.ByteString;
@@ -85,8 +84,8 @@ final class Query {
                 : nowNanos - createdNanos >= FreshnessMonitor.VALIDITY_NANOS;
     }
 
-    void applyMove(Move move) {
-        definition = definition.applyMove(move);
+    void moveTo(QueryDefinition newDefinition) {
+        definition = newDefinition;
         revision++;
     }
 

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.api.ExplainRequest;
+import com.dellwyn.skyline.api.MessageFields;
 import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.Subscribe;
@@ -24,33 +26,50 @@ record QueryDefinition(QuerySpec spec, String equipment, FacePoint pickup) {
         QuerySpec.Builder spec = QuerySpec.newBuilder().setIncludeDetails(request.getIncludeDetails());
         setPickup(spec, request.getPickup());
         requirePresent(request.hasThreshold(), "threshold", "[1E-6, 1]");
-        setThreshold(spec, request.getThreshold());
-        if (request.hasMaxDistanceMiles()) {
-            spec.setMaxDistanceMiles(Quantity.requireInRange(
-                    "max_distance_miles", request.getMaxDistanceMiles(), 0, MAX_DISTANCE_MILES));
-        }
-        if (request.hasMaxPricePerMile()) {
-            spec.setMaxPrice(Quantity.PRICE.toStored("max_price_per_mile", request.getMaxPricePerMile()));
-        }
-        spec.setMinRating(Quantity.RATING.toStored("min_rating", request.getMinRating()));
-        spec.setMinHours(Quantity.HOURS.toStored("min_hours_left", request.getMinHoursLeft()));
-        return new QueryDefinition(spec, Equipment.normalize(request.getEquipment()));
+        return new QueryDefinition(spec, "")
+                .applyMove(MessageFields.copyCommonFields(request, Move.newBuilder())
+                        .build());
     }
 
-    /** Returns a definition without a threshold, for evaluating one truck. */
-    static QueryDefinition parse(Pickup pickup, String equipment) {
+    /** Without a threshold in {@code request}, the definition has a threshold of 0. */
+    static QueryDefinition parse(ExplainRequest request) {
         QuerySpec.Builder spec = QuerySpec.newBuilder();
-        setPickup(spec, pickup);
-        return new QueryDefinition(spec, Equipment.normalize(equipment));
+        setPickup(spec, request.getPickup());
+        return new QueryDefinition(spec, "")
+                .applyMove(MessageFields.copyCommonFields(request, Move.newBuilder())
+                        .build());
     }
 
     QueryDefinition applyMove(Move move) {
         QuerySpec.Builder moved = spec.toBuilder();
-        setPickup(moved, move.getPickup());
-        if (move.hasThreshold()) {
-            setThreshold(moved, move.getThreshold());
+        if (move.hasPickup()) {
+            setPickup(moved, move.getPickup());
         }
-        return new QueryDefinition(moved, equipment);
+        if (move.hasThreshold()) {
+            moved.setThreshold(Quantity.requireInRange("threshold", move.getThreshold(), MIN_THRESHOLD, 1));
+        }
+        if (move.getClearLimits()) {
+            moved.clearMaxDistanceMiles().clearMaxPrice().clearMinRating().clearMinHours();
+        }
+        setLimits(moved, move);
+        boolean keepsEquipment = !move.hasEquipment() && !move.getClearLimits();
+        return new QueryDefinition(moved, keepsEquipment ? equipment : Equipment.normalize(move.getEquipment()));
+    }
+
+    private static void setLimits(QuerySpec.Builder spec, Move move) {
+        if (move.hasMaxDistanceMiles()) {
+            spec.setMaxDistanceMiles(
+                    Quantity.requireInRange("max_distance_miles", move.getMaxDistanceMiles(), 0, MAX_DISTANCE_MILES));
+        }
+        if (move.hasMaxPricePerMile()) {
+            spec.setMaxPrice(Quantity.PRICE.toStored("max_price_per_mile", move.getMaxPricePerMile()));
+        }
+        if (move.hasMinRating()) {
+            spec.setMinRating(Quantity.RATING.toStored("min_rating", move.getMinRating()));
+        }
+        if (move.hasMinHoursLeft()) {
+            spec.setMinHours(Quantity.HOURS.toStored("min_hours_left", move.getMinHoursLeft()));
+        }
     }
 
     private static void setPickup(QuerySpec.Builder spec, Pickup pickup) {
@@ -58,10 +77,6 @@ record QueryDefinition(QuerySpec spec, String equipment, FacePoint pickup) {
         requirePresent(pickup.hasLon(), "pickup.lon", "[-180, 180]");
         spec.setLatE7(Quantity.LATITUDE.toStored("pickup.lat", pickup.getLat()));
         spec.setLonE7(Quantity.LONGITUDE.toStored("pickup.lon", pickup.getLon()));
-    }
-
-    private static void setThreshold(QuerySpec.Builder spec, double threshold) {
-        spec.setThreshold(Quantity.requireInRange("threshold", threshold, MIN_THRESHOLD, 1));
     }
 
     private static void requirePresent(boolean isPresent, String field, String range) {

@@ -46,6 +46,7 @@ public final class WatchSession {
     private final List<Query> queries = new ArrayList<>();
     private final Set<Query> urgentQueries = new LinkedHashSet<>();
     private final Queue<Error> errors = new ArrayDeque<>(1);
+    private final ClientClock clientClock = new ClientClock();
 
     private long writeNanos = System.nanoTime();
     private long pendingByteCount;
@@ -71,7 +72,7 @@ public final class WatchSession {
             case SUBSCRIBE -> command.getSubscribe().getQueryId();
             case MOVE -> command.getMove().getQueryId();
             case UNSUBSCRIBE -> command.getUnsubscribe().getQueryId();
-            case COMMAND_NOT_SET -> "";
+            case SYNC_CLOCK, COMMAND_NOT_SET -> "";
         };
     }
 
@@ -85,9 +86,10 @@ public final class WatchSession {
                 case SUBSCRIBE -> subscribe(command.getSubscribe());
                 case MOVE -> moveQuery(command.getMove());
                 case UNSUBSCRIBE -> removeQuery(getQuery(getQueryId(command)));
+                case SYNC_CLOCK -> clientClock.addSample(command.getSyncClock().getClientTimeMs(), System.nanoTime());
                 case COMMAND_NOT_SET ->
                     throw Statuses.createInvalidArgument(
-                            "a command must have one of the fields subscribe, move and unsubscribe");
+                            "a command must have one of the fields subscribe, move, unsubscribe and sync_clock");
             }
         } catch (StatusRuntimeException e) {
             sendError(getQueryId(command), e.getStatus());
@@ -156,7 +158,7 @@ public final class WatchSession {
             return;
         }
         long nowNanos = System.nanoTime();
-        FrameBatch batch = new FrameBatch(services.freshness());
+        FrameBatch batch = new FrameBatch(services.freshness(), clientClock.estimateTimeMs(nowNanos));
         while (!errors.isEmpty() && batch.getByteCount() < BATCH_SPLIT_BYTES) {
             errorByteCount -= errors.element().getSerializedSize();
             batch.addError(errors.remove());
@@ -275,7 +277,10 @@ public final class WatchSession {
 
     private void moveQuery(Move move) {
         Query query = getQuery(move.getQueryId());
-        query.applyMove(move);
+        QueryDefinition definition = query.getDefinition().applyMove(move);
+        services.equipmentQuota().acquireName(definition.equipment());
+        services.equipmentQuota().releaseName(query.getDefinition().equipment());
+        query.moveTo(definition);
         router.routeQuery(query, OpeningWindow.Priority.INTERACTIVE);
     }
 

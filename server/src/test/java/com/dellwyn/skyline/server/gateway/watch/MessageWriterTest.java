@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -123,7 +124,8 @@ class MessageWriterTest implements ClientStream {
 
     /** Writes one batch with a frame for each of {@code answerByteCounts}. */
     private void writeAnswers(int... answerByteCounts) {
-        FrameBatch batch = new FrameBatch(new FreshnessMonitor(CompletableFuture::new, () -> nowNanos));
+        FrameBatch batch =
+                new FrameBatch(new FreshnessMonitor(CompletableFuture::new, () -> nowNanos), OptionalLong.empty());
         for (int index = 0; index < answerByteCounts.length; index++) {
             batch.addAnswer(
                     new Cut(new long[] {index, 300 - index}),
