@@ -15,41 +15,51 @@ public final class ExpectedAnswer {
     /** About 16 cm, which covers the rounding of coordinates to centimetres. */
     private static final double DISTANCE_TOLERANCE_MILES = 1e-4;
 
-    record Entry(OracleTruck truck, double probability) {}
+    private record Entry(OracleTruck truck, int classIndex) {}
 
     /** Trucks that are absent have probability 0. */
-    private final Map<String, Entry> entries;
+    private final Map<String, Entry> entries = new HashMap<>();
 
+    private final Map<String, Double> members = new HashMap<>();
+    private final Probabilities probabilities;
     private final int[] pickup;
     private final double threshold;
 
-    ExpectedAnswer(Map<String, Entry> entries, int[] pickup, double threshold) {
-        this.entries = entries;
+    ExpectedAnswer(Probabilities probabilities, int[] pickup, double threshold) {
+        this.probabilities = probabilities;
         this.pickup = pickup;
         this.threshold = threshold;
+        double cutoff = threshold * (1 - ROUNDING_ERROR);
+        for (int classIndex = 0; classIndex < probabilities.getClasses().size(); classIndex++) {
+            double probability = probabilities.computeProbability(classIndex, cutoff);
+            for (OracleTruck truck : probabilities.getClasses().get(classIndex).trucks) {
+                entries.put(truck.id, new Entry(truck, classIndex));
+                if (probability >= cutoff) {
+                    members.put(truck.id, probability);
+                }
+            }
+        }
     }
 
-    /** Returns the probability of any truck, member or not. */
+    /** Returns the probability of any truck. That of a truck that is no member is computed by this call. */
     public double getProbability(String truckId) {
+        Double memberProbability = members.get(truckId);
+        if (memberProbability != null) {
+            return memberProbability;
+        }
         Entry entry = entries.get(truckId);
-        return entry == null ? 0 : entry.probability();
+        return entry == null ? 0 : probabilities.computeProbability(entry.classIndex(), 0);
     }
 
     /** Returns the probability of each truck that an answer must hold, by truck id. */
     public Map<String, Double> getMembers() {
-        Map<String, Double> members = new HashMap<>();
-        entries.forEach((truckId, entry) -> {
-            if (entry.probability() >= threshold * (1 - ROUNDING_ERROR)) {
-                members.put(truckId, entry.probability());
-            }
-        });
-        return members;
+        return new HashMap<>(members);
     }
 
     /** Returns one message per difference from {@code actual}, probabilities by truck id. Empty means correct. */
     public List<String> findDifferences(Map<String, Double> actual) {
         List<String> differences = new ArrayList<>();
-        getMembers().forEach((truckId, expected) -> {
+        members.forEach((truckId, expected) -> {
             if (!actual.containsKey(truckId)) {
                 differences.add("truck %s is missing, expected probability %s".formatted(truckId, expected));
             }
@@ -69,9 +79,9 @@ public final class ExpectedAnswer {
     /** Like {@link #findDifferences(Map)}, and with {@code hasDetails} also compares records and distances. */
     public List<String> findDifferences(Collection<Member> actual, boolean hasDetails) {
         List<String> differences = new ArrayList<>();
-        Map<String, Double> probabilities = new HashMap<>();
+        Map<String, Double> actualProbabilities = new HashMap<>();
         for (Member member : actual) {
-            if (probabilities.put(member.getTruckId(), member.getProbability()) != null) {
+            if (actualProbabilities.put(member.getTruckId(), member.getProbability()) != null) {
                 differences.add("truck %s is listed twice".formatted(member.getTruckId()));
             }
             Entry entry = entries.get(member.getTruckId());
@@ -79,7 +89,7 @@ public final class ExpectedAnswer {
                 compareDetails(member, entry.truck(), differences);
             }
         }
-        differences.addAll(findDifferences(probabilities));
+        differences.addAll(findDifferences(actualProbabilities));
         return differences;
     }
 

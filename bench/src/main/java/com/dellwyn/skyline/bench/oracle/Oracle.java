@@ -4,9 +4,6 @@ import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -73,64 +70,6 @@ public final class Oracle {
             eligible.removeIf(truck -> !truck.equipment.equals(equipment));
         }
         List<OracleTruck> candidates = WitnessSweep.dropDominatedTrucks(eligible, pickup);
-        candidates.sort(Comparator.comparingInt(truck -> truck.price));
-
-        Map<String, ExpectedAnswer.Entry> entries = new HashMap<>();
-        for (OracleTruck truck : candidates) {
-            if (isWithinLimits(truck, query)) {
-                double probability = computeProbability(truck, candidates, pickup, query);
-                entries.put(truck.id, new ExpectedAnswer.Entry(truck, probability));
-            }
-        }
-        return new ExpectedAnswer(entries, pickup, query.getThreshold());
-    }
-
-    private static boolean isWithinLimits(OracleTruck truck, Subscribe query) {
-        return (!query.hasMaxPricePerMile()
-                        || truck.price <= Units.round(query.getMaxPricePerMile(), Units.PRICE_DECIMALS))
-                && (!query.hasMinRating() || truck.rating >= Units.round(query.getMinRating(), Units.RATING_DECIMALS))
-                && (!query.hasMinHoursLeft()
-                        || truck.hours >= Units.round(query.getMinHoursLeft(), Units.HOURS_DECIMALS));
-    }
-
-    private static double computeProbability(
-            OracleTruck truck, List<OracleTruck> rivalsByPrice, int[] pickup, Subscribe query) {
-        long[] distances = new long[truck.fixCount];
-        Arrays.setAll(distances, fix -> truck.getSquaredDistance(fix, pickup));
-        double[] terms = Arrays.copyOf(truck.weights, truck.fixCount);
-        for (OracleTruck rival : rivalsByPrice) {
-            if (rival.price > truck.price) {
-                break;
-            }
-            if (rival.rating >= truck.rating && rival.hours >= truck.hours && !rival.id.equals(truck.id)) {
-                boolean isBetter =
-                        rival.price < truck.price || rival.rating > truck.rating || rival.hours > truck.hours;
-                for (int fix = 0; fix < terms.length; fix++) {
-                    terms[fix] *= sumNonDominatingWeights(rival, isBetter, distances[fix], pickup);
-                }
-            }
-        }
-        double probability = 0;
-        for (int fix = 0; fix < terms.length; fix++) {
-            if (!query.hasMaxDistanceMiles() || Units.toMiles(distances[fix]) <= query.getMaxDistanceMiles()) {
-                probability += terms[fix];
-            }
-        }
-        return probability;
-    }
-
-    /** The rival is no worse on the static criteria; {@code isBetter} says that it is better on at least one. */
-    private static double sumNonDominatingWeights(OracleTruck rival, boolean isBetter, long distance, int[] pickup) {
-        double sum = 0;
-        boolean canDominate = false;
-        for (int fix = 0; fix < rival.fixCount; fix++) {
-            long rivalDistance = rival.getSquaredDistance(fix, pickup);
-            if (rivalDistance < distance || (rivalDistance == distance && isBetter)) {
-                canDominate = true;
-            } else {
-                sum += rival.weights[fix];
-            }
-        }
-        return canDominate ? sum : 1;
+        return new ExpectedAnswer(new Probabilities(candidates, pickup, query), pickup, query.getThreshold());
     }
 }

@@ -44,6 +44,11 @@ class OracleTest {
                 assertThat(answer.getProbability(truck.getTruckId()))
                         .as("seed %d, truck %s", seed, truck.getTruckId())
                         .isCloseTo(expected, within(1e-12));
+                if (Math.abs(expected - query.getThreshold()) > 1e-9) {
+                    assertThat(answer.getMembers().containsKey(truck.getTruckId()))
+                            .as("seed %d, membership of truck %s", seed, truck.getTruckId())
+                            .isEqualTo(expected > query.getThreshold());
+                }
                 fractionalCount += expected > 0.01 && expected < 0.99 ? 1 : 0;
             }
         }
@@ -138,6 +143,11 @@ class OracleTest {
     private static List<Truck> createTieHeavyFleet(SplittableRandom random) {
         List<Truck> fleet = new ArrayList<>();
         for (int remaining = random.nextInt(1, 8); remaining > 0; remaining--) {
+            if (!fleet.isEmpty() && random.nextInt(4) == 0) {
+                Truck original = fleet.get(random.nextInt(fleet.size()));
+                fleet.add(original.toBuilder().setTruckId("T" + remaining).build());
+                continue;
+            }
             Truck.Builder truck = createTruck(
                             "T" + remaining,
                             random.nextInt(1, 4),
