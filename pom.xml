@@ -6,7 +6,7 @@
 
   <groupId>com.dellwyn.skyline</groupId>
   <artifactId>skyline</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>Continuous probabilistic skyline engine for Dellwyn Freight.</description>
 
@@ -22,6 +22,8 @@
   <properties>
     <!-- Test classes run in two JVMs on 32 cores, and in one on fewer than 29. -->
     <forkCount>0.07C</forkCount>
+    <!-- bin/maven sets it in a Git checkout. -->
+    <skyline.commitSuffix/>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>

@@ -7,7 +7,7 @@
   <parent>
     <groupId>com.dellwyn.skyline</groupId>
     <artifactId>skyline</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>skyline-server</artifactId>
   <description>The partition, coordinator, gateway and control roles, and the node that wires them.</description>
@@ -79,6 +79,15 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>src/main/filtered-resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <groupId>io.github.ascopes</groupId>

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.cli.output.StandardOutput;
 import com.dellwyn.skyline.cli.output.Terminal;
 import com.dellwyn.skyline.server.launch.LaunchException;
 import com.dellwyn.skyline.server.node.ConfigException;
+import com.dellwyn.skyline.server.node.Versions;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.PrintWriter;
@@ -73,9 +74,7 @@ public final class Main {
                 .setUsageHelpLongOptionsMaxWidth(32)
                 .setParameterExceptionHandler(Main::reportUsageError)
                 .setExecutionExceptionHandler(Main::reportFailure);
-        commandLine
-                .getCommandSpec()
-                .version("skyline " + Main.class.getPackage().getImplementationVersion());
+        commandLine.getCommandSpec().version("skyline " + Versions.getBuildVersion());
         addHelpOptions(commandLine);
         int exitCode = commandLine.execute(arguments);
         out.flush();

@@ -7,7 +7,10 @@ import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +29,7 @@ final class ClusterBootstrap {
     private final int partitionCount;
     private final long startMs;
     private final ThrottledLog waitingLog = new ThrottledLog(LOG);
+    private final Map<Integer, String> clusterIdsByNode = new TreeMap<>();
     private ClusterState newestState = ClusterState.getDefaultInstance();
     private long newestReportedVersion;
 
@@ -37,6 +41,9 @@ final class ClusterBootstrap {
 
     /** Returns whether the sender must attach its state to its next report. */
     synchronized boolean inspectReport(NodeReport report) {
+        if (report.getStateVersion() > 0) {
+            clusterIdsByNode.put(report.getMember().getNodeId(), report.getClusterId());
+        }
         newestReportedVersion = Math.max(newestReportedVersion, report.getStateVersion());
         if (report.getState().getVersion() > newestState.getVersion()) {
             newestState = report.getState();
@@ -71,6 +78,12 @@ final class ClusterBootstrap {
     private Optional<ClusterState> restoreState(long nowMs) {
         if (newestState.getVersion() < newestReportedVersion
                 || nowMs - startMs < Observation.computeFailureTimeoutMs(newestState.getMembersCount())) {
+            return Optional.empty();
+        }
+        if (Set.copyOf(clusterIdsByNode.values()).size() > 1) {
+            waitingLog.warn(
+                    "The nodes have the cluster ids %s. Stop those whose data_dir is from another cluster, and restart this node"
+                            .formatted(clusterIdsByNode));
             return Optional.empty();
         }
         GroupPlacement group = newestState.getControlGroup();

@@ -18,6 +18,7 @@ import io.grpc.StatusRuntimeException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
@@ -45,7 +46,9 @@ public final class ControlAgent implements AutoCloseable {
     private final ControlService service;
     private final ControlClient client;
     private final LocalReplicas replicas;
+    private final SeedSurvey seeds;
     private final ThrottledLog failureLog = new ThrottledLog(LOG);
+    private final ThrottledLog joinLog = new ThrottledLog(LOG);
     private final long processId = ThreadLocalRandom.current().nextLong();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -66,6 +69,7 @@ public final class ControlAgent implements AutoCloseable {
         this.service = new ControlService(options, views);
         this.client = new ControlClient(options.seedIds(), channels, views);
         this.replicas = new LocalReplicas(options.getNodeId(), roles, service);
+        this.seeds = SeedSurvey.create(options, channels);
     }
 
     public List<BindableService> getServices() {
@@ -77,6 +81,9 @@ public final class ControlAgent implements AutoCloseable {
     }
 
     public void start() {
+        if (!views.getClusterId().isEmpty()) {
+            seeds.startVerifying(views.getClusterId(), () -> stopping || client.hasRejoined(), failure);
+        }
         service.start();
         thread.start();
     }
@@ -231,12 +238,24 @@ public final class ControlAgent implements AutoCloseable {
                                 && member.getPeerAddress()
                                         .equals(options.member().getPeerAddress()))
                 : state.getClusterId().equals(current.getClusterId());
-        if (state.getVersion() > current.getVersion() && belongsHere) {
+        if (state.getVersion() > current.getVersion() && belongsHere && canBindTo(state.getClusterId())) {
             views.publishState(state);
             // Deleted before the save, because a restart opens, and so can delete, only what the saved view assigns.
             replicas.deleteUnassignedReplicas(views.get());
             views.saveState();
         }
+    }
+
+    private boolean canBindTo(String clusterId) {
+        String boundId = views.getClusterId();
+        if (boundId.equals(clusterId)) {
+            return true;
+        }
+        Optional<String> obstacle = boundId.isEmpty()
+                ? seeds.findJoinObstacle(clusterId)
+                : Optional.of("data_dir belongs to cluster id %s, but control has %s".formatted(boundId, clusterId));
+        obstacle.ifPresent(joinLog::warn);
+        return obstacle.isEmpty();
     }
 
     private void handOverZones() throws InterruptedException {

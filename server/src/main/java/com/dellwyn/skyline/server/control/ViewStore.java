@@ -31,6 +31,7 @@ public final class ViewStore implements Supplier<ClusterView> {
     private final Path file;
 
     private final int nodeId;
+    private final ClusterBinding binding;
     private final Map<Integer, String> addressHints = new ConcurrentHashMap<>();
     private volatile StateView view;
 
@@ -39,13 +40,20 @@ public final class ViewStore implements Supplier<ClusterView> {
         this.file = dataDirectory.resolve("cluster-state.gz");
         this.nodeId = nodeId;
         this.view = StateView.createEmpty(partitionCount);
-        readFile().ifPresent(stored -> {
-            if (stored.getNodeId() != nodeId) {
-                throw new ClusterMismatchException("node_id is %d, but %s belongs to node %d"
-                        .formatted(nodeId, dataDirectory, stored.getNodeId()));
-            }
-            publishState(stored.getState());
-        });
+        Optional<StoredState> stored = readFile();
+        if (stored.isPresent() && stored.get().getNodeId() != nodeId) {
+            throw new ClusterMismatchException("node_id is %d, but %s belongs to node %d"
+                    .formatted(nodeId, dataDirectory, stored.get().getNodeId()));
+        }
+        Optional<ClusterState> state = stored.map(StoredState::getState);
+        binding = new ClusterBinding(
+                dataDirectory, file, state.map(ClusterState::getClusterId).orElse(""));
+        state.ifPresent(this::publishState);
+    }
+
+    /** Returns the cluster id of the data directory, or empty until the node first joins a cluster. */
+    public String getClusterId() {
+        return binding.getClusterId();
     }
 
     @Override
@@ -74,6 +82,7 @@ public final class ViewStore implements Supplier<ClusterView> {
             throw new ClusterMismatchException("partition_count is %d, but the cluster was created with %d"
                     .formatted(view.getPartitionCount(), state.getPartitionsCount()));
         }
+        binding.bindTo(state.getClusterId());
         view = new StateView(state);
     }
 

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.gateway.GatewayOptions;
 import com.dellwyn.skyline.server.gateway.GatewayRole;
 import com.dellwyn.skyline.server.partition.FleetClient;
 import com.dellwyn.skyline.server.peer.HostPort;
+import com.dellwyn.skyline.server.peer.PeerIdentity;
 import com.dellwyn.skyline.server.peer.PeerNetwork;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.security.Credentials;
@@ -61,8 +62,12 @@ final class Node implements AutoCloseable {
         ViewStore views = new ViewStore(config.getDataDirectory(), config.getNodeId(), settings.getPartitionCount());
         NodeMetrics metrics = resources.addResource(new NodeMetrics());
         PeerNetwork network = resources.addResource(new PeerNetwork(
-                settings.getClusterName(),
-                config.getNodeId(),
+                new PeerIdentity(
+                        settings.getClusterName(),
+                        config.getNodeId(),
+                        Versions.getBuildVersion(),
+                        Versions.getPeerProtocol(),
+                        views::getClusterId),
                 nodeId -> findPeerAddress(views, nodeId),
                 config.getSecurityDirectory().map(Credentials::getNodeTlsFiles).orElse(null)));
         BackendRoles roles = new BackendRoles(config, network, views, metrics, warmup, resources);
@@ -75,8 +80,9 @@ final class Node implements AutoCloseable {
         network.serveLocally(services);
         agent.start();
         LOG.info(
-                "Node {} with roles {} listens for peers on {}",
+                "Node {} of version {} with roles {} listens for peers on {}",
                 config.getNodeId(),
+                Versions.getBuildVersion(),
                 settings.getRolesList(),
                 settings.getPeerAddress());
         CompletableFuture.anyOf(CompletableFuture.allOf(agent.getJoined(), warmup.getKernelsEnd()), agent.getFailure())

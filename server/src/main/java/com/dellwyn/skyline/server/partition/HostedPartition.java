@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.handoff.LeaderTasks;
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -100,6 +102,9 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         if (leaderTerm == NOT_LEADER) {
             return CompletableFuture.failedFuture(createNotLeader(partition));
         }
+        if (appliedSequence == 0) {
+            command.setSequenceBase(Sequences.drawBase(ThreadLocalRandom.current()));
+        }
         long nowMs = readMonotonicMs();
         long elapsedMs = Math.max(0, nowMs - lastProposalMs.getAndAccumulate(nowMs, Math::max));
         return getReplica()
@@ -156,9 +161,10 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     public Effects apply(long index, byte[] entry) {
         Command command = parseOrStop(entry);
         long previousSequence = state.getSequence();
-        Effects effects = state.apply(index, command);
-        feed.addEntry(new ChangeFeed.Entry(previousSequence, index, effects.getUpdatedRows()));
-        appliedSequence = index;
+        long sequence = Sequences.computeNext(previousSequence, command.getSequenceBase(), index);
+        Effects effects = state.apply(sequence, command);
+        feed.addEntry(new ChangeFeed.Entry(previousSequence, sequence, effects.getUpdatedRows()));
+        appliedSequence = sequence;
         if (leaderTerm != NOT_LEADER) {
             int[] slots = effects.copySlots();
             if (!effects.getUpdatedRows().isEmpty()) {
@@ -169,7 +175,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             adoptedCounter.increment(command.hasAdopt() ? slots.length : 0);
             environment
                     .observer()
-                    .onEntryApplied(partition, index, slots, effects.copyRecords(), effects.getDependencies());
+                    .onEntryApplied(partition, sequence, slots, effects.copyRecords(), effects.getDependencies());
         }
         return effects;
     }

@@ -19,7 +19,6 @@ import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
-import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -44,8 +43,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
 
     private record ConnectionKey(int nodeId, Lane lane, String address) {}
 
-    private final String clusterName;
-    private final int localNodeId;
+    private final PeerIdentity identity;
     private final IntFunction<@Nullable String> addressResolver;
     private final @Nullable TlsFiles tls;
     private final ChannelCredentials channelCredentials;
@@ -62,13 +60,8 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
      * @param addressResolver returns the current {@code host:port} of a node, or null if the node is unknown
      * @param tls the files for mutual TLS, or null for plain text
      */
-    public PeerNetwork(
-            String clusterName,
-            int localNodeId,
-            IntFunction<@Nullable String> addressResolver,
-            @Nullable TlsFiles tls) {
-        this.clusterName = clusterName;
-        this.localNodeId = localNodeId;
+    public PeerNetwork(PeerIdentity identity, IntFunction<@Nullable String> addressResolver, @Nullable TlsFiles tls) {
+        this.identity = identity;
         this.addressResolver = addressResolver;
         this.tls = tls;
         this.channelCredentials = createChannelCredentials(tls);
@@ -92,7 +85,8 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
                 .keepAliveTimeout(5, TimeUnit.SECONDS)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
-                .intercept(new PeerVerifier(clusterName, localNodeId, tls != null));
+                .intercept(new PeerVerifier(identity, tls != null))
+                .addService(new HandshakeService(identity));
         services.forEach(builder::addService);
         Server server = builder.build().start();
         servers.add(server);
@@ -142,8 +136,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
                 // Also sets TCP_USER_TIMEOUT, which replaces a connection before TCP's own back-off grows long.
                 .keepAliveTimeout(4, TimeUnit.SECONDS)
                 .idleTimeout(1, TimeUnit.MINUTES)
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(
-                        PeerVerifier.createHeaders(clusterName, key.nodeId())))
+                .intercept(PeerVerifier.createHeaderWriter(identity, key.nodeId()))
                 .build();
         return new PeerConnection(channel);
     }
@@ -189,7 +182,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
                 String cause = closed ? "The peer network is closed" : "Node " + nodeId + " has no known address";
                 return new FailedCall<>(Status.UNAVAILABLE.withDescription(cause), options);
             }
-            LocalConnection local = nodeId == localNodeId ? localConnections.get(lane) : null;
+            LocalConnection local = nodeId == identity.nodeId() ? localConnections.get(lane) : null;
             if (local != null) {
                 return local.getChannel().newCall(method, options);
             }

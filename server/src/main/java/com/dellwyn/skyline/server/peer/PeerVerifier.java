@@ -1,36 +1,80 @@
 package com.dellwyn.skyline.server.peer;
 
+import com.dellwyn.skyline.server.proto.ControlGrpc;
+import com.dellwyn.skyline.server.proto.HandshakeGrpc;
+import com.dellwyn.skyline.server.proto.NodeIdentity;
 import com.dellwyn.skyline.server.security.TlsFiles;
+import com.google.common.cache.CacheBuilder;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
+import java.time.Duration;
+import java.util.concurrent.ConcurrentMap;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Refuses a call that was meant for another node or cluster, which happens when an address is reused, and with TLS a
- * call from a certificate that is not a node's.
+ * Refuses a call from a node of another protocol or cluster id, a call that was meant for another node or cluster name,
+ * which happens when an address is reused, and with TLS a call from a certificate that is not a node's.
  */
 final class PeerVerifier implements ServerInterceptor {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerVerifier.class);
+    private static final Duration LOG_INTERVAL = Duration.ofSeconds(30);
+    private static final int MAX_LOGGED_REFUSAL_COUNT = 10_000;
+
     private static final Metadata.Key<String> TARGET_KEY =
             Metadata.Key.of("skyline-target", Metadata.ASCII_STRING_MARSHALLER);
+    private static final Metadata.Key<NodeIdentity> CALLER_KEY =
+            Metadata.Key.of("skyline-caller-bin", ProtoUtils.metadataMarshaller(NodeIdentity.getDefaultInstance()));
 
+    /** Follows the target in its header. Version 0.1.0 compares the whole header, so it refuses the call and prints this. */
+    private static final String VERSION_SEPARATOR = " from version ";
+
+    private final PeerIdentity identity;
     private final String localTarget;
     private final boolean requiresCertificate;
+    private final ConcurrentMap<String, Boolean> loggedRefusals = CacheBuilder.newBuilder()
+            .expireAfterWrite(LOG_INTERVAL)
+            .maximumSize(MAX_LOGGED_REFUSAL_COUNT)
+            .<String, Boolean>build()
+            .asMap();
 
-    PeerVerifier(String clusterName, int nodeId, boolean requiresCertificate) {
-        this.localTarget = formatTarget(clusterName, nodeId);
+    PeerVerifier(PeerIdentity identity, boolean requiresCertificate) {
+        this.identity = identity;
+        this.localTarget = formatTarget(identity.clusterName(), identity.nodeId());
         this.requiresCertificate = requiresCertificate;
     }
 
-    static Metadata createHeaders(String clusterName, int nodeId) {
-        Metadata headers = new Metadata();
-        headers.put(TARGET_KEY, formatTarget(clusterName, nodeId));
-        return headers;
+    /** Returns the interceptor that adds the verified headers to the calls from {@code caller} to {@code targetNodeId}. */
+    static ClientInterceptor createHeaderWriter(PeerIdentity caller, int targetNodeId) {
+        String target = formatTarget(caller.clusterName(), targetNodeId) + VERSION_SEPARATOR + caller.buildVersion();
+        return new ClientInterceptor() {
+            @Override
+            public <Q, R> ClientCall<Q, R> interceptCall(
+                    MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+                return new ForwardingClientCall.SimpleForwardingClientCall<>(next.newCall(method, options)) {
+                    @Override
+                    public void start(Listener<R> listener, Metadata headers) {
+                        headers.put(TARGET_KEY, target);
+                        headers.put(CALLER_KEY, caller.toMessage());
+                        super.start(listener, headers);
+                    }
+                };
+            }
+        };
     }
 
     @Override
@@ -40,14 +84,58 @@ final class PeerVerifier implements ServerInterceptor {
             return refuseCall(
                     call, Status.PERMISSION_DENIED.withDescription("The peer port requires a node certificate"));
         }
+        String refusal = findRefusal(String.valueOf(call.getMethodDescriptor().getServiceName()), headers);
+        return refusal == null
+                ? next.startCall(call, headers)
+                : refuseCall(call, Status.UNAVAILABLE.withDescription(refusal));
+    }
+
+    private @Nullable String findRefusal(String serviceName, Metadata headers) {
         String target = headers.get(TARGET_KEY);
-        if (!localTarget.equals(target)) {
-            return refuseCall(
-                    call,
-                    Status.UNAVAILABLE.withDescription(
-                            "The call is for %s, but reached %s".formatted(target, localTarget)));
+        if (target == null || !(target.equals(localTarget) || target.startsWith(localTarget + VERSION_SEPARATOR))) {
+            return "The call is for %s, but reached %s".formatted(target, localTarget);
         }
-        return next.startCall(call, headers);
+        if (serviceName.equals(HandshakeGrpc.SERVICE_NAME)) {
+            return null;
+        }
+        NodeIdentity caller = headers.get(CALLER_KEY);
+        if (caller == null) {
+            return logVersionRefusal("a node of version 0.1.0 (peer protocol 1)");
+        }
+        if (!caller.getProtocol().equals(identity.protocol())) {
+            return logVersionRefusal("node %d of version %s (%s)"
+                    .formatted(caller.getNodeId(), caller.getBuildVersion(), caller.getProtocol()));
+        }
+        return findClusterRefusal(serviceName, caller);
+    }
+
+    /** Founders replicate the control group before any has an id. Every other node obtains its id from control. */
+    private @Nullable String findClusterRefusal(String serviceName, NodeIdentity caller) {
+        String clusterId = identity.clusterId().get();
+        if (caller.getClusterId().equals(clusterId)) {
+            return null;
+        }
+        if (clusterId.isEmpty() || caller.getClusterId().isEmpty()) {
+            return serviceName.equals(ControlGrpc.SERVICE_NAME)
+                    ? null
+                    : "Node %d has not joined the cluster yet"
+                            .formatted(clusterId.isEmpty() ? identity.nodeId() : caller.getNodeId());
+        }
+        return logRefusal(
+                "Node %d of cluster id %s refuses node %d of cluster id %s. The data_dir of one of them is from another cluster of the same name"
+                        .formatted(identity.nodeId(), clusterId, caller.getNodeId(), caller.getClusterId()));
+    }
+
+    private String logVersionRefusal(String caller) {
+        return logRefusal("Node %d of version %s (%s) refuses %s. Upgrade all nodes to one version"
+                .formatted(identity.nodeId(), identity.buildVersion(), identity.protocol(), caller));
+    }
+
+    private String logRefusal(String refusal) {
+        if (loggedRefusals.putIfAbsent(refusal, true) == null) {
+            LOG.warn("{}", refusal);
+        }
+        return refusal;
     }
 
     private static String formatTarget(String clusterName, int nodeId) {

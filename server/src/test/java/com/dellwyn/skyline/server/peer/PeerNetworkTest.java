@@ -5,13 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.server.launch.LoopbackPorts;
+import com.dellwyn.skyline.server.proto.HandshakeGrpc;
+import com.dellwyn.skyline.server.proto.IdentityRequest;
 import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.Credentials;
 import com.dellwyn.skyline.server.security.TlsFiles;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.protobuf.services.HealthStatusManager;
+import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +83,49 @@ final class PeerNetworkTest {
     }
 
     @Test
+    void refusesAnotherClusterIdButAnswersItsHandshake() throws IOException {
+        serveHealth(createNetwork(SERVER_ID, "0.2.0", "protocol 2", "new"));
+        PeerNetwork foreign = createNetwork(2, "0.2.0", "protocol 2", "old");
+
+        assertThatThrownBy(() -> callNode(foreign, SERVER_ID))
+                .hasMessageContaining("Node 1 of cluster id new refuses node 2 of cluster id old");
+        assertThatThrownBy(() -> callNode(createNetwork(2, "0.2.0", "protocol 2", ""), SERVER_ID))
+                .hasMessageContaining("Node 2 has not joined");
+        assertThat(HandshakeGrpc.newBlockingStub(foreign.getChannel(SERVER_ID, PeerChannels.Lane.REQUESTS))
+                        .getIdentity(IdentityRequest.getDefaultInstance())
+                        .getClusterId())
+                .isEqualTo("new");
+    }
+
+    @Test
+    void refusesAnotherProtocolAndNamesBothVersions() throws IOException {
+        serveHealth(createNetwork(SERVER_ID, "0.2.0", "protocol 2", "id"));
+
+        assertThat(callNode(createNetwork(2, "0.2.1", "protocol 2", "id"), SERVER_ID))
+                .isEqualTo(ServingStatus.SERVING);
+        assertThatThrownBy(() -> callNode(createNetwork(2, "0.3.0", "protocol 3", "id"), SERVER_ID))
+                .hasMessageContaining(
+                        "Node 1 of version 0.2.0 (protocol 2) refuses node 2 of version 0.3.0 (protocol 3)");
+    }
+
+    @Test
+    void refusesTheHeadersOfTheFirstRelease() throws IOException {
+        serveHealth(createNetwork(SERVER_ID, "0.2.0", "protocol 2", "id"));
+        Metadata headers = new Metadata();
+        headers.put(Metadata.Key.of("skyline-target", Metadata.ASCII_STRING_MARSHALLER), "node 1 of cluster test");
+        ManagedChannel channel = Grpc.newChannelBuilder(address, InsecureChannelCredentials.create())
+                .proxyDetector(_ -> null)
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .build();
+        try {
+            assertThatThrownBy(() -> HealthGrpc.newBlockingStub(channel).check(HealthCheckRequest.getDefaultInstance()))
+                    .hasMessageContaining("version 0.2.0 (protocol 2) refuses a node of version 0.1.0");
+        } finally {
+            channel.shutdownNow();
+        }
+    }
+
+    @Test
     void acceptsOnlyNodeCertificatesOfItsAuthority() throws IOException {
         Path own = directory.resolve("own");
         Path foreign = directory.resolve("foreign");
@@ -110,14 +160,25 @@ final class PeerNetworkTest {
     }
 
     private PeerNetwork startServer(TlsFiles tls) throws IOException {
-        PeerNetwork server = createNetwork("test", tls);
+        return serveHealth(createNetwork("test", tls));
+    }
+
+    private PeerNetwork serveHealth(PeerNetwork server) throws IOException {
         server.startServer(
                 HostPort.parse(address).toSocketAddress(), List.of(new HealthStatusManager().getHealthService()));
         return server;
     }
 
     private PeerNetwork createNetwork(String clusterName, TlsFiles tls) {
-        networks.add(new PeerNetwork(clusterName, SERVER_ID, nodeId -> nodeId == UNKNOWN_ID ? null : address, tls));
+        return createNetwork(PeerIdentity.createUnbound(clusterName, SERVER_ID), tls);
+    }
+
+    private PeerNetwork createNetwork(int nodeId, String buildVersion, String protocol, String clusterId) {
+        return createNetwork(new PeerIdentity("test", nodeId, buildVersion, protocol, () -> clusterId), null);
+    }
+
+    private PeerNetwork createNetwork(PeerIdentity identity, TlsFiles tls) {
+        networks.add(new PeerNetwork(identity, nodeId -> nodeId == UNKNOWN_ID ? null : address, tls));
         return networks.getLast();
     }
 

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.replication;
 
+import com.dellwyn.skyline.server.peer.PeerIdentity;
 import com.dellwyn.skyline.server.peer.PeerNetwork;
 import com.dellwyn.skyline.server.replication.RaftHost;
 import com.dellwyn.skyline.server.replication.Replica;
@@ -23,7 +24,8 @@ final class RaftHostLogs implements ReplicatedLogs {
 
     RaftHostLogs(int nodeId, Path directory, List<Integer> ports, List<LogDigest> digests) throws IOException {
         this.nodeId = nodeId;
-        PeerNetwork network = new PeerNetwork("replication-bench", nodeId, id -> "127.0.0.1:" + ports.get(id), null);
+        PeerNetwork network = new PeerNetwork(
+                PeerIdentity.createUnbound("replication-bench", nodeId), id -> "127.0.0.1:" + ports.get(id), null);
         RaftHost host = new RaftHost(nodeId, directory, network, new SimpleMeterRegistry());
         network.startServer(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.get(nodeId)), host.getServices());

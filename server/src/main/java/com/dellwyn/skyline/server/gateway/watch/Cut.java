@@ -1,11 +1,13 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
 import io.grpc.Status;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /** An immutable vector of one sequence per partition. The queries of a zone share one instance per published cut. */
 public final class Cut {
@@ -61,6 +63,12 @@ public final class Cut {
         return true;
     }
 
+    /** Returns whether any sequence is from another log than that of {@code known}. */
+    boolean isForeignTo(Cut known) {
+        return IntStream.range(0, sequences.length)
+                .anyMatch(partition -> Sequences.isForeign(sequences[partition], known.getSequence(partition)));
+    }
+
     boolean hasSameSequences(Cut other) {
         return Arrays.equals(sequences, other.sequences);
     }
@@ -69,10 +77,11 @@ public final class Cut {
         return Arrays.stream(sequences).noneMatch(sequence -> sequence == UNCONFIRMED);
     }
 
-    /** Throws OUT_OF_RANGE if {@code confirmed}, which was probed after this min_cut arrived, lies below it. */
+    /** Throws OUT_OF_RANGE if {@code confirmed}, which was probed after this min_cut arrived, lies below it or in other logs. */
     void requireReachedBy(Cut confirmed) {
         for (int partition = 0; partition < sequences.length; partition++) {
             long reached = confirmed.sequences[partition];
+            Sequences.requireSameLog("min_cut[" + partition + "]", sequences[partition], reached);
             if (reached != UNCONFIRMED && reached < sequences[partition]) {
                 throw Status.OUT_OF_RANGE
                         .withDescription("min_cut[%d] is %d, but the partition has reached only sequence %d"

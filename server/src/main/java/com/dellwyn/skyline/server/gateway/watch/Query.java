@@ -180,7 +180,7 @@ final class Query {
         if (!isResetPending) {
             return true;
         }
-        if (!cut.covers(minCut) || opening.answeredRevision < sentRevision) {
+        if (!cut.covers(minCut) || minCut.isForeignTo(cut) || opening.answeredRevision < sentRevision) {
             return false;
         }
         if (sentRevision > 0 || nowNanos - resetNanos >= FIRST_ANSWER_HOLD_NANOS) {

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Quantity;
+import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.feed.FeedBlocks;
 import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
@@ -73,6 +74,7 @@ public final class FeedReader {
                 leaders.reportFailure(partition, nodeId);
                 continue;
             }
+            Sequences.requireSameLog("after", request.getAfter(), page.getThrough());
             switch (page.getCoverage()) {
                 case COVERED -> {
                     return Optional.of(page);
