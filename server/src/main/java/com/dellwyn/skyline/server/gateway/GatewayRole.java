@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.gateway;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.peer.PeerChannels;
@@ -11,17 +12,15 @@ import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.SessionProtocol;
-import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.common.util.ThreadFactories;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
-import com.linecorp.armeria.server.grpc.GrpcService;
+import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
-import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.ResourceLeakDetector;
@@ -87,14 +86,14 @@ public final class GatewayRole implements AutoCloseable {
             AccessControl access =
                     new AccessControl(options, address.getAddress().isLoopbackAddress());
             ServerBuilder builder = configureServer(options, address).decorator(access::serveSameOrigin);
-            RequestBudget budget = new RequestBudget(limits.maxRequestBytes(), fleet);
+            RequestBudget budget = new RequestBudget(limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops);
             new HttpApi(fleet, queries, admin, workers, access, budget).addRoutes(builder);
             builder.service(
                     "/v1/watch",
                     WebSocketWatchStream.createService(queries).decorate(access.createDecorator(AccessLevel.READ)));
-            builder.service(
-                    createGrpcService(new GrpcApi(fleet, queries, admin, workers), access, limits),
-                    service -> new MeteredGrpcService(service, budget));
+            GrpcRoutes grpc = new GrpcRoutes(builder, limits.maxRequestBytes());
+            grpc.addApi(ServerInterceptors.intercept(new GrpcApi(fleet, queries, admin, workers), access), budget);
+            grpc.addHealthAndReflection(createHealthService());
             OperatorRoutes.addProbes(builder, this::checkReadiness);
             OperatorRoutes.addMetrics(builder, access, registry, workers);
             ConsoleRoute.addConsole(builder);
@@ -153,7 +152,7 @@ public final class GatewayRole implements AutoCloseable {
         return tls == null ? builder : builder.tls(tls.readKeyPair());
     }
 
-    private GrpcService createGrpcService(GrpcApi api, AccessControl access, GatewayOptions.Limits limits) {
+    private BindableService createHealthService() {
         HealthStatusManager health = new HealthStatusManager();
         Runnable updateHealth = () -> {
             ServingStatus status = checkReadiness().isOk() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
@@ -162,14 +161,7 @@ public final class GatewayRole implements AutoCloseable {
         };
         updateHealth.run();
         TaskGuard.repeatTask(eventLoops, HEALTH_INTERVAL, updateHealth);
-        return GrpcService.builder()
-                .addService(ServerInterceptors.intercept(api, access))
-                .addService(health.getHealthService())
-                .addService(ProtoReflectionServiceV1.newInstance())
-                .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
-                .maxRequestMessageLength(limits.maxRequestBytes())
-                .exceptionHandler(new Errors(limits.maxRequestBytes()))
-                .build();
+        return health.getHealthService();
     }
 
     private Status checkReadiness() {

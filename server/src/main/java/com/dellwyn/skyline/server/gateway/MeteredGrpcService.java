@@ -1,6 +1,6 @@
 package com.dellwyn.skyline.server.gateway;
 
-import com.dellwyn.skyline.api.SkylineGrpc;
+import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -32,11 +32,6 @@ final class MeteredGrpcService extends SimpleDecoratingHttpService {
 
     @Override
     public HttpResponse serve(ServiceRequestContext context, HttpRequest request) throws Exception {
-        if (context.path().startsWith("/" + SkylineGrpc.getWatchMethod().getFullMethodName())) {
-            // The limits on a request would bound the sum of a stream's commands. gRPC limits each one.
-            context.setMaxRequestLength(0);
-            return GrpcWatchResponse.serveCall(delegate, context, request);
-        }
         // Armeria aborts a response with a status when the client disconnects, and would log that as unexpected.
         return budget.serve(delegate, context, request)
                 .mapError(failure -> failure instanceof StatusRuntimeException ? ClosedStreamException.get() : failure);

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.gateway;
 import static com.dellwyn.skyline.server.gateway.GatewayFixture.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.api.ExportRequest;
 import com.dellwyn.skyline.api.GetTruckRequest;
@@ -14,6 +15,7 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.WatchCommand;
 import com.google.protobuf.UnknownFieldSet;
 import com.linecorp.armeria.client.WebClient;
+import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpRequest;
@@ -21,7 +23,9 @@ import com.linecorp.armeria.common.HttpRequestWriter;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.ResponseHeaders;
+import io.grpc.Channel;
 import io.grpc.Context;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
@@ -32,6 +36,7 @@ import io.grpc.reflection.v1.ServiceResponse;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -42,6 +47,16 @@ import org.junit.jupiter.params.provider.EnumSource;
 class GrpcApiTest {
     private static final UnknownFieldSet UNKNOWN_FIELD = UnknownFieldSet.newBuilder()
             .addField(99, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+            .build();
+
+    /** About 330 KB, or 1 KB with gzip. */
+    private static final UpdateRequest LARGE_REQUEST = UpdateRequest.newBuilder()
+            .addAllUpdates(Collections.nCopies(
+                    5_000,
+                    Update.newBuilder()
+                            .setTruckId("x".repeat(60))
+                            .setRemove(true)
+                            .build()))
             .build();
 
     @AutoClose
@@ -120,18 +135,14 @@ class GrpcApiTest {
 
     @Test
     void refusesOnlyLargeRequestsUnreadDuringAnOverload() {
-        Update update =
-                Update.newBuilder().setTruckId("x".repeat(60)).setRemove(true).build();
-        UpdateRequest large = UpdateRequest.newBuilder()
-                .addAllUpdates(Collections.nCopies(5_000, update))
-                .build();
-
         try (GatewayFixture defaultLimits = new GatewayFixture()) {
             defaultLimits.fleet.isOverloaded = true;
             var client = defaultLimits.createBlockingStub();
-            assertThatThrownBy(() -> client.applyUpdates(large)).hasMessage("RESOURCE_EXHAUSTED: overloaded");
+            assertThatThrownBy(() -> client.applyUpdates(LARGE_REQUEST)).hasMessage("RESOURCE_EXHAUSTED: overloaded");
+            assertThatThrownBy(() -> client.withCompression("gzip").applyUpdates(LARGE_REQUEST))
+                    .hasMessage("RESOURCE_EXHAUSTED: overloaded");
             assertThat(client.applyUpdates(UpdateRequest.newBuilder()
-                                    .addUpdates(update)
+                                    .addUpdates(LARGE_REQUEST.getUpdates(0))
                                     .build())
                             .getResultsCount())
                     .isOne();
@@ -142,21 +153,75 @@ class GrpcApiTest {
     void refusesALargeRequestBeforeItsBodyIsComplete() {
         try (GatewayFixture defaultLimits = new GatewayFixture()) {
             defaultLimits.fleet.isOverloaded = true;
-            HttpRequestWriter request = HttpRequest.streaming(RequestHeaders.builder(
-                            HttpMethod.POST,
-                            "/" + SkylineGrpc.getApplyUpdatesMethod().getFullMethodName())
-                    .contentType(MediaType.parse("application/grpc"))
-                    .build());
-            request.write(
-                    HttpData.wrap(ByteBuffer.allocate(5).putInt(1, 1 << 20).array()));
-
-            ResponseHeaders response = WebClient.of(defaultLimits.createUri("h2c", ""))
-                    .execute(request)
-                    .aggregate()
+            ResponseHeaders response = startStalledUpload(defaultLimits, SkylineGrpc.getApplyUpdatesMethod())
                     .join()
                     .headers();
 
             assertThat(response.getInt("grpc-status")).isEqualTo(Status.Code.RESOURCE_EXHAUSTED.value());
+        }
+    }
+
+    @Test
+    void stalledUploadsYieldToALargeRequest() {
+        try (GatewayFixture defaultLimits = new GatewayFixture()) {
+            var uploads = Stream.generate(() -> startStalledUpload(defaultLimits, SkylineGrpc.getApplyUpdatesMethod()))
+                    .limit(9)
+                    .toList();
+            // The refusal of one shows that the other eight hold every permit.
+            CompletableFuture.anyOf(uploads.toArray(CompletableFuture<?>[]::new))
+                    .join();
+
+            var client = defaultLimits.createBlockingStub();
+            await().ignoreExceptions()
+                    .until(() -> client.applyUpdates(LARGE_REQUEST).getResultsCount() == 5_000);
+
+            assertThat(uploads)
+                    .map(upload -> upload.join().headers().getInt("grpc-status"))
+                    .containsOnly(Status.Code.RESOURCE_EXHAUSTED.value());
+        }
+    }
+
+    @Test
+    void stalledHealthChecksTakeNoShareOfTheBudget() {
+        try (GatewayFixture defaultLimits = new GatewayFixture()) {
+            for (int index = 0; index < 20; index++) {
+                var _ = startStalledUpload(defaultLimits, HealthGrpc.getCheckMethod());
+            }
+            for (int index = 0; index < 3; index++) {
+                assertThat(defaultLimits
+                                .createBlockingStub()
+                                .withCompression("gzip")
+                                .applyUpdates(LARGE_REQUEST)
+                                .getResultsCount())
+                        .isEqualTo(5_000);
+            }
+        }
+    }
+
+    @Test
+    void limitsTheDecompressedSizeOfCallsOutsideTheBudget() throws Exception {
+        String text = "x".repeat(GrpcRoutes.MAX_SMALL_MESSAGE_BYTES);
+        try (GatewayFixture defaultLimits = new GatewayFixture()) {
+            Channel channel = defaultLimits.createBlockingStub().getChannel();
+            assertThatThrownBy(() -> HealthGrpc.newBlockingStub(channel)
+                            .withCompression("gzip")
+                            .check(HealthCheckRequest.newBuilder()
+                                    .setService(text)
+                                    .build()))
+                    .hasMessageStartingWith("RESOURCE_EXHAUSTED");
+
+            var watch = SkylineGrpc.newBlockingV2Stub(channel)
+                    .withCompression("gzip")
+                    .watch();
+            watch.write(WatchCommand.newBuilder()
+                    .setSubscribe(WatchClient.createSubscribe(text, 45))
+                    .build());
+            assertThatThrownBy(() -> {
+                        while (watch.hasNext()) {
+                            assertThat(watch.read().hasError()).isFalse();
+                        }
+                    })
+                    .hasMessageStartingWith("RESOURCE_EXHAUSTED");
         }
     }
 
@@ -206,5 +271,16 @@ class GrpcApiTest {
         assertThat(reflection.read().getListServicesResponse().getServiceList())
                 .extracting(ServiceResponse::getName)
                 .contains(SkylineGrpc.SERVICE_NAME);
+    }
+
+    /** Announces a message of 1 MiB, and sends none of it. */
+    private static CompletableFuture<AggregatedHttpResponse> startStalledUpload(
+            GatewayFixture gateway, MethodDescriptor<?, ?> method) {
+        HttpRequestWriter request =
+                HttpRequest.streaming(RequestHeaders.builder(HttpMethod.POST, "/" + method.getFullMethodName())
+                        .contentType(MediaType.parse("application/grpc"))
+                        .build());
+        request.write(HttpData.wrap(ByteBuffer.allocate(5).putInt(1, 1 << 20).array()));
+        return WebClient.of(gateway.createUri("h2c", "")).execute(request).aggregate();
     }
 }

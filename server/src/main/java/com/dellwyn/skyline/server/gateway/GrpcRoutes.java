@@ -1,0 +1,79 @@
+package com.dellwyn.skyline.server.gateway;
+
+import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
+import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.grpc.GrpcService;
+import com.linecorp.armeria.server.grpc.GrpcServiceBuilder;
+import io.grpc.BindableService;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import java.util.List;
+
+/** Adds the gRPC services to a server, each kind of call with its own limits. */
+final class GrpcRoutes {
+    /** The limit on each message, after decompression, of the calls that the {@link RequestBudget} does not cover. */
+    static final int MAX_SMALL_MESSAGE_BYTES = 64 << 10;
+
+    private final ServerBuilder server;
+    private final int maxRequestBytes;
+
+    GrpcRoutes(ServerBuilder server, int maxRequestBytes) {
+        this.server = server;
+        this.maxRequestBytes = maxRequestBytes;
+    }
+
+    void addApi(ServerServiceDefinition api, RequestBudget budget) {
+        server.service(
+                createBuilder(maxRequestBytes)
+                        .addService(selectMethods(api, true))
+                        .decompressorRegistry(RequestBudget.DECOMPRESSORS)
+                        .build(),
+                service -> new MeteredGrpcService(service, budget));
+        server.service(
+                createBuilder(MAX_SMALL_MESSAGE_BYTES)
+                        .addService(selectMethods(api, false))
+                        .build(),
+                service -> service.decorate((delegate, context, request) -> {
+                    // The limit on a request would bound the sum of a stream's commands.
+                    context.setMaxRequestLength(0);
+                    return GrpcWatchResponse.serveCall(delegate, context, request);
+                }));
+    }
+
+    /** These calls need no token, so they get no share of the budget. */
+    void addHealthAndReflection(BindableService health) {
+        server.service(
+                createBuilder(MAX_SMALL_MESSAGE_BYTES)
+                        .addService(health)
+                        .addService(ProtoReflectionServiceV1.newInstance())
+                        .build(),
+                service -> service.decorate((delegate, context, request) -> {
+                    context.setMaxRequestLength(MAX_SMALL_MESSAGE_BYTES);
+                    return delegate.serve(context, request);
+                }));
+    }
+
+    private GrpcServiceBuilder createBuilder(int maxMessageBytes) {
+        int byteCount = Math.min(maxMessageBytes, maxRequestBytes);
+        return GrpcService.builder()
+                .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
+                .maxRequestMessageLength(byteCount)
+                .exceptionHandler(new Errors(byteCount));
+    }
+
+    private static ServerServiceDefinition selectMethods(ServerServiceDefinition api, boolean hasOneRequest) {
+        ServiceDescriptor.Builder descriptor = ServiceDescriptor.newBuilder(
+                        api.getServiceDescriptor().getName())
+                .setSchemaDescriptor(api.getServiceDescriptor().getSchemaDescriptor());
+        List<ServerMethodDefinition<?, ?>> methods = api.getMethods().stream()
+                .filter(method -> method.getMethodDescriptor().getType().clientSendsOneMessage() == hasOneRequest)
+                .toList();
+        methods.forEach(method -> descriptor.addMethod(method.getMethodDescriptor()));
+        ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(descriptor.build());
+        methods.forEach(definition::addMethod);
+        return definition.build();
+    }
+}
