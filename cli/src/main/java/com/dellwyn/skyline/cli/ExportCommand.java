@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "export", description = "Write the fleet at one cut as CSV or JSON Lines.")
+@Command(name = "export", description = "Write the fleet at one cut as CSV, or as JSON Lines for a backup.")
 final class ExportCommand extends ClientCommand {
     @Option(
             names = {"-o", "--output"},

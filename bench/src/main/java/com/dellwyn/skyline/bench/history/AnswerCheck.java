@@ -75,8 +75,7 @@ final class AnswerCheck {
             ModelTruck exported = ModelTruck.ABSENT.applyUpdate(update);
             if (!exportedIds.add(update.getTruckId())) {
                 differences.add("truck %s is listed twice".formatted(update.getTruckId()));
-            } else if (exported == null
-                    || !exported.matchesRecord(feed.findRecord(update.getTruckId(), export.cut()))) {
+            } else if (!exported.matchesRecord(feed.findRecord(update.getTruckId(), export.cut()))) {
                 differences.add("truck %s differs from its state at the cut".formatted(update.getTruckId()));
             }
         }

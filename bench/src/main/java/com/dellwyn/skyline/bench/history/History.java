@@ -9,6 +9,7 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -150,6 +151,9 @@ public final class History {
 
     /** The periods in which a gateway's process may have been paused, and so could not send. */
     public final Queue<Interval> gatewayPauses = new ConcurrentLinkedQueue<>();
+
+    /** The cluster's {@code policy.position_ttl_seconds}. */
+    public volatile Duration positionTtl = Duration.ofDays(1);
 
     private final int partitionCount;
     private final long originNs = System.nanoTime();

@@ -45,6 +45,7 @@ public final class HistoryChecker {
                         feed.getEntries(truckId),
                         writes.getOrDefault(truckId, List.of()),
                         reads.getOrDefault(truckId, List.of()),
+                        history.getTimeNs() - history.positionTtl.toNanos(),
                         violations));
     }
 }

@@ -7,87 +7,136 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The reference model of the update rules for one truck. Immutable. */
+/** The reference model of the update rules for one truck. Immutable. It shares no code with the server. */
 final class ModelTruck {
-    static final ModelTruck ABSENT = new ModelTruck(null, new long[0], Long.MIN_VALUE);
-
     private static final int PRICE = 0;
     private static final int RATING = 1;
     private static final int HOURS = 2;
     private static final int FIXES = 3;
     private static final int EQUIPMENT = 4;
-    private static final int FIELD_COUNT = 5;
+    private static final int AVAILABLE = 5;
+    private static final int FIELD_COUNT = 6;
+    private static final long NEVER_MS = Long.MIN_VALUE;
     private static final double WEIGHT_TOLERANCE = 1e-12;
 
-    private final @Nullable Truck truck;
-    private final long[] fieldTimesMs;
-    /** The newest time of any field, or the time of the tombstone. */
-    private final long newestTimeMs;
+    static final ModelTruck ABSENT = new ModelTruck(new Update[FIELD_COUNT], NEVER_MS, NEVER_MS, false, 0);
 
-    private ModelTruck(@Nullable Truck truck, long[] fieldTimesMs, long newestTimeMs) {
-        this.truck = truck;
-        this.fieldTimesMs = fieldTimesMs;
-        this.newestTimeMs = newestTimeMs;
+    /** By field, the update whose value counts. */
+    private final @Nullable Update[] sources;
+
+    private final long fullUpdateTimeMs;
+    private final long removalTimeMs;
+    private final boolean isExpired;
+    private final int appliedCount;
+
+    private ModelTruck(
+            @Nullable Update[] sources,
+            long fullUpdateTimeMs,
+            long removalTimeMs,
+            boolean isExpired,
+            int appliedCount) {
+        this.sources = sources;
+        this.fullUpdateTimeMs = fullUpdateTimeMs;
+        this.removalTimeMs = removalTimeMs;
+        this.isExpired = isExpired;
+        this.appliedCount = appliedCount;
     }
 
-    /** Returns this object if it supersedes {@code update}, and null for a partial update of an absent truck. */
-    @Nullable
+    static boolean isFullUpdate(Update update) {
+        return update.hasPricePerMile() && update.hasRating() && update.hasHoursLeft() && update.getFixesCount() > 0;
+    }
+
+    /** Returns the state after {@code update}. An update that is not applied may still change what later ones do. */
     ModelTruck applyUpdate(Update update) {
         long timeMs = update.getObservedAtMs();
-        if (truck == null && timeMs <= newestTimeMs) {
+        if (timeMs <= removalTimeMs) {
             return this;
         }
-        if (update.getRemove()) {
-            return timeMs < newestTimeMs ? this : new ModelTruck(null, new long[0], timeMs);
-        }
-        boolean[] isSet = {
-            update.hasPricePerMile(),
-            update.hasRating(),
-            update.hasHoursLeft(),
-            update.getFixesCount() > 0,
-            update.hasEquipment()
-        };
-        if (truck == null && !(isSet[PRICE] && isSet[RATING] && isSet[HOURS] && isSet[FIXES])) {
-            return null;
-        }
-        Truck.Builder next = truck == null ? Truck.newBuilder().setTruckId(update.getTruckId()) : truck.toBuilder();
-        long[] timesMs = Arrays.copyOf(fieldTimesMs, FIELD_COUNT);
-        boolean isApplied = false;
+        @Nullable Update[] nextSources = sources.clone();
+        boolean changesField = false;
         for (int field = 0; field < FIELD_COUNT; field++) {
-            if (isSet[field] && timeMs > timesMs[field]) {
-                timesMs[field] = timeMs;
-                copyField(field, update, next);
-                isApplied = true;
+            Update source = sources[field];
+            boolean isDropped = update.getRemove() && source != null && source.getObservedAtMs() <= timeMs;
+            if (isDropped || (hasField(update, field) && (source == null || source.getObservedAtMs() < timeMs))) {
+                nextSources[field] = isDropped ? null : update;
+                changesField = true;
             }
         }
-        return isApplied ? new ModelTruck(next.build(), timesMs, Math.max(newestTimeMs, timeMs)) : this;
+        long nextFullUpdateMs = isFullUpdate(update) ? Math.max(fullUpdateTimeMs, timeMs) : fullUpdateTimeMs;
+        long nextRemovalMs = update.getRemove() ? timeMs : removalTimeMs;
+        boolean willExist = exists(nextSources, nextFullUpdateMs, nextRemovalMs);
+        boolean isApplied = changesField || willExist != exists() || (update.getRemove() && !willExist);
+        @SuppressWarnings("ReferenceEquality")
+        boolean keepsFixes = nextSources[FIXES] == sources[FIXES];
+        return new ModelTruck(
+                nextSources,
+                nextFullUpdateMs,
+                nextRemovalMs,
+                keepsFixes ? isExpired : update.getExpired(),
+                appliedCount + (isApplied ? 1 : 0));
+    }
+
+    /** Returns the state after an expiry, which is a change only for a truck that is not yet expired. */
+    ModelTruck markExpired() {
+        return exists() && !isExpired
+                ? new ModelTruck(sources, fullUpdateTimeMs, removalTimeMs, true, appliedCount + 1)
+                : this;
+    }
+
+    /** Returns whether the step from {@code previous} to this state appears in the feed. */
+    boolean isChangeOf(ModelTruck previous) {
+        return appliedCount > previous.appliedCount;
     }
 
     boolean supersedes(Update update) {
-        return applyUpdate(update) == this;
+        return !applyUpdate(update).isChangeOf(this);
+    }
+
+    /** Returns whether the truck's fixes are those of {@code update}. */
+    boolean hasFixesOf(Update update) {
+        return update.equals(sources[FIXES]);
     }
 
     /** Compares with a record from the cluster, which is null for an absent truck. */
     boolean matchesRecord(@Nullable Truck other) {
-        if (truck == null || other == null) {
-            return truck == null && other == null;
+        if (!exists() || other == null) {
+            return !exists() && other == null;
         }
-        return isEqual(truck.getPricePerMile(), other.getPricePerMile(), 1e3)
-                && isEqual(truck.getRating(), other.getRating(), 1e2)
-                && isEqual(truck.getHoursLeft(), other.getHoursLeft(), 1e2)
-                && truck.getEquipment().equals(other.getEquipment())
-                && areFixesEqual(truck.getFixesList(), other.getFixesList());
+        return isEqual(getSource(PRICE).getPricePerMile(), other.getPricePerMile(), 1e3)
+                && isEqual(getSource(RATING).getRating(), other.getRating(), 1e2)
+                && isEqual(getSource(HOURS).getHoursLeft(), other.getHoursLeft(), 1e2)
+                && getSource(EQUIPMENT).getEquipment().equals(other.getEquipment())
+                && (sources[AVAILABLE] == null || getSource(AVAILABLE).getAvailable())
+                        == (!other.hasAvailable() || other.getAvailable())
+                && isExpired == other.getExpired()
+                && areFixesEqual(getSource(FIXES).getFixesList(), other.getFixesList());
     }
 
-    private static void copyField(int field, Update update, Truck.Builder truck) {
-        switch (field) {
-            case PRICE -> truck.setPricePerMile(update.getPricePerMile());
-            case RATING -> truck.setRating(update.getRating());
-            case HOURS -> truck.setHoursLeft(update.getHoursLeft());
-            case FIXES -> truck.clearFixes().addAllFixes(update.getFixesList());
-            case EQUIPMENT -> truck.setEquipment(update.getEquipment());
-            default -> throw new IllegalArgumentException("field is " + field + "; expected 0 to 4");
-        }
+    private boolean exists() {
+        return exists(sources, fullUpdateTimeMs, removalTimeMs);
+    }
+
+    private static boolean exists(@Nullable Update[] sources, long fullUpdateTimeMs, long removalTimeMs) {
+        return removalTimeMs == NEVER_MS
+                ? !Arrays.asList(sources).subList(PRICE, FIXES + 1).contains(null)
+                : fullUpdateTimeMs > removalTimeMs;
+    }
+
+    private Update getSource(int field) {
+        Update source = sources[field];
+        return source == null ? Update.getDefaultInstance() : source;
+    }
+
+    private static boolean hasField(Update update, int field) {
+        return switch (field) {
+            case PRICE -> update.hasPricePerMile();
+            case RATING -> update.hasRating();
+            case HOURS -> update.hasHoursLeft();
+            case FIXES -> update.getFixesCount() > 0;
+            case EQUIPMENT -> update.hasEquipment();
+            case AVAILABLE -> update.hasAvailable();
+            default -> throw new IllegalArgumentException("field is " + field + "; expected 0 to 5");
+        };
     }
 
     private static boolean areFixesEqual(List<Fix> fixes, List<Fix> others) {

@@ -66,8 +66,7 @@ public final class RecoveryTimes {
         return history.writes.stream()
                 .filter(write -> write.sentNs() < interval.endNs() - IN_FLIGHT_WINDOW.toNanos()
                         && write.endNs() > interval.startNs())
-                .anyMatch(write -> write.endNs() > interval.endNs()
-                        || !(write.isAcknowledged() || write.hasErrorCode("NOT_FOUND")));
+                .anyMatch(write -> write.endNs() > interval.endNs() || !write.isAcknowledged());
     }
 
     public Recovery measureRecovery(long startNs, List<Integer> partitions) {

@@ -10,6 +10,7 @@ import com.google.protobuf.TextFormat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class TruckCheck {
     private static final int DESCRIBED_UPDATE_COUNT = 4;
 
-    /** A change, the update that caused it, and the state after it. */
+    /** A change, the update that caused it, and the state after it. An expiry has the update of the step before it. */
     private record Step(Feed.Entry entry, Write write, ModelTruck state) {
         long getVersion() {
             return entry.version();
@@ -43,13 +44,21 @@ final class TruckCheck {
     private record Match(Feed.Entry entry, Write write) {}
 
     private final Set<Match> excludedMatches;
+
+    /** A position that was sent later cannot have expired. */
+    private final long maxExpiredSentNs;
+
+    /** The removals and full updates that may have been recorded without being applied, and so are not in the feed. */
+    private final Map<Write, Update> unappliedUpdates = new LinkedHashMap<>();
+
     private final List<Problem> problems = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
     private final List<VersionBound> bounds = new ArrayList<>();
     /** The latest send time of the updates in {@code steps}. */
     private long latestSentNs;
 
-    private TruckCheck(Set<Match> excludedMatches) {
+    private TruckCheck(Set<Match> excludedMatches, long maxExpiredSentNs) {
+        this.maxExpiredSentNs = maxExpiredSentNs;
         this.excludedMatches = excludedMatches;
     }
 
@@ -57,9 +66,14 @@ final class TruckCheck {
      * Updates that differ only in their time explain the same record, so a replay can pick the wrong one. One replay
      * without a problem proves the truck correct, and the search excludes such picks for as long as that helps.
      */
-    static void checkTruck(List<Feed.Entry> entries, List<Write> writes, List<Read> reads, Violations violations) {
+    static void checkTruck(
+            List<Feed.Entry> entries,
+            List<Write> writes,
+            List<Read> reads,
+            long maxExpiredSentNs,
+            Violations violations) {
         Function<Set<Match>, TruckCheck> replay = excluded -> {
-            var check = new TruckCheck(excluded);
+            var check = new TruckCheck(excluded, maxExpiredSentNs);
             check.replayHistory(entries, writes, reads);
             return check;
         };
@@ -103,6 +117,12 @@ final class TruckCheck {
     private void replayHistory(List<Feed.Entry> entries, List<Write> writes, List<Read> reads) {
         List<Write> unmatched = new ArrayList<>(writes);
         unmatched.sort(Comparator.comparingLong(write -> write.parseUpdate().getObservedAtMs()));
+        for (Write write : writes) {
+            Update update = write.isApplied() || write.isRefused() ? null : write.parseUpdate();
+            if (update != null && (update.getRemove() || ModelTruck.isFullUpdate(update))) {
+                unappliedUpdates.put(write, update);
+            }
+        }
         for (Feed.Entry entry : entries) {
             if (!replayEntry(entry, unmatched)) {
                 // The model's state is unknown from here on.
@@ -121,6 +141,10 @@ final class TruckCheck {
             return false;
         }
         ModelTruck state = previous == null ? ModelTruck.ABSENT : previous.state();
+        if (previous != null && isExpiry(entry, state)) {
+            steps.add(new Step(entry, previous.write(), state.markExpired()));
+            return true;
+        }
         // Several updates can explain one record, so the results decide among them.
         List<Predicate<Write>> preferences = List.of(
                 write -> write.isApplied() && namesEntry(write, entry),
@@ -130,11 +154,8 @@ final class TruckCheck {
         for (Predicate<Write> preference : preferences) {
             for (Iterator<Write> iterator = unmatched.iterator(); iterator.hasNext(); ) {
                 Write write = iterator.next();
-                ModelTruck next = preference.test(write) ? state.applyUpdate(write.parseUpdate()) : null;
-                if (next != null
-                        && next != state
-                        && next.matchesRecord(entry.getRecord())
-                        && (excludedMatches.isEmpty() || !excludedMatches.contains(new Match(entry, write)))) {
+                ModelTruck next = preference.test(write) ? explainEntry(entry, write, state) : null;
+                if (next != null && (excludedMatches.isEmpty() || !excludedMatches.contains(new Match(entry, write)))) {
                     iterator.remove();
                     addStep(new Step(entry, write, next));
                     return true;
@@ -157,6 +178,58 @@ final class TruckCheck {
                                         .map(TruckCheck::describeWrite)
                                         .toList()));
         return false;
+    }
+
+    private boolean isExpiry(Feed.Entry entry, ModelTruck state) {
+        ModelTruck expired = state.markExpired();
+        return expired.isChangeOf(state)
+                && expired.matchesRecord(entry.getRecord())
+                && steps.stream()
+                        .map(Step::write)
+                        .anyMatch(write -> write.sentNs() <= maxExpiredSentNs && state.hasFixesOf(write.parseUpdate()));
+    }
+
+    /** Returns the state after {@code write}, if that can have caused {@code entry} in {@code state}. */
+    private @Nullable ModelTruck explainEntry(Feed.Entry entry, Write write, ModelTruck state) {
+        Update update = write.parseUpdate();
+        for (ModelTruck before : listPossibleStates(state, write, update)) {
+            ModelTruck next = before.applyUpdate(update);
+            if (next.isChangeOf(before) && next.matchesRecord(entry.getRecord())) {
+                return next;
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Returns {@code state} with the unapplied updates that certainly preceded {@code write}, and then with each one that
+     * may have. They affect only removals and optional fields.
+     */
+    private List<ModelTruck> listPossibleStates(ModelTruck state, Write write, Update update) {
+        if (!update.getRemove() && !update.hasEquipment() && !update.hasAvailable()) {
+            return List.of(state);
+        }
+        ModelTruck certain = state;
+        List<Update> possibleUpdates = new ArrayList<>();
+        for (Map.Entry<Write, Update> other : unappliedUpdates.entrySet()) {
+            if (other.getKey().sentNs() > write.endNs() && write.isAcknowledged()) {
+                continue;
+            }
+            if (other.getKey().isAcknowledged()
+                    && other.getKey().endNs() < write.sentNs()
+                    && certain.supersedes(other.getValue())) {
+                certain = certain.applyUpdate(other.getValue());
+            } else if (!other.getKey().equals(write)) {
+                possibleUpdates.add(other.getValue());
+            }
+        }
+        List<ModelTruck> states = new ArrayList<>(List.of(certain));
+        for (Update possible : possibleUpdates) {
+            if (certain.supersedes(possible)) {
+                states.add(certain.applyUpdate(possible));
+            }
+        }
+        return states;
     }
 
     private void addStep(Step step) {
@@ -185,10 +258,12 @@ final class TruckCheck {
 
     /** The result must name a sequence at which the update, or a newer state, is included. */
     private void checkInclusion(Write write) {
+        Update update = write.parseUpdate();
         Step step = write.isApplied()
                 ? steps.getLast()
                 : steps.stream()
-                        .filter(other -> other.state().supersedes(write.parseUpdate()))
+                        .filter(other -> listPossibleStates(other.state(), write, update).stream()
+                                .anyMatch(state -> state.supersedes(update)))
                         .findFirst()
                         .orElse(null);
         if (step == null) {

@@ -26,29 +26,23 @@ public final class Oracle {
     }
 
     /**
-     * Applies a removal or the fields that {@code update} sets, ignoring {@code observed_at_ms}.
+     * Applies a removal or the fields that {@code update} sets. The updates of a truck must come in the order of their
+     * times, which are not read.
      *
-     * @return false, with no change, for a partial update of an unknown truck
+     * @return false if the update sets fields of a truck that is then still incomplete or removed
      */
     public boolean applyUpdate(Update update) {
         if (update.getRemove()) {
-            removeTruck(update.getTruckId());
+            trucks.put(update.getTruckId(), OracleTruck.createRemoved(update.getTruckId()));
             return true;
         }
-        OracleTruck truck = trucks.get(update.getTruckId());
-        if (truck == null) {
-            if (!(update.hasPricePerMile() && update.hasRating() && update.hasHoursLeft())
-                    || update.getFixesCount() == 0) {
-                return false;
-            }
-            truck = trucks.computeIfAbsent(update.getTruckId(), OracleTruck::new);
-        }
+        OracleTruck truck = trucks.computeIfAbsent(update.getTruckId(), OracleTruck::new);
         truck.setFields(update);
-        return true;
+        return truck.exists();
     }
 
     public int getTruckCount() {
-        return trucks.size();
+        return (int) trucks.values().stream().filter(OracleTruck::exists).count();
     }
 
     /** Computes the answer for the pickup, threshold, limits and equipment of {@code query}. It is valid until a truck changes. */
@@ -66,9 +60,7 @@ public final class Oracle {
         int[] pickup = new int[3];
         Units.writeCoordinates(query.getPickup().getLat(), query.getPickup().getLon(), pickup, 0);
         String equipment = Units.normalizeEquipment(query.getEquipment());
-        if (!equipment.isEmpty()) {
-            eligible.removeIf(truck -> !truck.equipment.equals(equipment));
-        }
+        eligible.removeIf(truck -> !truck.isActive() || !(equipment.isEmpty() || truck.equipment.equals(equipment)));
         List<OracleTruck> candidates = WitnessSweep.dropDominatedTrucks(eligible, pickup);
         return new ExpectedAnswer(new Probabilities(candidates, pickup, query), pickup, query.getThreshold());
     }

@@ -9,13 +9,19 @@ import java.util.List;
 /** The state of one truck, in stored units. It changes in place, so that a running benchmark leaves little garbage. */
 final class OracleTruck {
     private static final int MIN_FIX_CAPACITY = 8;
+    private static final int MISSING = -1;
 
     final String id;
-    int price;
-    int rating;
-    int hours;
+    int price = MISSING;
+    int rating = MISSING;
+    int hours = MISSING;
     String equipment = "";
     int fixCount;
+    private boolean isAvailable = true;
+    private boolean isExpired;
+
+    /** Whether only an update with all four fields makes the truck exist. */
+    private boolean isRemoved;
 
     /** The weight of each fix, normalized by the sum. */
     double[] weights = new double[MIN_FIX_CAPACITY];
@@ -23,9 +29,15 @@ final class OracleTruck {
     /** The x, y and z of each fix. */
     private int[] coordinates = new int[3 * MIN_FIX_CAPACITY];
 
-    /** Creates a truck without fixes, to which a whole state is then applied. */
+    /** Creates a truck without values. */
     OracleTruck(String id) {
         this.id = id;
+    }
+
+    static OracleTruck createRemoved(String id) {
+        OracleTruck result = new OracleTruck(id);
+        result.isRemoved = true;
+        return result;
     }
 
     static OracleTruck fromMessage(Truck truck) {
@@ -40,6 +52,9 @@ final class OracleTruck {
         hours = Units.round(truck.getHoursLeft(), Units.HOURS_DECIMALS);
         equipment = Units.normalizeEquipment(truck.getEquipment());
         setFixes(truck.getFixesList());
+        isAvailable = !truck.hasAvailable() || truck.getAvailable();
+        isExpired = truck.getExpired();
+        isRemoved = false;
     }
 
     /** Applies the fields that {@code update} sets. */
@@ -52,7 +67,19 @@ final class OracleTruck {
         }
         if (update.getFixesCount() > 0) {
             setFixes(update.getFixesList());
+            isExpired = update.getExpired();
+            isRemoved &= !(update.hasPricePerMile() && update.hasRating() && update.hasHoursLeft());
         }
+        isAvailable = update.hasAvailable() ? update.getAvailable() : isAvailable;
+    }
+
+    boolean exists() {
+        return !isRemoved && price != MISSING && rating != MISSING && hours != MISSING && fixCount > 0;
+    }
+
+    /** Returns whether the truck counts in answers, as a member or as a rival. */
+    boolean isActive() {
+        return exists() && isAvailable && !isExpired;
     }
 
     long getSquaredDistance(int fixIndex, int[] pickup) {
@@ -76,6 +103,8 @@ final class OracleTruck {
                 || price != other.price
                 || rating != other.rating
                 || hours != other.hours
+                || isAvailable != other.isAvailable
+                || isExpired != other.isExpired
                 || !equipment.equals(other.equipment)
                 || !Arrays.equals(coordinates, 0, 3 * fixCount, other.coordinates, 0, 3 * other.fixCount)) {
             return false;

@@ -21,6 +21,7 @@ import com.dellwyn.skyline.bench.history.History.Read;
 import com.dellwyn.skyline.bench.history.History.Sample;
 import com.dellwyn.skyline.bench.history.History.Staleness;
 import com.dellwyn.skyline.bench.history.History.Write;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -87,6 +88,49 @@ final class HistoryCheckerTest {
         assertViolations();
         addChange(0, 5, "B", 4, 7);
         assertViolations(Promise.EXACTNESS);
+    }
+
+    @Test
+    void findsRemovalThatLostToANewerPosition() {
+        addWrite(createEmptyUpdate("B", 7).addFixes(FIX), 7, createAck(0, 3, true));
+        addChange(0, 3, "B", 2, 2);
+        addWrite(createEmptyUpdate("B", 6).setRemove(true), 8, createAck(0, 4, false));
+        assertViolations(Promise.DURABILITY);
+        addChange(4, "B", 3, null);
+        assertViolations();
+    }
+
+    @Test
+    void requiresAnUnappliedFullUpdateToOutrankAnOlderRemoval() {
+        addWrite(createEmptyUpdate("C", 8).addFixes(FIX).setRating(4), 8, createAck(0, 3, true));
+        addChange(3, "C", 1, null);
+        addWrite(createEmptyUpdate("C", 9).setPricePerMile(5).setHoursLeft(8), 9, createAck(0, 4, true));
+        addChange(0, 4, "C", 2, 5);
+        addWrite(createUpdate("C", 6, 7).toBuilder(), 10, createAck(0, 5, false));
+        addWrite(createEmptyUpdate("C", 6).setRemove(true), 11, createAck(0, 6, false));
+        assertViolations();
+        addChange(6, "C", 3, null);
+        assertViolations(Promise.EXACTNESS);
+    }
+
+    @Test
+    void findsUnavailableTruckInAnAnswer() {
+        addWrite(createEmptyUpdate("A", 6).setAvailable(false), 6, createAck(0, 3, true));
+        addChange(3, "A", 3, createTruck("A", 1).toBuilder().setAvailable(false).build());
+        addSample(new long[] {3, 1}, createMember("B", 1));
+        assertViolations();
+        addSample(new long[] {3, 1}, createMember("A", 1));
+        assertViolations(Promise.EXACTNESS);
+    }
+
+    @Test
+    void acceptsExpiryOnlyAfterTheTtl() {
+        addChange(3, "A", 3, createTruck("A", 1).toBuilder().setExpired(true).build());
+        addSample(new long[] {3, 1}, createMember("B", 1));
+        assertViolations(Promise.EXACTNESS);
+        // The history's times are in the future of its clock.
+        history.positionTtl = Duration.ofSeconds(-6);
+        assertViolations();
     }
 
     @Test
@@ -369,8 +413,7 @@ final class HistoryCheckerTest {
     }
 
     private void addWrite(String truckId, double price, double seconds, UpdateResult result) {
-        history.writes.add(
-                new Write(createUpdate(truckId, price, seconds), toNanos(seconds - 0.01), toNanos(seconds), result));
+        addWrite(createUpdate(truckId, price, seconds).toBuilder(), seconds, result);
     }
 
     private void addChange(int partition, long sequence, String truckId, long version, double price) {
@@ -381,6 +424,21 @@ final class HistoryCheckerTest {
                         .setVersion(version)
                         .setTruck(createTruck(truckId, price))
                         .build());
+    }
+
+    private void addWrite(Update.Builder update, double seconds, UpdateResult result) {
+        history.writes.add(new Write(update.build(), toNanos(seconds - 0.01), toNanos(seconds), result));
+    }
+
+    /** Adds a change in partition 0. {@code truck} is null if it is absent. */
+    private void addChange(long sequence, String truckId, long version, Truck truck) {
+        Change.Builder change =
+                Change.newBuilder().setSequence(sequence).setTruckId(truckId).setVersion(version);
+        feeds.getFirst().add((truck == null ? change : change.setTruck(truck)).build());
+    }
+
+    private static Update.Builder createEmptyUpdate(String truckId, double seconds) {
+        return Update.newBuilder().setTruckId(truckId).setObservedAtMs((long) (1_000 * seconds));
     }
 
     private void addRead(String truckId, double seconds, long version, double price) {

@@ -18,6 +18,9 @@ enum Column {
     LAT("latitude"),
     LON("longitude lng long"),
     WEIGHT(""),
+    ACCURACY_METERS("accuracy"),
+    AVAILABLE(""),
+    EXPIRED(""),
     OBSERVED_AT("time timestamp"),
     OBSERVED_AT_MS(""),
     REMOVE("");

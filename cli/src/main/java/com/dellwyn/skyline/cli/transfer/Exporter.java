@@ -21,7 +21,9 @@ public final class Exporter {
     private final FileFormat format;
     private final ProgressBar progress;
     private long truckCount;
+    private long absentTruckCount;
     private long expectedTruckCount;
+    private long expectedAbsentTruckCount;
 
     public Exporter(SkylineClient client, FileFormat format, ProgressBar progress) {
         this.client = client;
@@ -53,8 +55,9 @@ public final class Exporter {
         var writer = new FleetWriter(format, output);
         client.exportFleet(page -> writePage(writer, page));
         writer.writeTrucks(List.of());
-        if (truckCount != expectedTruckCount) {
-            throw new IOException("the export has " + truckCount + " trucks; expected " + expectedTruckCount);
+        if (truckCount != expectedTruckCount || absentTruckCount != expectedAbsentTruckCount) {
+            throw new IOException("the export has %d trucks and %d absent ones; expected %d and %d"
+                    .formatted(truckCount, absentTruckCount, expectedTruckCount, expectedAbsentTruckCount));
         }
         return truckCount;
     }
@@ -62,11 +65,16 @@ public final class Exporter {
     private void writePage(FleetWriter writer, ExportPage page) {
         try {
             writer.writeTrucks(page.getTrucksList());
+            if (format == FileFormat.JSONL) {
+                writer.writeTrucks(page.getAbsentTrucksList());
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         truckCount += page.getTrucksCount();
+        absentTruckCount += page.getAbsentTrucksCount();
         expectedTruckCount = page.getTotalTruckCount();
+        expectedAbsentTruckCount = page.getTotalAbsentTruckCount();
         progress.showProgress((double) truckCount / expectedTruckCount, truckCount, "trucks");
     }
 }

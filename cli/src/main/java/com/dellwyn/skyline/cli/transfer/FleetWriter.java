@@ -2,19 +2,24 @@ package com.dellwyn.skyline.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
 import org.apache.commons.csv.CSVFormat;
 
-/** Writes full updates in a form that {@link FleetReader} reads back to equal updates. */
+/** Writes the updates of an export. {@link FleetReader} reads JSON Lines back to equal updates; CSV lacks their field times. */
 final class FleetWriter {
     private static final String CSV_HEADER =
-            "truck_id,price_per_mile,rating,hours_left,equipment,observed_at,lat,lon,weight\n";
+            "truck_id,price_per_mile,rating,hours_left,equipment,observed_at,lat,lon,weight,available,expired\n";
+
+    private static final List<FieldDescriptor> TIME_FIELDS =
+            FieldTimes.getDescriptor().getFields();
 
     private final FileFormat format;
     private final OutputStream output;
@@ -47,10 +52,12 @@ final class FleetWriter {
         appendTextCell(prefix, truck.getEquipment());
         // A spreadsheet would round 13 digits of epoch milliseconds; it keeps RFC 3339 as text.
         prefix.append(',').append(Instant.ofEpochMilli(truck.getObservedAtMs())).append(',');
+        String suffix =
+                "," + (truck.hasAvailable() ? truck.getAvailable() : "") + (truck.getExpired() ? ",true\n" : ",\n");
         for (Fix fix : truck.getFixesList()) {
             text.append(prefix).append(fix.getLat());
             text.append(',').append(fix.getLon());
-            text.append(',').append(getWeight(fix)).append('\n');
+            text.append(',').append(getWeight(fix)).append(suffix);
         }
     }
 
@@ -67,15 +74,31 @@ final class FleetWriter {
     private void appendLine(Update truck) {
         text.append("{\"truck_id\":\"");
         JsonStringEncoder.getInstance().quoteAsString(truck.getTruckId(), text);
-        text.append("\",\"price_per_mile\":").append(truck.getPricePerMile());
-        text.append(",\"rating\":").append(truck.getRating());
-        text.append(",\"hours_left\":").append(truck.getHoursLeft());
-        if (!truck.getEquipment().isEmpty()) {
+        text.append(truck.getRemove() ? "\",\"remove\":true" : "\"");
+        if (truck.hasPricePerMile()) {
+            text.append(",\"price_per_mile\":").append(truck.getPricePerMile());
+        }
+        if (truck.hasRating()) {
+            text.append(",\"rating\":").append(truck.getRating());
+        }
+        if (truck.hasHoursLeft()) {
+            text.append(",\"hours_left\":").append(truck.getHoursLeft());
+        }
+        if (truck.hasEquipment()) {
             text.append(",\"equipment\":\"");
             JsonStringEncoder.getInstance().quoteAsString(truck.getEquipment(), text);
             text.append('"');
         }
+        if (truck.hasAvailable()) {
+            text.append(",\"available\":").append(truck.getAvailable());
+        }
+        if (truck.hasExpired()) {
+            text.append(",\"expired\":").append(truck.getExpired());
+        }
         text.append(",\"observed_at_ms\":").append(truck.getObservedAtMs());
+        if (truck.hasFieldTimesMs()) {
+            appendFieldTimes(truck.getFieldTimesMs());
+        }
         String separator = ",\"fixes\":[";
         for (Fix fix : truck.getFixesList()) {
             text.append(separator).append("{\"lat\":").append(fix.getLat());
@@ -83,7 +106,19 @@ final class FleetWriter {
             text.append(",\"weight\":").append(getWeight(fix)).append('}');
             separator = ",";
         }
-        text.append("]}\n");
+        text.append(truck.getFixesCount() > 0 ? "]}\n" : "}\n");
+    }
+
+    private void appendFieldTimes(FieldTimes times) {
+        text.append(",\"field_times_ms\":{");
+        String separator = "\"";
+        for (FieldDescriptor field : TIME_FIELDS) {
+            if (times.hasField(field)) {
+                text.append(separator).append(field.getName()).append("\":").append((long) times.getField(field));
+                separator = ",\"";
+            }
+        }
+        text.append('}');
     }
 
     private static double getWeight(Fix fix) {

@@ -8,14 +8,12 @@ import com.dellwyn.skyline.client.UpdateWriter;
 import io.grpc.Status;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the updates of one file. It reports each bad row and continues, and stops at a failure of the cluster. */
 public final class Importer {
-    private static final Set<String> ROW_ERROR_CODES = Set.of("INVALID_ARGUMENT", "NOT_FOUND");
 
     private final UpdateWriter writer;
     private final ProgressBar progress;
@@ -97,7 +95,7 @@ public final class Importer {
         private void recordResult(long lineNumber, UpdateResult result) {
             if (!result.hasError()) {
                 (result.getApplied() ? appliedCount : unchangedCount).incrementAndGet();
-            } else if (ROW_ERROR_CODES.contains(result.getError().getCode())) {
+            } else if (result.getError().getCode().equals("INVALID_ARGUMENT")) {
                 String truck = BadValueException.quoteValue(result.getTruckId());
                 onError(lineNumber, result.getError().getMessage() + " (truck " + truck + " is skipped)");
             } else if (clusterError == null) {

@@ -1,20 +1,27 @@
 package com.dellwyn.skyline.cli.transfer;
 
+import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Update;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.EnumSet;
+import java.util.Locale;
 import java.util.Set;
 
 /** Reads one update per line, in the form of the HTTP API or with a plain lat and lon, and passes each on at once. */
 final class JsonLinesReader {
     private static final JsonFactory JSON = new JsonFactory();
     private static final String FIXES_KEY = "fixes";
-    private static final Set<Column> FIX_COLUMNS = EnumSet.of(Column.LAT, Column.LON, Column.WEIGHT);
+    private static final String FIELD_TIMES_KEY = "field_times_ms";
+    private static final Set<Column> FIX_COLUMNS =
+            EnumSet.of(Column.LAT, Column.LON, Column.WEIGHT, Column.ACCURACY_METERS);
+    private static final Set<Column> BOOLEAN_COLUMNS = EnumSet.of(Column.REMOVE, Column.AVAILABLE, Column.EXPIRED);
 
     private final ImportOptions options;
     private final RowParser rowParser;
@@ -64,7 +71,9 @@ final class JsonLinesReader {
         boolean hasFixes = false;
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
             parser.nextToken();
-            if (!key.equalsIgnoreCase(FIXES_KEY)) {
+            if (key.equalsIgnoreCase(FIELD_TIMES_KEY)) {
+                parseFieldTimes(parser);
+            } else if (!key.equalsIgnoreCase(FIXES_KEY)) {
                 parseField(parser, key, seenFields, false);
             } else if (hasFixes) {
                 throw new BadValueException("fixes is given twice");
@@ -103,6 +112,32 @@ final class JsonLinesReader {
         throw new BadValueException("fixes is malformed; expected an array of 1 to 32 objects with lat and lon");
     }
 
+    private void parseFieldTimes(JsonParser parser) throws IOException, BadValueException {
+        if (parser.currentToken() == JsonToken.VALUE_NULL) {
+            return;
+        }
+        if (parser.currentToken() != JsonToken.START_OBJECT
+                || rowParser.getPartialRow().hasFieldTimesMs()) {
+            throw new BadValueException(FIELD_TIMES_KEY + " is malformed; expected one object with a time per field");
+        }
+        FieldTimes.Builder times = FieldTimes.newBuilder();
+        for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+            FieldDescriptor field = FieldTimes.getDescriptor().findFieldByName(key.toLowerCase(Locale.ROOT));
+            if (field == null || times.hasField(field)) {
+                throw new BadValueException("field " + BadValueException.quoteValue(key) + " is "
+                        + (field == null ? "unknown" : "given twice") + " in " + FIELD_TIMES_KEY);
+            }
+            parser.nextToken();
+            Long timeMs = Longs.tryParse(parser.getText());
+            if (timeMs == null) {
+                throw new BadValueException(
+                        FIELD_TIMES_KEY + "." + key, parser.getText(), "expected epoch milliseconds");
+            }
+            times.setField(field, timeMs);
+        }
+        rowParser.getPartialRow().setFieldTimesMs(times);
+    }
+
     private void parseField(JsonParser parser, String key, Set<Column> seenFields, boolean isInFix)
             throws IOException, BadValueException {
         if (!options.ignoredColumns().isEmpty() && options.isIgnored(key)) {
@@ -122,7 +157,7 @@ final class JsonLinesReader {
         }
         boolean isText = column == Column.TRUCK_ID || column == Column.EQUIPMENT;
         String text = isText ? parser.getText() : SpreadsheetText.trimCell(parser.getText());
-        boolean isMisplacedBoolean = parser.currentToken().isBoolean() && column != Column.REMOVE;
+        boolean isMisplacedBoolean = parser.currentToken().isBoolean() && !BOOLEAN_COLUMNS.contains(column);
         if (!parser.currentToken().isScalarValue() || isMisplacedBoolean || (text.isEmpty() && !isText)) {
             throw new BadValueException(column.fieldName, text, "expected " + (isText ? "a string" : "a single value"));
         }

@@ -43,9 +43,9 @@ final class NumberParser {
         return NumberInput.parseDouble(number.replace(',', '.'), true);
     }
 
-    /** Only a weight, or a price of exactly 1,000, is in range if its separator is read as a thousands separator. */
+    /** Only a weight, an accuracy, or a price of exactly 1,000, is in range if its separator is read as a thousands separator. */
     private static boolean canBeGrouped(Column column, String number) {
-        return column == Column.WEIGHT
+        return (column == Column.WEIGHT || column == Column.ACCURACY_METERS)
                 ? ONE_THOUSANDS_GROUP.matcher(number).matches()
                 : column == Column.PRICE_PER_MILE && number.replace('.', ',').equals("1,000");
     }

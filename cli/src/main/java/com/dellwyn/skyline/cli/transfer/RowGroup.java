@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The CSV rows of one truck at one time, which form one update. It is compact, because a whole file is held. */
 final class RowGroup {
     private static final int MAX_FIX_COUNT = 32;
-    private static final int VALUES_PER_FIX = 3;
+    private static final int VALUES_PER_FIX = 4;
     private static final double[] NO_FIXES = {};
 
     /** The time of rows that have none. They sort last, and are stamped when they are sent. */
@@ -37,6 +37,8 @@ final class RowGroup {
     private double rating = Double.NaN;
     private double hoursLeft = Double.NaN;
     private @Nullable String equipment;
+    private @Nullable Boolean available;
+    private boolean expired;
     private boolean remove;
     private double[] fixValues = NO_FIXES;
     private int fixValueCount;
@@ -63,6 +65,13 @@ final class RowGroup {
                 throw createConflict(Column.EQUIPMENT, equipment, row.getEquipment());
             }
         }
+        if (row.hasAvailable()) {
+            if (available != null && available != row.getAvailable()) {
+                throw createConflict(Column.AVAILABLE, available.toString(), String.valueOf(row.getAvailable()));
+            }
+            available = row.getAvailable();
+        }
+        expired |= row.getExpired();
         remove |= row.getRemove();
         if (row.getFixesCount() > 0) {
             addFix(row.getFixes(0));
@@ -86,9 +95,21 @@ final class RowGroup {
         if (equipment != null) {
             update.setEquipment(equipment);
         }
+        if (available != null) {
+            update.setAvailable(available);
+        }
+        if (expired) {
+            update.setExpired(true);
+        }
         for (int index = 0; index < fixValueCount; index += VALUES_PER_FIX) {
             Fix.Builder fix = Fix.newBuilder().setLat(fixValues[index]).setLon(fixValues[index + 1]);
-            update.addFixes(Double.isNaN(fixValues[index + 2]) ? fix : fix.setWeight(fixValues[index + 2]));
+            if (!Double.isNaN(fixValues[index + 2])) {
+                fix.setWeight(fixValues[index + 2]);
+            }
+            if (!Double.isNaN(fixValues[index + 3])) {
+                fix.setAccuracyMeters(fixValues[index + 3]);
+            }
+            update.addFixes(fix);
         }
         return update.build();
     }
@@ -103,6 +124,7 @@ final class RowGroup {
         fixValues[fixValueCount++] = fix.getLat();
         fixValues[fixValueCount++] = fix.getLon();
         fixValues[fixValueCount++] = fix.hasWeight() ? fix.getWeight() : Double.NaN;
+        fixValues[fixValueCount++] = fix.hasAccuracyMeters() ? fix.getAccuracyMeters() : Double.NaN;
     }
 
     private double mergeNumber(Column column, double earlier, double value) throws BadValueException {

@@ -32,6 +32,9 @@ final class RowParser {
             case LON -> fix.setLon(numberParser.parseNumber(column, text));
             case WEIGHT -> fix.setWeight(numberParser.parseNumber(column, text));
             case OBSERVED_AT, OBSERVED_AT_MS -> update.setObservedAtMs(timeParser.parseTimeMs(column, text));
+            case ACCURACY_METERS -> fix.setAccuracyMeters(numberParser.parseNumber(column, text));
+            case AVAILABLE -> update.setAvailable(parseBoolean(column, text));
+            case EXPIRED -> update.setExpired(parseBoolean(column, text));
             case REMOVE -> update.setRemove(parseBoolean(column, text));
         }
     }
@@ -41,7 +44,7 @@ final class RowParser {
         if (fix.hasLat() && fix.hasLon()) {
             update.addFixes(fix.build());
             fix.clear();
-        } else if (fix.hasLat() || fix.hasLon() || fix.hasWeight()) {
+        } else if (fix.hasLat() || fix.hasLon() || fix.hasWeight() || fix.hasAccuracyMeters()) {
             throw new BadValueException((fix.hasLat() ? "lon" : "lat") + " is missing; a fix needs lat and lon");
         }
     }

@@ -48,7 +48,7 @@ final class BadInputIT {
                 Arguments.of(TRUCK.replace("ID", "é".repeat(33)), invalid, "truck_id"),
                 Arguments.of(TRUCK.replace("rating", "ratng"), invalid, "ratng"),
                 Arguments.of(TRUCK.replace("]}", "], \"observed_at_ms\": 99999999999999}"), invalid, "observed_at_ms"),
-                Arguments.of("{\"truck_id\": \"unknown\", \"rating\": 4}", "NOT_FOUND", "unknown"));
+                Arguments.of("{\"truck_id\": \"ID\", \"fixes\": [{\"lat\": 0, \"lon\": 0}]}", invalid, "0,0"));
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.cli.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
 import java.io.ByteArrayOutputStream;
@@ -64,7 +65,10 @@ final class TransferFuzzTest {
     @EnumSource
     void exportImportsBackToEqualUpdates(FileFormat format) throws IOException {
         for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
-            List<Update> fleet = createFleet(new Random(seed));
+            var random = new Random(seed);
+            List<Update> fleet = createFleet(random).stream()
+                    .map(truck -> format == FileFormat.CSV ? truck : addBackupState(truck, random))
+                    .toList();
             ParsedFile file = ParsedFile.parseBytes(exportFleet(format, fleet), ParsedFile.DEFAULT_OPTIONS);
             assertThat(file.errors()).as("seed %d", seed).isEmpty();
             assertThat(file.updates()).as("seed %d", seed).containsExactlyInAnyOrderElementsOf(fleet);
@@ -135,6 +139,12 @@ final class TransferFuzzTest {
                     .setHoursLeft(random.nextInt(10_001) / 1e2)
                     .setObservedAtMs(random.nextLong(1L << random.nextInt(43)));
             if (random.nextBoolean()) {
+                truck.setAvailable(random.nextBoolean());
+            }
+            if (random.nextInt(5) == 0) {
+                truck.setExpired(true);
+            }
+            if (random.nextBoolean()) {
                 truck.setEquipment(createText(random));
             }
             for (int fixCount = 1 + random.nextInt(random.nextInt(10) == 0 ? 32 : 3); fixCount > 0; fixCount--) {
@@ -148,6 +158,24 @@ final class TransferFuzzTest {
             }
         }
         return fleet;
+    }
+
+    /** Adds what only JSON Lines holds: field times, removals, and missing and cleared fields. */
+    private static Update addBackupState(Update truck, Random random) {
+        Update.Builder update = truck.toBuilder().setRemove(random.nextInt(4) == 0);
+        for (String name : List.of("price_per_mile", "rating", "hours_left", "fixes")) {
+            if (random.nextInt(4) == 0) {
+                update.clearField(Update.getDescriptor().findFieldByName(name));
+            }
+        }
+        if (random.nextInt(4) == 0) {
+            update.setEquipment("");
+        }
+        FieldTimes.Builder times = FieldTimes.newBuilder();
+        FieldTimes.getDescriptor().getFields().stream()
+                .filter(_ -> random.nextInt(3) == 0)
+                .forEach(field -> times.setField(field, random.nextLong(1L << random.nextInt(43))));
+        return update.setFieldTimesMs(times).build();
     }
 
     private static String createText(Random random) {

@@ -34,7 +34,7 @@ public final class TruckRecord {
             byte[] id, byte[] equipment, long criteria, long fixTimeMs, int fixCount, int trailerBytes) {
         byte[] record = new byte[ID_OFFSET + id.length + equipment.length + fixCount * FIX_BYTES + trailerBytes];
         setCriteria(record, criteria);
-        Bytes.LONG.set(record, FIX_TIME_OFFSET, fixTimeMs);
+        setFixTimeMs(record, fixTimeMs);
         record[ID_LENGTH_OFFSET] = (byte) id.length;
         record[EQUIPMENT_LENGTH_OFFSET] = (byte) equipment.length;
         record[FIX_COUNT_OFFSET] = (byte) fixCount;
@@ -45,6 +45,10 @@ public final class TruckRecord {
 
     public static void setCriteria(byte[] record, long criteria) {
         Bytes.LONG.set(record, 0, criteria);
+    }
+
+    public static void setFixTimeMs(byte[] record, long fixTimeMs) {
+        Bytes.LONG.set(record, FIX_TIME_OFFSET, fixTimeMs);
     }
 
     public static void setFix(byte[] record, int index, int latE7, int lonE7, double weight) {

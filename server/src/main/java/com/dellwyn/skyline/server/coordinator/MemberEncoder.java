@@ -31,6 +31,7 @@ final class MemberEncoder {
         long fixTimeMs = TruckRecord.getFixTimeMs(truck);
         int truckByteCount = computeFieldBytes(idLength)
                 + Criteria.COUNT * DOUBLE_FIELD_BYTES
+                + CodedOutputStream.computeBoolSize(Truck.AVAILABLE_FIELD_NUMBER, true)
                 + TruckRecord.getFixCount(truck) * computeFieldBytes(FIX_BYTES)
                 + (equipmentLength == 0 ? 0 : computeFieldBytes(equipmentLength));
         byte[] member = new byte
@@ -72,6 +73,7 @@ final class MemberEncoder {
             output.writeByteArray(
                     Truck.EQUIPMENT_FIELD_NUMBER, truck, TruckRecord.ID_OFFSET + idLength, equipmentLength);
         }
+        output.writeBool(Truck.AVAILABLE_FIELD_NUMBER, true);
     }
 
     private static void startMessage(CodedOutputStream output, int fieldNumber, int byteCount) throws IOException {

@@ -15,6 +15,7 @@ import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.security.AccessLevel;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpMethod;
@@ -148,7 +149,8 @@ final class HttpApi {
                     if (!isStarted.getAndSet(true)) {
                         response.write(createExportHeaders(page));
                     }
-                    response.write(HttpData.wrap(JsonWriter.encodeLines(page.getTrucksList())));
+                    response.write(HttpData.wrap(JsonWriter.encodeLines(
+                            Iterables.concat(page.getTrucksList(), page.getAbsentTrucksList()))));
                     return response.whenConsumed();
                 })
                 .whenComplete((_, failure) -> {
@@ -194,7 +196,8 @@ final class HttpApi {
                 .add(
                         "skyline-cut",
                         page.getCutList().stream().map(String::valueOf).collect(Collectors.joining(",")))
-                .addLong("skyline-truck-count", page.getTotalTruckCount())
+                .addLong("skyline-truck-count", page.getTotalTruckCount() + page.getTotalAbsentTruckCount())
+                .addLong("skyline-absent-truck-count", page.getTotalAbsentTruckCount())
                 .build();
     }
 

@@ -53,6 +53,7 @@ final class UpdateBatch {
             try {
                 UnknownFields.requireNoneAtTopLevel(update);
                 update.getFixesList().forEach(UnknownFields::requireNoneAtTopLevel);
+                UnknownFields.requireNoneAtTopLevel(update.getFieldTimesMs());
                 batch.decoded.addUpdates(update);
             } catch (StatusRuntimeException e) {
                 batch.addError(index, update.getTruckId(), e);

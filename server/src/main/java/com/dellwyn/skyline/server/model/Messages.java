@@ -11,10 +11,12 @@ import com.dellwyn.skyline.server.proto.TileBounds;
 public final class Messages {
     private Messages() {}
 
+    /** Returns an available truck: the engine sees no others. */
     public static Truck toTruck(byte[] record) {
         long criteria = TruckRecord.getCriteria(record);
         Truck.Builder truck = Truck.newBuilder()
                 .setTruckId(TruckRecord.getId(record))
+                .setAvailable(true)
                 .setPricePerMile(Quantity.PRICE.toDecimal(Criteria.getPrice(criteria)))
                 .setRating(Quantity.RATING.toDecimal(Criteria.getRating(criteria)))
                 .setHoursLeft(Quantity.HOURS.toDecimal(Criteria.getHours(criteria)));

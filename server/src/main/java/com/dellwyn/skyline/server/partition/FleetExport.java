@@ -3,13 +3,11 @@ package com.dellwyn.skyline.server.partition;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.api.ExportPage;
-import com.dellwyn.skyline.api.Truck;
-import com.dellwyn.skyline.api.Update;
-import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.partition.export.ExportCut;
 import com.dellwyn.skyline.server.partition.routing.Leaders;
 import com.dellwyn.skyline.server.partition.routing.Peers;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
 import com.dellwyn.skyline.server.proto.partition.Capture;
@@ -18,6 +16,7 @@ import com.dellwyn.skyline.server.proto.partition.CloseExportRequest;
 import com.dellwyn.skyline.server.proto.partition.CloseExportResponse;
 import com.dellwyn.skyline.server.proto.partition.ExportRows;
 import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
+import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -145,22 +144,19 @@ final class FleetExport implements Fleet.Export {
                     .formatted(
                             capture.nodeId(), partition, exception.getStatus().getDescription()));
         }
-        ExportPage.Builder page =
-                ExportPage.newBuilder().addAllCut(cut.getSequences()).setTotalTruckCount(cut.countTrucks());
-        rows.getRowsList().forEach(row -> page.addTrucks(toUpdate(row.toByteArray())));
+        ExportPage.Builder page = ExportPage.newBuilder()
+                .addAllCut(cut.getSequences())
+                .setTotalTruckCount(cut.countTrucks())
+                .setTotalAbsentTruckCount(cut.countAbsentTrucks());
+        for (ByteString stored : rows.getRowsList()) {
+            byte[] row = stored.toByteArray();
+            if (Rows.isTruck(row)) {
+                page.addTrucks(RowMessages.toUpdate(row));
+            } else {
+                page.addAbsentTrucks(RowMessages.toUpdate(row));
+            }
+        }
         return new PartitionPage(
                 partition, page.build(), rows.hasNextSlot() ? OptionalInt.of(rows.getNextSlot()) : OptionalInt.empty());
-    }
-
-    private static Update toUpdate(byte[] row) {
-        Truck truck = Messages.toTruck(row);
-        Update.Builder update = Update.newBuilder()
-                .setTruckId(truck.getTruckId())
-                .setPricePerMile(truck.getPricePerMile())
-                .setRating(truck.getRating())
-                .setHoursLeft(truck.getHoursLeft())
-                .addAllFixes(truck.getFixesList())
-                .setObservedAtMs(Rows.getNewestTimeMs(row));
-        return (truck.hasEquipment() ? update.setEquipment(truck.getEquipment()) : update).build();
     }
 }

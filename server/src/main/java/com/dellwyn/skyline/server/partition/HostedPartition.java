@@ -226,7 +226,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         RowRange rows = state.getTrucks().copyRange(0, state.getTrucks().getSlotCount());
         byte[] @Nullable [] records = new byte[rows.getSlotCount()][];
         for (int slot = 0; slot < records.length; slot++) {
-            records[slot] = rows.getTruck(slot);
+            records[slot] = rows.getActiveTruck(slot);
         }
         Runnable restart = () -> getReplica().getExecutor().execute(() -> startObserver(term));
         environment

@@ -4,7 +4,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the committed trucks of the partitions that this node leads. Calls for one partition come in order from its
+ * Follows the committed trucks of the partitions that this node leads, except the unavailable and the expired ones.
+ * Calls for one partition come in order from its
  * group's thread and must not block. The observer owns the arrays that it is given, and never modifies a record.
  *
  * <p>A slot is a small, dense, reusable index that names a truck, and is the same in all replicas. A truck in handoff is visible

@@ -109,6 +109,7 @@ final class SlotChangesFuzzTest {
 
     private static Truck createTruck(Random random) {
         Truck.Builder truck = Truck.newBuilder()
+                .setAvailable(true)
                 .setTruckId(
                         random.nextBoolean() ? "T".repeat(random.nextInt(1, 65)) : "é".repeat(random.nextInt(1, 33)))
                 .setEquipment("e".repeat(random.nextInt(1, 33)))

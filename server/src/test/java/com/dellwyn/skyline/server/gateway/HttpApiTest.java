@@ -33,7 +33,8 @@ class HttpApiTest {
         JsonNode results = new ObjectMapper().readTree(response.body()).path("results");
         assertThat(results.findValuesAsText("truck_id")).containsExactly("a", "b", "c", "d", "", "e", "f");
         assertThat(results.get(1).toString())
-                .isEqualTo("{\"truck_id\":\"b\",\"partition\":0,\"sequence\":0,\"applied\":false}");
+                .isEqualTo(
+                        "{\"truck_id\":\"b\",\"partition\":0,\"sequence\":0,\"applied\":false,\"missing_fields\":[]}");
         assertThat(results.get(2).toString()).isEqualTo("""
                         {"truck_id":"c","error":{"code":"INVALID_ARGUMENT",\
                         "message":"fixes[0].lat is \\"north\\", but must be a number"}}""");
@@ -194,7 +195,7 @@ class HttpApiTest {
     @Test
     void exportsJsonLinesAndNeverTruncatesSilently() throws Exception {
         HttpResponse<String> response = fixture.sendRequest("/v1/export", null);
-        assertThat(response.body().lines()).hasSize(3).endsWith("{\"truck_id\":\"T2\",\"fixes\":[],\"remove\":false}");
+        assertThat(response.body().lines()).hasSize(3).endsWith("{\"truck_id\":\"T2\",\"remove\":false}");
         assertThat(response.headers().firstValue("skyline-cut")).contains("0,7");
 
         fixture.fleet.failingExportPageIndex = 0;

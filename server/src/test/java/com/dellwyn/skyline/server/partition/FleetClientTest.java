@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition;
 
 import static com.dellwyn.skyline.server.partition.TestUpdates.createPosition;
 import static com.dellwyn.skyline.server.partition.TestUpdates.createPrice;
+import static com.dellwyn.skyline.server.partition.TestUpdates.createRemoval;
 import static com.dellwyn.skyline.server.partition.TestUpdates.createTruck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,7 @@ import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.ExportPage;
+import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
@@ -18,6 +20,7 @@ import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.google.common.collect.Collections2;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
@@ -74,12 +77,16 @@ class FleetClientTest {
 
         assertThat(results)
                 .extracting(result -> result.hasError() ? result.getError().getCode() : "" + result.getApplied())
-                .containsExactly(
-                        "NOT_FOUND", "true", "INVALID_ARGUMENT", "false", "true", "true", "false", "NOT_FOUND");
+                .containsExactly("true", "true", "INVALID_ARGUMENT", "false", "true", "true", "false", "true");
+        assertThat(results)
+                .extracting(result -> String.join(" ", result.getMissingFieldsList()))
+                .containsExactly("rating hours_left fixes", "", "", "", "", "", "", "price_per_mile rating hours_left");
+        assertThat(results).filteredOn(UpdateResult::getRemoved).isEqualTo(results.subList(5, 7));
+        assertThat(readChanges().get("C")).singleElement().matches(change -> !change.hasTruck());
         GetTruckResponse read = cluster.createGateway().getTruck("A").join();
         assertThat(read.getTruck().getPricePerMile()).isEqualTo(4);
         assertThat(read.getTruck().getEquipment()).isEqualTo("reefer");
-        assertThat(read.getVersion()).isEqualTo(2);
+        assertThat(read.getVersion()).isEqualTo(3);
         assertThat(read.getPartition()).isEqualTo(1);
         assertThat(gateway.confirmSequences().join()[1])
                 .isGreaterThanOrEqualTo(results.get(4).getSequence());
@@ -96,9 +103,65 @@ class FleetClientTest {
                 Status.Code.INVALID_ARGUMENT);
 
         assertAllApplied(applyUpdates(gateway, IntStream.range(0, 1_000).mapToObj(price -> createPrice("A", price))));
-        assertThat(readChanges().get("A").subList(2, 1_002))
+        assertThat(readChanges().get("A").subList(3, 1_003))
                 .extracting(change -> (int) change.getTruck().getPricePerMile())
                 .isEqualTo(IntStream.range(0, 1_000).boxed().toList());
+    }
+
+    @Test
+    void anyArrivalOrderThroughAnyGatewayLeavesTheSameTruckWhichAnExportRestores() {
+        startCluster(REPLICATED);
+        List<Update.Builder> updates = List.of(
+                createTruck("", 0).setEquipment("reefer").setObservedAtMs(1),
+                createRemoval("").setObservedAtMs(2),
+                createTruck("", 1).setObservedAtMs(3),
+                createPosition("", 2).setAvailable(false).setObservedAtMs(4));
+        List<List<Update.Builder>> orders = new ArrayList<>(Collections2.permutations(updates));
+        orders.addAll(Collections2.permutations(List.of(updates.get(0), updates.get(1), updates.get(3))));
+        for (int step = 0; step < updates.size(); step++) {
+            int position = step;
+            assertThat(applyUpdates(
+                            cluster.createGateway(),
+                            IntStream.range(0, orders.size())
+                                    .filter(index ->
+                                            position < orders.get(index).size())
+                                    .mapToObj(index -> orders.get(index)
+                                            .get(position)
+                                            .clone()
+                                            .setTruckId("T" + index))))
+                    .noneMatch(UpdateResult::hasError);
+        }
+
+        ExportPage export = exportFleet();
+        assertThat(export.getTrucksList())
+                .hasSize(24)
+                .extracting(update -> update.toBuilder().clearTruckId().build())
+                .containsOnly(createTruck("", 2)
+                        .setAvailable(false)
+                        .setObservedAtMs(4)
+                        .setFixes(0, createPosition("", 2).getFixesBuilder(0).setWeight(1))
+                        .setFieldTimesMs(FieldTimes.newBuilder()
+                                .setPricePerMile(3)
+                                .setRating(3)
+                                .setHoursLeft(3)
+                                .setFullUpdate(3)
+                                .setRemoval(2))
+                        .build());
+        assertThat(export.getAbsentTrucksList()).hasSize(6).allMatch(Update::getRemove);
+        assertThat(readChanges().get("T0").getLast().getTruck())
+                .isEqualTo(gateway.getTruck("T0").join().getTruck())
+                .matches(truck -> !truck.getAvailable());
+
+        cluster.close();
+        directory = directory.resolve("restored");
+        startCluster(List.of(List.of(1), List.of(1)));
+        assertAllApplied(applyUpdates(
+                gateway,
+                Stream.concat(export.getTrucksList().stream(), export.getAbsentTrucksList().stream())
+                        .map(Update::toBuilder)));
+        assertThat(exportFleet().getTrucksList()).containsExactlyInAnyOrderElementsOf(export.getTrucksList());
+        assertThat(exportFleet().getAbsentTrucksList())
+                .containsExactlyInAnyOrderElementsOf(export.getAbsentTrucksList());
     }
 
     @Test
@@ -256,15 +319,20 @@ class FleetClientTest {
     }
 
     private List<String> exportIds() {
-        List<String> ids = new ArrayList<>();
+        return exportFleet().getTrucksList().stream().map(Update::getTruckId).toList();
+    }
+
+    /** Returns all pages, merged. */
+    private ExportPage exportFleet() {
+        ExportPage.Builder merged = ExportPage.newBuilder();
         try (Fleet.Export export = gateway.openExport().join()) {
             for (Optional<ExportPage> page = export.readPage().join();
                     page.isPresent();
                     page = export.readPage().join()) {
-                page.get().getTrucksList().forEach(truck -> ids.add(truck.getTruckId()));
+                merged.mergeFrom(page.get());
             }
         }
-        return ids;
+        return merged.build();
     }
 
     private static Stream<String> listIds(int count) {

@@ -4,63 +4,109 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The update rules for one truck, written for clarity. */
+/** The update rules for one truck, written for clarity: it keeps every update, and derives the truck from them. */
 final class ModelTruck {
-    private final Map<String, Object> values = new HashMap<>();
-    private final Map<String, Long> times = new HashMap<>();
-    private long removalTimeMs = -1;
+    private static final List<String> REQUIRED_FIELDS = List.of("price", "rating", "hours", "fixes");
+
+    private record Value(Object content, long timeMs) {}
+
+    private final List<FieldUpdate> updates = new ArrayList<>();
+    private Value expiredFixes;
 
     Outcome applyUpdate(FieldUpdate update, long nowMs) {
-        long newestMs = times.values().stream().reduce(removalTimeMs, Math::max);
-        long timeMs = update.hasTimeMs() ? update.getTimeMs() : Math.max(nowMs, newestMs + 1);
-        if (timeMs <= removalTimeMs || (update.getRemove() && timeMs < newestMs)) {
-            return Outcome.SUPERSEDED;
-        }
-        if (update.getRemove()) {
-            values.clear();
-            times.clear();
-            removalTimeMs = timeMs;
-            return Outcome.APPLIED;
-        }
-        Map<String, Object> fields = new HashMap<>();
-        update.getAllFields().forEach((field, value) -> fields.put(field.getName(), value));
-        fields.remove("time_ms");
-        if (values.isEmpty() && !fields.keySet().containsAll(List.of("price", "rating", "hours", "fixes"))) {
-            return Outcome.NOT_FOUND;
-        }
-        fields.keySet().removeIf(field -> times.getOrDefault(field, -1L) >= timeMs);
-        values.putAll(fields);
-        fields.keySet().forEach(field -> times.put(field, timeMs));
-        return fields.isEmpty() ? Outcome.SUPERSEDED : Outcome.APPLIED;
+        long newestMs = updates.stream().mapToLong(FieldUpdate::getTimeMs).max().orElse(-1);
+        List<Object> before = describeState();
+        updates.add(
+                update.hasTimeMs()
+                        ? update
+                        : update.toBuilder()
+                                .setTimeMs(Math.max(nowMs, newestMs + 1))
+                                .build());
+        return describeState().equals(before) ? Outcome.SUPERSEDED : Outcome.APPLIED;
+    }
+
+    void markExpired() {
+        expiredFixes = findValues().get("fixes");
     }
 
     boolean exists() {
-        return !values.isEmpty();
+        long removalTimeMs = findRemovalTimeMs();
+        return removalTimeMs < 0
+                ? findValues().keySet().containsAll(REQUIRED_FIELDS)
+                : updates.stream()
+                        .anyMatch(update -> update.getTimeMs() > removalTimeMs
+                                && listFields(update).keySet().containsAll(REQUIRED_FIELDS));
     }
 
     void forgetTombstone() {
-        removalTimeMs = -1;
+        assertThat(exists()).isFalse();
+        updates.clear();
     }
 
     void assertMatches(byte[] row) {
+        assertThat(Rows.isTruck(row)).isEqualTo(exists());
+        if (!exists()) {
+            return;
+        }
         long criteria = TruckRecord.getCriteria(row);
         int fixOffset = TruckRecord.getFixOffset(row, 0);
-        Map<String, Object> expected = new HashMap<>(values);
-        expected.putIfAbsent("equipment", ByteString.EMPTY);
+        Map<String, Value> values = findValues();
+        Map<String, Object> expected = new HashMap<>(Map.of("equipment", ByteString.EMPTY, "available", true));
+        values.forEach((field, value) -> expected.put(field, value.content()));
         assertThat(Map.<String, Object>of(
                         "price", Criteria.getPrice(criteria),
                         "rating", Criteria.getRating(criteria),
                         "hours", Criteria.getHours(criteria),
                         "fixes", ByteString.copyFrom(row, fixOffset, TruckRecord.getByteCount(row) - fixOffset),
-                        "equipment", ByteString.copyFromUtf8(TruckRecord.getEquipment(row))))
+                        "equipment", ByteString.copyFromUtf8(TruckRecord.getEquipment(row)),
+                        "available", (Rows.getFlags(row) & Rows.UNAVAILABLE_FLAG) == 0))
                 .isEqualTo(expected);
-        assertThat(TruckRecord.getFixTimeMs(row)).isEqualTo(times.get("fixes"));
+        assertThat(TruckRecord.getFixTimeMs(row)).isEqualTo(values.get("fixes").timeMs());
+        assertThat((Rows.getFlags(row) & Rows.EXPIRED_FLAG) != 0)
+                .isEqualTo(values.get("fixes").equals(expiredFixes));
+    }
+
+    /** An update is applied if it changes this. */
+    private List<Object> describeState() {
+        return List.of(findValues(), exists() ? "exists" : findRemovalTimeMs());
+    }
+
+    private long findRemovalTimeMs() {
+        return updates.stream()
+                .filter(FieldUpdate::getRemove)
+                .mapToLong(FieldUpdate::getTimeMs)
+                .max()
+                .orElse(-1);
+    }
+
+    private Map<String, Value> findValues() {
+        long removalTimeMs = findRemovalTimeMs();
+        Map<String, Value> values = new HashMap<>();
+        for (FieldUpdate update : updates) {
+            if (update.getTimeMs() > removalTimeMs) {
+                listFields(update)
+                        .forEach((field, content) -> values.merge(
+                                field,
+                                new Value(content, update.getTimeMs()),
+                                (stored, next) -> next.timeMs() > stored.timeMs() ? next : stored));
+            }
+        }
+        return values;
+    }
+
+    private static Map<String, Object> listFields(FieldUpdate update) {
+        Map<String, Object> fields = new HashMap<>();
+        update.getAllFields().forEach((field, value) -> fields.put(field.getName(), value));
+        fields.remove("time_ms");
+        return fields;
     }
 }

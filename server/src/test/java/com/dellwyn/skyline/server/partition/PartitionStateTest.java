@@ -112,13 +112,13 @@ class PartitionStateTest {
     @Test
     void newerFormatVersionIsRefused() {
         byte[] entry =
-                createCreations(1, 1).toBuilder().setFormatVersion(2).build().toByteArray();
-        byte[] header = SnapshotHeader.newBuilder().setFormatVersion(2).build().toByteArray();
+                createCreations(1, 1).toBuilder().setFormatVersion(3).build().toByteArray();
+        byte[] header = SnapshotHeader.newBuilder().setFormatVersion(3).build().toByteArray();
 
         assertThatThrownBy(() -> Formats.parseCommand(entry))
-                .hasMessage("log entry has format_version 2, but this build reads 1");
+                .hasMessage("log entry has format_version 3, but this build reads 1 to 2");
         assertThatThrownBy(() -> Snapshots.restoreState(0, List.of(header)))
-                .hasMessage("snapshot has format_version 2, but this build reads 1");
+                .hasMessage("snapshot has format_version 3, but this build reads 1 to 2");
     }
 
     @Test

@@ -95,32 +95,38 @@ final class SimulatedFleet implements RemotePartitions {
                     assertThat(Rows.getVersion(left)).isNotEqualTo(Rows.getVersion(right));
                     return Rows.getVersion(left) > Rows.getVersion(right) ? left : right;
                 })));
-        expected.values().removeIf(row -> !Rows.isTruck(row));
+        expected.values().removeIf(row -> !Rows.isActive(row));
         Set<ByteString> observedIds = new HashSet<>();
         frames.forEach(frame -> frame.trucks().forEach((id, row) -> {
-            assertThat(row).as("copy of %s", id.toStringUtf8()).isEqualTo(expected.get(id));
+            assertThat(SimulatedPartition.describeRow(row))
+                    .as("copy of %s", id.toStringUtf8())
+                    .isEqualTo(SimulatedPartition.describeRow(expected.get(id)));
             observedIds.add(id);
         }));
         assertThat(observedIds).isEqualTo(expected.keySet());
     }
 
-    /** Returns the ids that an export of {@code captures} lists, or empty if they are not causally closed. */
+    /** Returns the ids of the trucks that an export of {@code captures} lists, or empty if they are not causally closed. */
     static Optional<List<ByteString>> exportIds(List<CapturedPartition> captures) {
         ExportCut cut = new ExportCut(
                 captures.stream().map(CapturedPartition::getSummary).toList());
         if (!cut.findLaggingPartitions().isEmpty()) {
             return Optional.empty();
         }
-        List<ByteString> ids = new ArrayList<>();
+        List<byte[]> rows = new ArrayList<>();
         for (int partition = 0; partition < captures.size(); partition++) {
             captures.get(partition)
                     .readRows(ExportRowsRequest.newBuilder()
                             .addAllExcludedTargets(cut.listExcludedTargets(partition))
                             .build())
                     .getRowsList()
-                    .forEach(row -> ids.add(Rows.getId(row.toByteArray())));
+                    .forEach(row -> rows.add(row.toByteArray()));
         }
+        List<ByteString> ids =
+                rows.stream().filter(Rows::isTruck).map(Rows::getId).toList();
+        assertThat(rows).extracting(Rows::getId).doesNotHaveDuplicates();
         assertThat(cut.countTrucks()).isEqualTo(ids.size());
+        assertThat(cut.countAbsentTrucks()).isEqualTo(rows.size() - ids.size());
         return Optional.of(ids);
     }
 

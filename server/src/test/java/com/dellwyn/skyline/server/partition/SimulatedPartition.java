@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
 import com.dellwyn.skyline.server.partition.state.Effects;
 import com.dellwyn.skyline.server.partition.state.Formats;
@@ -126,7 +127,18 @@ final class SimulatedPartition implements LedPartition {
         assertThat(state.getSequence()).isEqualTo(frames.getLast().sequence());
         RowRange rows = state.getTrucks().copyAll();
         IntStream.range(0, rows.getSlotCount())
-                .forEach(slot -> assertThat(rows.getTruck(slot)).isEqualTo(recordsBySlot.get(slot)));
+                .forEach(slot -> assertThat(describeRow(rows.getActiveTruck(slot)))
+                        .isEqualTo(describeRow(recordsBySlot.get(slot))));
+    }
+
+    /** Returns what observers and the feed see of {@code row}: its record, flags and version. */
+    static List<Object> describeRow(byte[] row) {
+        return row == null
+                ? List.of()
+                : List.of(
+                        ByteString.copyFrom(row, 0, TruckRecord.getByteCount(row)),
+                        Rows.getFlags(row),
+                        Rows.getVersion(row));
     }
 
     List<Ownership> listRows() {

@@ -7,7 +7,12 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.state.Rows;
+import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.Grant;
+import com.dellwyn.skyline.server.proto.partition.Operation;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -63,6 +68,24 @@ public final class TestUpdates {
         return Update.newBuilder().setTruckId(truckId).setPricePerMile(price);
     }
 
+    public static Update.Builder createRemoval(String truckId) {
+        return Update.newBuilder().setTruckId(truckId).setRemove(true);
+    }
+
+    /** Returns a command with one update, under a grant. {@code batchNumber} must rise from one command to the next. */
+    static Command.Builder createCommand(int formatVersion, long batchNumber, ByteString id, FieldUpdate update) {
+        UpdateBatch.Builder batch = UpdateBatch.newBuilder()
+                .setNumber(batchNumber)
+                .setFirstPendingNumber(batchNumber)
+                .addOperations(Operation.newBuilder()
+                        .setTruckId(id)
+                        .setGrant(Grant.newBuilder().setEpoch(1))
+                        .addUpdates(update));
+        return Command.newBuilder()
+                .setFormatVersion(formatVersion)
+                .setUpdates(UpdateBatches.newBuilder().addBatches(batch));
+    }
+
     public static ByteString encodeFixes(int fixCount, double longitude) {
         ByteBuffer fixes = ByteBuffer.allocate(fixCount * Rows.FIX_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         for (int index = 0; index < fixCount; index++) {
@@ -89,7 +112,7 @@ public final class TestUpdates {
         if (random.nextInt(5) == 0) {
             return update.setRemove(true).build();
         }
-        int fieldMask = random.nextInt(3) == 0 ? 15 + 16 * random.nextInt(2) : random.nextInt(1, 32);
+        int fieldMask = random.nextInt(3) == 0 ? 15 + 16 * random.nextInt(4) : random.nextInt(1, 64);
         if ((fieldMask & 1) != 0) {
             update.setPrice(random.nextInt(Criteria.MAX_PRICE + 1));
         }
@@ -104,6 +127,9 @@ public final class TestUpdates {
         }
         if ((fieldMask & 16) != 0) {
             update.setEquipment(ByteString.copyFromUtf8("e".repeat(random.nextInt(33))));
+        }
+        if ((fieldMask & 32) != 0) {
+            update.setAvailable(random.nextBoolean());
         }
         return update.build();
     }

@@ -3,6 +3,8 @@ package com.dellwyn.skyline.server.gateway.json;
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.api.WatchFrame;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
@@ -32,7 +34,7 @@ public final class JsonWriter {
     }
 
     /** Returns JSON Lines. */
-    public static byte[] encodeLines(List<? extends Message> messages) {
+    public static byte[] encodeLines(Iterable<? extends Message> messages) {
         return encodeAll(messages, "\n");
     }
 
@@ -41,7 +43,7 @@ public final class JsonWriter {
         return encodeMessage(WatchFrame.newBuilder().setError(error).build());
     }
 
-    private static byte[] encodeAll(List<? extends Message> messages, String terminator) {
+    private static byte[] encodeAll(Iterable<? extends Message> messages, String terminator) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
             for (Message message : messages) {
@@ -75,7 +77,7 @@ public final class JsonWriter {
             json.writeBooleanField("stale", frame.getStale());
         } else {
             for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-                if (!field.hasPresence() || message.hasField(field)) {
+                if (isPrinted(message, field)) {
                     json.writeFieldName(field.getName());
                     writeField(json, field, message.getField(field));
                 } else if (message instanceof Change) {
@@ -84,6 +86,15 @@ public final class JsonWriter {
             }
         }
         json.writeEndObject();
+    }
+
+    /** An empty list is omitted in an update, which may not have one, and in the result of a failed update. */
+    private static boolean isPrinted(Message message, FieldDescriptor field) {
+        if (field.isRepeated()
+                && (message instanceof Update || (message instanceof UpdateResult result && result.hasError()))) {
+            return message.getRepeatedFieldCount(field) > 0;
+        }
+        return !field.hasPresence() || message.hasField(field);
     }
 
     private static void writeField(JsonGenerator json, FieldDescriptor field, Object value) throws IOException {

@@ -70,6 +70,12 @@ final class Explainer {
         if (!hasEquipment(response.getTruck(), definition.equipment())) {
             response.addExclusions("equipment");
         }
+        if (response.getTruck().hasAvailable() && !response.getTruck().getAvailable()) {
+            response.setProbability(0).addExclusions("unavailable");
+        }
+        if (response.getTruck().getExpired()) {
+            response.setProbability(0).addExclusions("expired");
+        }
         if (hasThreshold) {
             response.setInAnswer(response.getExclusionsCount() == 0);
         }

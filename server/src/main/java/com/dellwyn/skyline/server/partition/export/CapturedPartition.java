@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The trucks of one partition at one sequence. */
+/** The trucks of one partition, including the absent ones, at one sequence. */
 public final class CapturedPartition {
     private static final int PAGE_BYTES = 512 << 10;
 
@@ -27,18 +27,21 @@ public final class CapturedPartition {
         Capture.Builder capture = Capture.newBuilder()
                 .setSequence(state.getSequence())
                 .putAllDependencies(state.copyDependencies())
-                .setTruckCount(trucks.getTruckCount());
+                .setTruckCount(trucks.getTruckCount())
+                .setAbsentTruckCount(trucks.getRowCount() - trucks.getTruckCount());
         for (Handoff handoff : state.getHandoffs().listOutgoing()) {
-            List<Integer> frozenSlots = handoff.getTruckIdsList().stream()
-                    .map(trucks::findSlot)
+            List<Integer> frozenSlots =
+                    handoff.getTruckIdsList().stream().map(trucks::findSlot).toList();
+            int truckCount = (int) frozenSlots.stream()
                     .filter(slot -> Rows.isTruck(trucks.getRow(slot)))
-                    .toList();
+                    .count();
             frozenSlots.forEach(slot -> targetsByFrozenSlot.put(slot, handoff.getPeer()));
             if (!frozenSlots.isEmpty()) {
                 capture.addFrozen(Capture.FrozenTrucks.newBuilder()
                         .setTarget(handoff.getPeer())
                         .setFreezeSequence(handoff.getFreezeSequence())
-                        .setTruckCount(frozenSlots.size()));
+                        .setTruckCount(truckCount)
+                        .setAbsentTruckCount(frozenSlots.size() - truckCount));
             }
         }
         for (Handoff handoff : state.getHandoffs().listIncoming()) {
@@ -58,7 +61,7 @@ public final class CapturedPartition {
             if (byteCount >= PAGE_BYTES) {
                 return page.setNextSlot(slot).build();
             }
-            byte[] row = rows.getTruck(slot);
+            byte[] row = rows.getRow(slot);
             Integer target = targetsByFrozenSlot.get(slot);
             if (row != null
                     && (target == null || !request.getExcludedTargetsList().contains(target))) {

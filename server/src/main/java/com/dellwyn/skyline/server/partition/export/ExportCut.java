@@ -4,6 +4,7 @@ import com.dellwyn.skyline.server.proto.partition.Capture;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,11 +39,17 @@ public final class ExportCut {
     }
 
     public long countTrucks() {
+        return countRows(Capture::getTruckCount, Capture.FrozenTrucks::getTruckCount);
+    }
+
+    public long countAbsentTrucks() {
+        return countRows(Capture::getAbsentTruckCount, Capture.FrozenTrucks::getAbsentTruckCount);
+    }
+
+    private long countRows(ToLongFunction<Capture> storedCount, ToLongFunction<Capture.FrozenTrucks> frozenCount) {
         return IntStream.range(0, captures.size())
-                .mapToLong(source -> captures.get(source).getTruckCount()
-                        - streamAdopted(source)
-                                .mapToLong(Capture.FrozenTrucks::getTruckCount)
-                                .sum())
+                .mapToLong(source -> storedCount.applyAsLong(captures.get(source))
+                        - streamAdopted(source).mapToLong(frozenCount).sum())
                 .sum();
     }
 

@@ -57,6 +57,7 @@ public final class ChangeFeed {
     public ChangeFeed(Path directory, LongSupplier nanoClock) throws IOException {
         this.directory = AtomicFiles.createDirectories(directory);
         this.nanoClock = nanoClock;
+        FeedSegment.migrateFiles(directory);
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]*" + FeedSegment.SUFFIX)) {
             for (Path file : files) {
                 FeedSegment segment = FeedSegment.openSegment(file, nanoClock.getAsLong());

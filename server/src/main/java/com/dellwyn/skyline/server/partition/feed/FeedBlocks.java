@@ -4,7 +4,7 @@ import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.engine.model.TruckRecord;
-import com.dellwyn.skyline.server.model.Messages;
+import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.replication.Disk;
@@ -14,14 +14,16 @@ import java.util.List;
 
 /**
  * The changes of one log entry, as stored and as sent to gateways. Little-endian: the block's length (4 bytes), the
- * CRC-32C of all that follows it (4), the sequence (8), then per change the version (8), the length of the record (2)
- * and the {@link TruckRecord}, which has no fixes for a removal.
+ * CRC-32C of all that follows it (4), the sequence (8), then per change the version (8), the length of the record (the low 12
+ * bits of 2 bytes, below the flags of {@link Rows}) and the {@link TruckRecord}. A block of format 1 is also one of this
+ * format: it has no flags, and its record has no fixes for a removal.
  */
 public final class FeedBlocks {
     private static final int CHECKSUM_OFFSET = 4;
     private static final int SEQUENCE_OFFSET = 8;
     private static final int HEADER_BYTES = 16;
     private static final int CHANGE_HEADER_BYTES = 10;
+    private static final int LENGTH_BITS = 12;
 
     private FeedBlocks() {}
 
@@ -38,7 +40,9 @@ public final class FeedBlocks {
         buffer.putInt(0).putInt(0).putLong(sequence);
         for (byte[] row : rows) {
             int byteCount = TruckRecord.getByteCount(row);
-            buffer.putLong(Rows.getVersion(row)).putShort((short) byteCount).put(row, 0, byteCount);
+            buffer.putLong(Rows.getVersion(row))
+                    .putShort((short) (Rows.getFlags(row) << LENGTH_BITS | byteCount))
+                    .put(row, 0, byteCount);
         }
         int length = buffer.position() - start;
         buffer.putInt(start, length).putInt(start + CHECKSUM_OFFSET, computeChecksum(buffer, start, length));
@@ -79,12 +83,14 @@ public final class FeedBlocks {
 
     private static Change.Builder decodeChange(ByteBuffer buffer) {
         Change.Builder change = Change.newBuilder().setVersion(buffer.getLong());
-        byte[] record = new byte[buffer.getShort()];
+        int flagsAndLength = buffer.getChar();
+        int flags = flagsAndLength >>> LENGTH_BITS;
+        byte[] record = new byte[flagsAndLength & ((1 << LENGTH_BITS) - 1)];
         buffer.get(record);
-        if (!Rows.isTruck(record)) {
+        if ((flags & Rows.ABSENT_FLAG) != 0 || TruckRecord.getFixCount(record) == 0) {
             return change.setTruckId(TruckRecord.getId(record));
         }
-        Truck truck = Messages.toTruck(record);
+        Truck truck = RowMessages.toTruck(record, flags);
         return change.setTruckId(truck.getTruckId()).setTruck(truck);
     }
 

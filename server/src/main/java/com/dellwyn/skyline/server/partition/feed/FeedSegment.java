@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * version. It covers the entries up to its first invalid block. Not thread-safe.
  */
 final class FeedSegment {
-    static final String SUFFIX = ".v1.feed";
+    static final String SUFFIX = ".v2.feed";
+
+    private static final String FORMAT_ONE_SUFFIX = ".v1.feed";
 
     private static final int PAGE_BYTES = 512 << 10;
 
@@ -50,6 +54,16 @@ final class FeedSegment {
         Path file = directory.resolve(startSequence + SUFFIX);
         Files.write(file, new byte[0]);
         return new FeedSegment(file, startSequence, true, nowNanos);
+    }
+
+    /** Renames the files of format 1, whose blocks need no change. A crash leaves each file under one of its names. */
+    static void migrateFiles(Path directory) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]*" + FORMAT_ONE_SUFFIX)) {
+            for (Path file : files) {
+                String name = file.getFileName().toString().replace(FORMAT_ONE_SUFFIX, SUFFIX);
+                Files.move(file, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
     }
 
     /** Defers reading the file to {@link #buildIndex}, so that a restart does not wait for it. */

@@ -51,29 +51,32 @@ public final class HandoffProtocol {
 
     /** Runs the remaining steps of the latest handoff to {@code target}. */
     public void finishHandoff(int target) {
-        record Progress(Handoff handoff, RowList frozenRows) {}
+        record Progress(Handoff handoff, RowList frozenRows, long ageMs) {}
         while (true) {
             Progress progress = source.readState(state -> new Progress(
-                    state.getHandoffs().getOutgoing(target), state.getHandoffs().copyFrozenRows(target)));
+                    state.getHandoffs().getOutgoing(target),
+                    state.getHandoffs().copyFrozenRows(target),
+                    state.getAgeMs()));
             Handoff handoff = progress.handoff();
             if (handoff.getFreezeSequence() == getSettledFreezeSequence(target)) {
                 return;
             }
             if (handoff.getReleaseSequence() == 0) {
-                adoptAndRelease(handoff, progress.frozenRows());
+                adoptAndRelease(handoff, progress.frozenRows(), progress.ageMs());
             } else {
                 settleHandoff(handoff);
             }
         }
     }
 
-    private void adoptAndRelease(Handoff handoff, RowList frozenRows) {
+    private void adoptAndRelease(Handoff handoff, RowList frozenRows, long ageMs) {
         long adoptSequence = remotes.commitStep(
                 handoff.getPeer(),
                 Command.newBuilder()
                         .setAdopt(Adopt.newBuilder()
                                 .setSource(source.getPartition())
                                 .setFreezeSequence(handoff.getFreezeSequence())
+                                .setSourceAgeMs(ageMs)
                                 .setTrucks(frozenRows)));
         source.commitCommand(Command.newBuilder()
                 .setRelease(Release.newBuilder()

@@ -45,7 +45,7 @@ public final class RowCollector {
         Map<Integer, List<Ownership>> trucksByDirectory = new TreeMap<>();
         for (int index = 0; index < pointers.rows().getSlotCount(); index++) {
             byte[] row = pointers.rows().getRow(index);
-            if (row == null || pointers.ageMs() - Rows.getStoredAgeMs(row) < POINTER_RETENTION_MS) {
+            if (row == null || pointers.ageMs() - Rows.getPointerAgeMs(row) < POINTER_RETENTION_MS) {
                 continue;
             }
             int directory = TruckIds.findDirectory(Rows.getId(row), partitionCount);

@@ -5,6 +5,8 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.model.Statuses;
+import com.dellwyn.skyline.server.partition.state.Field;
+import com.dellwyn.skyline.server.proto.partition.Absence;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The results of one client request so far. After construction, only the router's thread uses it. */
 final class PendingRequest {
@@ -62,13 +65,18 @@ final class PendingRequest {
         trucks.forEach(truck -> truck.failRemaining(status));
     }
 
-    void setAcknowledged(int index, int partition, long sequence, boolean applied) {
-        setResult(
-                index,
-                UpdateResult.newBuilder()
-                        .setPartition(partition)
-                        .setSequence(sequence)
-                        .setApplied(applied));
+    void setAcknowledged(int index, int partition, long sequence, boolean applied, @Nullable Absence absence) {
+        UpdateResult.Builder result = UpdateResult.newBuilder()
+                .setPartition(partition)
+                .setSequence(sequence)
+                .setApplied(applied);
+        if (absence != null) {
+            result.addAllMissingFields(Field.listNames(absence.getMissingFieldMask()));
+            if (absence.getRemoved()) {
+                result.setRemoved(true);
+            }
+        }
+        setResult(index, result);
     }
 
     void setError(int index, Status status) {

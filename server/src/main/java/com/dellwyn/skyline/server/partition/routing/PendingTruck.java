@@ -2,19 +2,15 @@ package com.dellwyn.skyline.server.partition.routing;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
-import com.dellwyn.skyline.server.partition.state.UpdateRules;
+import com.dellwyn.skyline.server.proto.partition.Absence;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
-import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,8 +61,7 @@ final class PendingTruck {
     Operation createOperation(ClusterView view) {
         Operation.Builder operation = Operation.newBuilder().setTruckId(id);
         if (isLookup) {
-            selectFirstOwner(view).ifPresent(operation::setFirstOwner);
-            return operation.build();
+            return operation.setFirstOwner(selectFirstOwner(view)).build();
         }
         if (grant != null) {
             operation.setGrant(grant);
@@ -78,17 +73,10 @@ final class PendingTruck {
         return operation.build();
     }
 
-    /** Finishes the next update with APPLIED, SUPERSEDED or NOT_FOUND, unless the request has timed out. */
-    void finishNext(Outcome outcome, int partition, long sequence) {
-        if (isFinished()) {
-            return;
-        }
-        FieldUpdate update = getNextUpdate();
-        int requestIndex = requestIndices.getInt(finishedCount++);
-        if (outcome == Outcome.NOT_FOUND) {
-            request.setError(requestIndex, describeNotFound(update));
-        } else {
-            request.setAcknowledged(requestIndex, partition, sequence, outcome == Outcome.APPLIED);
+    /** Acknowledges the next update, unless the request has timed out. {@code absence} is null if the truck exists. */
+    void finishNext(int partition, long sequence, boolean isApplied, @Nullable Absence absence) {
+        if (!isFinished()) {
+            request.setAcknowledged(requestIndices.getInt(finishedCount++), partition, sequence, isApplied, absence);
         }
     }
 
@@ -98,27 +86,13 @@ final class PendingTruck {
         }
     }
 
-    /** Returns the owner for a truck that the directory lacks, or empty if the updates would store nothing. */
-    private OptionalInt selectFirstOwner(ClusterView view) {
-        boolean hasRemoval = false;
+    /** Returns the owner for a truck that the directory lacks: the region of its position, or else the directory. */
+    private int selectFirstOwner(ClusterView view) {
         for (FieldUpdate update : updates.subList(finishedCount, updates.size())) {
-            if (UpdateRules.isComplete(update)) {
-                return OptionalInt.of(view.findRegion(UpdateValidator.getPosition(update)));
+            if (!update.getFixes().isEmpty()) {
+                return view.findRegion(UpdateValidator.getPosition(update));
             }
-            hasRemoval |= update.getRemove();
         }
-        return hasRemoval ? OptionalInt.of(TruckIds.findDirectory(id, view.getPartitionCount())) : OptionalInt.empty();
-    }
-
-    private Status describeNotFound(FieldUpdate update) {
-        String missingFields = Stream.of(
-                        update.hasPrice() ? "" : "price_per_mile",
-                        update.hasRating() ? "" : "rating",
-                        update.hasHours() ? "" : "hours_left",
-                        update.getFixes().isEmpty() ? "fixes (1 to 32)" : "")
-                .filter(field -> !field.isEmpty())
-                .collect(Collectors.joining(", "));
-        return Status.NOT_FOUND.withDescription("truck_id \"%s\" does not exist, and the update lacks %s to create it"
-                .formatted(id.toStringUtf8(), missingFields));
+        return TruckIds.findDirectory(id, view.getPartitionCount());
     }
 }

@@ -3,7 +3,7 @@ package com.dellwyn.skyline.server.partition.routing;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.model.Messages;
+import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
@@ -88,7 +88,7 @@ public final class TruckReader {
     private static GetTruckResponse createResponse(int partition, ReadTruckResponse response) {
         byte[] row = response.getRow().toByteArray();
         return GetTruckResponse.newBuilder()
-                .setTruck(Messages.toTruck(row))
+                .setTruck(RowMessages.toTruck(row, Rows.getFlags(row)))
                 .setPartition(partition)
                 .setSequence(response.getSequence())
                 .setVersion(Rows.getVersion(row))

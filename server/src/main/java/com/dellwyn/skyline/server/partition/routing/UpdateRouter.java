@@ -270,32 +270,28 @@ public final class UpdateRouter implements AutoCloseable {
     private void onResult(PendingBatch batch, BatchResult result) {
         int partition = batch.message.getPartition();
         Iterator<Redirect> redirects = result.getRedirectsList().iterator();
-        Iterator<Outcome> outcomes = result.getOutcomesList().iterator();
+        int outcomeIndex = 0;
         for (int index = 0; index < batch.message.getOperationsCount(); index++) {
             PendingTruck truck = batch.getTruck(index);
-            Outcome outcome = outcomes.next();
+            Outcome outcome = result.getOutcomes(outcomeIndex);
             if (truck == null) {
-                continue;
-            }
-            switch (outcome) {
-                case NOT_REGISTERED -> {
-                    while (!truck.isFinished()) {
-                        truck.finishNext(Outcome.NOT_FOUND, partition, result.getSequence());
-                    }
+                outcomeIndex++;
+            } else if (outcome == Outcome.APPLIED || outcome == Outcome.SUPERSEDED) {
+                int endIndex = outcomeIndex + batch.message.getOperations(index).getUpdatesCount();
+                for (; outcomeIndex < endIndex; outcomeIndex++) {
+                    truck.finishNext(
+                            partition,
+                            result.getSequence(),
+                            result.getOutcomes(outcomeIndex) == Outcome.APPLIED,
+                            result.getAbsencesCount() == 0 ? null : result.getAbsencesOrDefault(outcomeIndex, null));
                 }
-                case APPLIED, SUPERSEDED, NOT_FOUND -> {
-                    truck.finishNext(outcome, partition, result.getSequence());
-                    for (int count = 1;
-                            count < batch.message.getOperations(index).getUpdatesCount();
-                            count++) {
-                        truck.finishNext(outcomes.next(), partition, result.getSequence());
-                    }
-                    owners.putOwner(truck.hash, partition);
-                    if (!truck.isFinished()) {
-                        rerouteTruck(truck, partition, outcome, redirects);
-                    }
+                owners.putOwner(truck.hash, partition);
+                if (!truck.isFinished()) {
+                    rerouteTruck(truck, partition, outcome, redirects);
                 }
-                default -> rerouteTruck(truck, partition, outcome, redirects);
+            } else {
+                outcomeIndex++;
+                rerouteTruck(truck, partition, outcome, redirects);
             }
         }
     }

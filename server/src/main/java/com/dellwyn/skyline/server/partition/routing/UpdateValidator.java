@@ -1,28 +1,32 @@
 package com.dellwyn.skyline.server.partition.routing;
 
-import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
-import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.model.Equipment;
 import com.dellwyn.skyline.server.model.Quantity;
 import com.dellwyn.skyline.server.model.Statuses;
+import com.dellwyn.skyline.server.partition.state.Field;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.StatusRuntimeException;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** Checks the updates of clients and converts them to stored units. Every failure is INVALID_ARGUMENT. */
-final class UpdateValidator {
+public final class UpdateValidator {
     private static final long MAX_CLOCK_LEAD_MS = Duration.ofMinutes(5).toMillis();
-    private static final double MIN_WEIGHT = 1e-12;
-    private static final double MAX_WEIGHT = 1e12;
+
+    private static final Map<Field, FieldDescriptor> TIME_DESCRIPTORS =
+            Maps.toMap(Field.ALL, field -> FieldTimes.getDescriptor().findFieldByName(field.apiName));
 
     private UpdateValidator() {}
 
@@ -39,22 +43,29 @@ final class UpdateValidator {
         return id;
     }
 
-    static FieldUpdate validateUpdate(Update update, long nowMs) {
+    public static FieldUpdate validateUpdate(Update update, long nowMs) {
         boolean hasField = update.hasPricePerMile()
                 || update.hasRating()
                 || update.hasHoursLeft()
                 || update.hasEquipment()
+                || update.hasAvailable()
                 || update.getFixesCount() > 0;
-        if (hasField == update.getRemove()) {
+        if (!hasField && !update.getRemove()) {
             throw Statuses.createInvalidArgument(
-                    hasField
-                            ? "remove is true, so price_per_mile, rating, hours_left, fixes and equipment must be absent"
-                            : "the update is empty, but must have price_per_mile, rating, hours_left, 1 to 32 fixes,"
-                                    + " equipment or remove");
+                    "the update is empty, but must have price_per_mile, rating, hours_left,"
+                            + " 1 to 32 fixes, equipment, available or remove");
         }
+        if (hasField && update.getRemove() && !update.hasFieldTimesMs()) {
+            throw Statuses.createInvalidArgument(
+                    "remove is true, so price_per_mile, rating, hours_left, fixes, equipment and available must be absent");
+        }
+        if (update.getExpired() && update.getFixesCount() == 0) {
+            throw Statuses.createInvalidArgument("expired is true, so the update must have the fixes that are expired");
+        }
+
         FieldUpdate.Builder stored = FieldUpdate.newBuilder().setRemove(update.getRemove());
         if (update.hasObservedAtMs()) {
-            stored.setTimeMs(validateTime(update.getObservedAtMs(), nowMs));
+            stored.setTimeMs(validateTime("observed_at_ms", update.getObservedAtMs(), nowMs));
         }
         if (update.hasPricePerMile()) {
             stored.setPrice(Quantity.PRICE.toStored("price_per_mile", update.getPricePerMile()));
@@ -69,7 +80,14 @@ final class UpdateValidator {
             stored.setEquipment(ByteString.copyFromUtf8(Equipment.normalize(update.getEquipment())));
         }
         if (update.getFixesCount() > 0) {
-            stored.setFixes(encodeFixes(update.getFixesList()));
+            stored.setFixes(FixEncoder.encodeFixes(update.getFixesList(), update.hasFieldTimesMs()))
+                    .setExpired(update.getExpired());
+        }
+        if (update.hasAvailable()) {
+            stored.setAvailable(update.getAvailable());
+        }
+        if (update.hasFieldTimesMs()) {
+            stored.setTimes(validateFieldTimes(update, UpdateRules.getFieldMask(stored.build()), nowMs));
         }
         return stored.build();
     }
@@ -80,44 +98,51 @@ final class UpdateValidator {
         return FacePoint.fromE7(fixes.getInt(), fixes.getInt());
     }
 
-    private static long validateTime(long timeMs, long nowMs) {
+    private static long validateTime(String name, long timeMs, long nowMs) {
         if (timeMs < 0 || timeMs > nowMs + MAX_CLOCK_LEAD_MS) {
             throw Statuses.createInvalidArgument(
-                    "observed_at_ms is %d, but must be in [0, %d], at most 5 minutes ahead of the server"
-                            .formatted(timeMs, nowMs + MAX_CLOCK_LEAD_MS));
+                    "%s is %d, but must be in [0, %d], at most 5 minutes ahead of the server"
+                            .formatted(name, timeMs, nowMs + MAX_CLOCK_LEAD_MS));
         }
         return timeMs;
     }
 
-    private static ByteString encodeFixes(List<Fix> fixes) {
-        if (fixes.size() > TruckRecord.MAX_FIX_COUNT) {
-            throw Statuses.createInvalidArgument(
-                    "fixes has %d entries, but must have 1 to %d".formatted(fixes.size(), TruckRecord.MAX_FIX_COUNT));
+    private static UpdateTimes validateFieldTimes(Update update, int fieldMask, long nowMs) {
+        FieldTimes times = update.getFieldTimesMs();
+        if (!update.hasObservedAtMs()) {
+            throw Statuses.createInvalidArgument("observed_at_ms is missing, but field_times_ms requires it");
         }
-        ByteBuffer buffer = ByteBuffer.allocate(fixes.size() * Rows.FIX_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        for (int index = 0; index < fixes.size(); index++) {
-            try {
-                encodeFix(fixes.get(index), buffer);
-            } catch (StatusRuntimeException exception) {
-                throw Statuses.createInvalidArgument(
-                        "fixes[" + index + "]." + exception.getStatus().getDescription());
+        if (times.hasRemoval() && update.getRemove()) {
+            throw Statuses.createInvalidArgument("remove is true, so field_times_ms.removal must be absent");
+        }
+        long fullUpdateMs = times.hasFullUpdate()
+                ? validateTime("field_times_ms.full_update", times.getFullUpdate(), nowMs)
+                : Rows.NEVER_MS;
+        UpdateTimes.Builder stored = UpdateTimes.newBuilder()
+                .setFullUpdateMs(fullUpdateMs)
+                .setRemovalMs(
+                        times.hasRemoval()
+                                ? validateTime("field_times_ms.removal", times.getRemoval(), nowMs)
+                                : Rows.NEVER_MS);
+        for (Field field : Field.ALL) {
+            FieldDescriptor descriptor = Objects.requireNonNull(TIME_DESCRIPTORS.get(field));
+            long timeMs = update.getObservedAtMs();
+            if (times.hasField(descriptor)) {
+                String name = "field_times_ms." + field.apiName;
+                if (!field.isIn(fieldMask)) {
+                    throw Statuses.createInvalidArgument(name + " is set, so the update must have " + field.apiName);
+                }
+                timeMs = validateTime(name, (Long) times.getField(descriptor), nowMs);
             }
+            if (times.hasFullUpdate()
+                    && field.isIn(Field.REQUIRED_MASK)
+                    && (!field.isIn(fieldMask) || timeMs < fullUpdateMs)) {
+                throw Statuses.createInvalidArgument(
+                        "field_times_ms.full_update is %d, so the update must have %s with at least that time"
+                                .formatted(fullUpdateMs, field.apiName));
+            }
+            stored.addFieldMs(timeMs);
         }
-        return UnsafeByteOperations.unsafeWrap(buffer.array());
-    }
-
-    private static void encodeFix(Fix fix, ByteBuffer buffer) {
-        if (!fix.hasLat() || !fix.hasLon()) {
-            throw Statuses.createInvalidArgument(
-                    fix.hasLat()
-                            ? "lon is missing, but must be in [-180, 180]"
-                            : "lat is missing, but must be in [-90, 90]");
-        }
-        buffer.putInt(Quantity.LATITUDE.toStored("lat", fix.getLat()))
-                .putInt(Quantity.LONGITUDE.toStored("lon", fix.getLon()))
-                .putDouble(
-                        fix.hasWeight()
-                                ? Quantity.requireInRange("weight", fix.getWeight(), MIN_WEIGHT, MAX_WEIGHT)
-                                : 1);
+        return stored.build();
     }
 }

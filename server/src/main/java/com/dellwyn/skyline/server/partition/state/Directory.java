@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * partition has a row or a pointer with at least the grant's epoch, until it raises its fence above the grant.
  */
 public final class Directory {
-    /** The least time, on the partition's age, for which a tombstone is kept. */
+    /** The least time, on the partition's age, for which a tombstone, the row of an absent truck, is kept. */
     public static final long TOMBSTONE_RETENTION_MS = Duration.ofHours(24).toMillis();
 
     /** The stored age that marks the pointer of a registration. Its owner may not have created the truck. */
@@ -77,7 +77,7 @@ public final class Directory {
     @Nullable
     Redirect findForwarding(ByteString id) {
         int slot = pointers.findSlot(id);
-        if (slot == RowTable.NO_SLOT || Rows.getStoredAgeMs(pointers.getRow(slot)) == REGISTRATION_AGE_MS) {
+        if (slot == RowTable.NO_SLOT || Rows.getPointerAgeMs(pointers.getRow(slot)) == REGISTRATION_AGE_MS) {
             return null;
         }
         return Redirect.newBuilder()

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Effects {
     final long sequence;
     final long ageMs;
-    final List<byte[]> updatedRows = new ArrayList<>();
+    private final List<byte[]> updatedRows = new ArrayList<>();
     final List<BatchResult> batchResults = new ArrayList<>();
     final Map<Integer, Long> dependencies = new HashMap<>();
 
@@ -24,13 +24,19 @@ public final class Effects {
         this.ageMs = ageMs;
     }
 
-    /** Records that {@code slot} went from {@code previous} to {@code row}. Observers see a tombstone as no truck. */
+    /** Records that {@code slot} went from {@code previous} to {@code row}. Observers see only active trucks. */
     void addSlotChange(int slot, byte @Nullable [] previous, byte @Nullable [] row) {
-        boolean isTruck = row != null && Rows.isTruck(row);
-        if (isTruck || (previous != null && Rows.isTruck(previous))) {
+        boolean isActive = row != null && Rows.isActive(row);
+        if (isActive || (previous != null && Rows.isActive(previous))) {
             slots.add(slot);
-            records.add(isTruck ? row : null);
+            records.add(isActive ? row : null);
         }
+    }
+
+    /** Records a slot change that also appears in the feed. */
+    void addUpdate(int slot, byte[] previous, byte[] row) {
+        addSlotChange(slot, previous, row);
+        updatedRows.add(row);
     }
 
     void addDependency(int partition, long requiredSequence) {
@@ -41,7 +47,7 @@ public final class Effects {
         return sequence;
     }
 
-    /** Returns the row after each applied update, in order. A handoff adds none. */
+    /** Returns the row after each applied update and each expiry, in order. A handoff adds none. */
     public List<byte[]> getUpdatedRows() {
         return updatedRows;
     }

@@ -9,13 +9,14 @@ import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 
 /** Parses and checks log entries and rows. Every method throws IllegalArgumentException for malformed input. */
 public final class Formats {
-    /** The version of log entries and snapshots. */
-    public static final int VERSION = 1;
+    /** The version in which log entries and snapshots are written. All earlier ones are read. */
+    public static final int VERSION = 2;
 
     private Formats() {}
 
@@ -32,7 +33,11 @@ public final class Formats {
 
     static void checkVersion(String subject, int version) {
         checkArgument(
-                version == VERSION, "%s has format_version %s, but this build reads %s", subject, version, VERSION);
+                version >= FormatOne.VERSION && version <= VERSION,
+                "%s has format_version %s, but this build reads 1 to %s",
+                subject,
+                version,
+                VERSION);
     }
 
     /** Checks everything that {@link PartitionState#apply} relies on. */
@@ -40,7 +45,7 @@ public final class Formats {
         checkRange("elapsed_ms", command.getElapsedMs(), 0, Long.MAX_VALUE);
         switch (command.getStepCase()) {
             case UPDATES -> command.getUpdates().getBatchesList().forEach(Formats::checkBatch);
-            case ADOPT -> checkRows(command.getAdopt().getTrucks(), Rows.TRAILER_BYTES);
+            case ADOPT -> checkRows(command.getAdopt().getTrucks(), getTrailerBytes(command.getFormatVersion()));
             case STEP_NOT_SET -> throw new IllegalArgumentException("log entry has no step that this build knows");
             // The other steps only look up the ids that they name.
             default -> {}
@@ -52,7 +57,10 @@ public final class Formats {
             int minIdLength = operation.getUpdatesCount() > 0 || operation.hasFirstOwner() ? 1 : 0;
             checkRange("truck_id length", operation.getTruckId().size(), minIdLength, TruckIds.MAX_BYTE_COUNT);
             for (FieldUpdate update : operation.getUpdatesList()) {
-                checkRange("time_ms", update.getTimeMs(), 0, Long.MAX_VALUE / 2);
+                checkRange("time_ms", update.getTimeMs(), 0, Rows.MAX_TIME_MS);
+                if (update.hasTimes()) {
+                    checkTimes(update.getTimes());
+                }
                 checkRange("price", update.getPrice(), 0, Criteria.MAX_PRICE);
                 checkRange("rating", update.getRating(), 0, Criteria.MAX_RATING);
                 checkRange("hours", update.getHours(), 0, Criteria.MAX_HOURS);
@@ -62,6 +70,27 @@ public final class Formats {
                 checkArgument(fixBytes % Rows.FIX_BYTES == 0, "fixes length %s is not a multiple of 16", fixBytes);
             }
         }
+    }
+
+    private static void checkTimes(UpdateTimes times) {
+        checkRange("field_ms count", times.getFieldMsCount(), Field.ALL.size(), Field.ALL.size());
+        checkRange("removal_ms", times.getRemovalMs(), Rows.NEVER_MS, Rows.MAX_TIME_MS);
+        for (Field field : Field.ALL) {
+            checkRange("field_ms", times.getFieldMs(field.index), 0, Rows.MAX_TIME_MS);
+            if (field.isIn(Field.REQUIRED_MASK)) {
+                checkRange("full_update_ms", times.getFullUpdateMs(), Rows.NEVER_MS, times.getFieldMs(field.index));
+            }
+        }
+    }
+
+    /** Returns the size of the trailer of a truck's row in the format {@code version}. */
+    static int getTrailerBytes(int version) {
+        return version == FormatOne.VERSION ? FormatOne.TRAILER_BYTES : Rows.TRAILER_BYTES;
+    }
+
+    /** Converts a truck's row in the format {@code version} to the current one. */
+    static byte[] readRow(ByteString stored, int version) {
+        return version == FormatOne.VERSION ? FormatOne.migrateRow(stored.toByteArray()) : stored.toByteArray();
     }
 
     static void checkRows(RowList rows, int trailerBytes) {

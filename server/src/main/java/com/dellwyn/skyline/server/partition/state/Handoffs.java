@@ -90,18 +90,21 @@ public final class Handoffs {
         }
     }
 
-    void applyAdopt(Adopt adopt, Effects effects) {
+    void applyAdopt(Adopt adopt, int formatVersion, Effects effects) {
         if (adopt.getFreezeSequence() <= getIncoming(adopt.getSource()).getFreezeSequence()) {
             return;
         }
         Handoff.Builder handoff =
                 Handoff.newBuilder().setPeer(adopt.getSource()).setFreezeSequence(adopt.getFreezeSequence());
         for (int index = 0; index < adopt.getTrucks().getRowsCount(); index++) {
-            byte[] row = adopt.getTrucks().getRows(index).toByteArray();
+            byte[] row = Formats.readRow(adopt.getTrucks().getRows(index), formatVersion);
             ByteString id = Rows.getId(row);
             if (!Rows.isTruck(row)) {
-                // The ages of two partitions are not comparable, so the retention starts again.
-                row = Rows.createTombstone(id, Rows.getVersion(row), Rows.getNewestTimeMs(row), effects.ageMs);
+                // The retention starts again.
+                Rows.setStoredAgeMs(row, effects.ageMs);
+            } else if (Rows.getStoredAgeMs(row) != Rows.UNKNOWN_AGE_MS) {
+                // The time since the last position update carries over.
+                Rows.setStoredAgeMs(row, Rows.getStoredAgeMs(row) - adopt.getSourceAgeMs() + effects.ageMs);
             }
             pointers.removeRow(id);
             int slot = trucks.putRow(id, row, adopt.getTrucks().getEpochs(index));

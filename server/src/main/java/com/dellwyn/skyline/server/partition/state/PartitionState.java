@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition.state;
 
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.ExpirePositions;
 import com.dellwyn.skyline.server.proto.partition.ExpireTombstones;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
@@ -33,6 +34,7 @@ public final class PartitionState {
     private final Map<Integer, Long> dependencies = new TreeMap<>();
     private long sequence;
     private long ageMs;
+    private long upgradeAgeMs;
 
     public PartitionState(int partition) {
         this.partition = partition;
@@ -43,22 +45,24 @@ public final class PartitionState {
     public Effects apply(long index, Command command) {
         sequence = index;
         ageMs += command.getElapsedMs();
+        upgradeAgeMs = command.getFormatVersion() == FormatOne.VERSION ? ageMs : upgradeAgeMs;
         Effects effects = new Effects(sequence, ageMs);
         switch (command.getStepCase()) {
             case UPDATES -> {
                 trucks.prefetchRows(computeHashes(command.getUpdates().getBatchesList()));
                 for (UpdateBatch batch : command.getUpdates().getBatchesList()) {
-                    effects.batchResults.add(sessions.executeOnce(
-                            batch, ageMs, () -> executeBatch(batch, command.getTimeMs(), effects)));
+                    effects.batchResults.add(
+                            sessions.executeOnce(batch, ageMs, () -> executeBatch(batch, command, effects)));
                 }
             }
             case FREEZE -> handoffs.applyFreeze(command.getFreeze(), effects);
-            case ADOPT -> handoffs.applyAdopt(command.getAdopt(), effects);
+            case ADOPT -> handoffs.applyAdopt(command.getAdopt(), command.getFormatVersion(), effects);
             case RELEASE -> handoffs.applyRelease(command.getRelease(), effects);
             case SETTLE -> handoffs.applySettle(command.getSettle(), effects);
             case RELOCATE -> directory.applyRelocate(command.getRelocate(), effects);
             case DROP_POINTERS -> directory.applyDropPointers(command.getDropPointers());
             case EXPIRE_TOMBSTONES -> expireTombstones(command.getExpireTombstones(), effects);
+            case EXPIRE_POSITIONS -> expirePositions(command.getExpirePositions(), effects);
             case STEP_NOT_SET -> throw new IllegalArgumentException("command at index " + index + " has no step");
         }
         effects.dependencies
@@ -132,6 +136,10 @@ public final class PartitionState {
         return ageMs;
     }
 
+    public PositionExpiry createPositionExpiry(long ttlMs) {
+        return new PositionExpiry(ageMs, upgradeAgeMs, ttlMs);
+    }
+
     /** Returns the trucks and tombstones that this partition owns. */
     public RowTable getTrucks() {
         return trucks;
@@ -154,6 +162,7 @@ public final class PartitionState {
                 .setFormatVersion(Formats.VERSION)
                 .setSequence(sequence)
                 .setAgeMs(ageMs)
+                .setUpgradeAgeMs(upgradeAgeMs)
                 .setTruckRowCount(trucks.getRowCount())
                 .setFreeTruckSlots(ByteString.copyFrom(trucks.findFreeSlots().toByteArray()))
                 .setPointerRowCount(pointers.getRowCount())
@@ -167,18 +176,19 @@ public final class PartitionState {
     void restoreFrom(SnapshotHeader header) {
         sequence = header.getSequence();
         ageMs = header.getAgeMs();
+        upgradeAgeMs = header.getFormatVersion() == FormatOne.VERSION ? ageMs : header.getUpgradeAgeMs();
         dependencies.putAll(header.getDependenciesMap());
         directory.restoreFrom(header);
         handoffs.restoreFrom(header);
         sessions.restoreFrom(header);
     }
 
-    private BatchResult executeBatch(UpdateBatch batch, long nowMs, Effects effects) {
+    private BatchResult executeBatch(UpdateBatch batch, Command command, Effects effects) {
         BatchResult.Builder result =
                 BatchResult.newBuilder().setNumber(batch.getNumber()).setSequence(sequence);
         for (Operation operation : batch.getOperationsList()) {
             if (operation.getUpdatesCount() > 0) {
-                executeUpdates(operation, nowMs, result, effects);
+                executeUpdates(operation, command, result, effects);
             } else if (operation.getTruckId().isEmpty()) {
                 result.addOutcomes(Outcome.WITHDRAWN);
             } else if (!answerLookup(operation, result)) {
@@ -215,34 +225,53 @@ public final class PartitionState {
         return false;
     }
 
-    private void executeUpdates(Operation operation, long nowMs, BatchResult.Builder result, Effects effects) {
+    private void executeUpdates(Operation operation, Command command, BatchResult.Builder result, Effects effects) {
         ByteString id = operation.getTruckId();
         Grant grant = operation.getGrant();
         int slot = trucks.findSlot(id);
         if (refuseUpdates(operation, slot, result)) {
             return;
         }
-        byte[] row = slot == RowTable.NO_SLOT
-                ? UpdateRules.createAbsentRow(id, grant.getVersionFloor())
-                : trucks.getRow(slot);
+        byte[] row = slot == RowTable.NO_SLOT ? Rows.createEmptyRow(id, grant.getVersionFloor()) : trucks.getRow(slot);
         for (FieldUpdate update : operation.getUpdatesList()) {
-            byte[] next = UpdateRules.applyUpdate(row, id, update, nowMs, ageMs);
-            if (next == null || next == row) {
-                result.addOutcomes(next == null ? Outcome.NOT_FOUND : Outcome.SUPERSEDED);
+            byte[] next = command.getFormatVersion() == FormatOne.VERSION
+                    ? FormatOne.applyUpdate(row, update, command.getTimeMs(), ageMs)
+                    : UpdateRules.applyUpdate(row, update, command.getTimeMs(), ageMs);
+            if (next == null) {
+                result.addOutcomes(Outcome.NOT_FOUND);
                 continue;
             }
-            if (slot == RowTable.NO_SLOT) {
+            if (next != row && slot == RowTable.NO_SLOT) {
                 pointers.removeRow(id);
                 slot = trucks.putRow(id, next, grant.getEpoch());
                 // An earlier truck with this id may have expired. A cut with the new truck must include that removal.
                 effects.addDependency(grant.getDirectory(), grant.getExpirySequence());
-            } else {
+            } else if (next != row) {
                 trucks.replaceRow(slot, next);
             }
-            effects.addSlotChange(slot, row, next);
-            effects.updatedRows.add(next);
-            result.addOutcomes(Outcome.APPLIED);
+            boolean isApplied = Rows.getVersion(next) != Rows.getVersion(row);
+            if (isApplied) {
+                effects.addUpdate(slot, row, next);
+            }
+            if (!Rows.isTruck(next) && command.getFormatVersion() != FormatOne.VERSION) {
+                result.putAbsences(result.getOutcomesCount(), UpdateRules.describeAbsence(next, update));
+            }
+            result.addOutcomes(isApplied ? Outcome.APPLIED : Outcome.SUPERSEDED);
             row = next;
+        }
+    }
+
+    /** The leader's scan is only a proposal: a position update may have been committed since. */
+    private void expirePositions(ExpirePositions command, Effects effects) {
+        PositionExpiry expiry = createPositionExpiry(command.getTtlMs());
+        for (Ownership truck : command.getTrucksList()) {
+            int slot = trucks.findSlotAtEpoch(truck);
+            byte[] row = slot == RowTable.NO_SLOT || handoffs.isLocked(slot) ? null : trucks.getRow(slot);
+            if (row != null && expiry.isDue(row)) {
+                byte[] marked = PositionExpiry.markExpired(row);
+                trucks.replaceRow(slot, marked);
+                effects.addUpdate(slot, row, marked);
+            }
         }
     }
 

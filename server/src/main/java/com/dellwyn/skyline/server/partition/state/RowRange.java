@@ -25,10 +25,10 @@ public final class RowRange {
         return rows.apply(index);
     }
 
-    /** Returns the row at {@code index} if it is a truck, or else null. */
-    public byte @Nullable [] getTruck(int index) {
+    /** Returns the row at {@code index} if it is an active truck, or else null. */
+    public byte @Nullable [] getActiveTruck(int index) {
         byte[] row = rows.apply(index);
-        return row != null && Rows.isTruck(row) ? row : null;
+        return row != null && Rows.isActive(row) ? row : null;
     }
 
     public int getEpoch(int index) {

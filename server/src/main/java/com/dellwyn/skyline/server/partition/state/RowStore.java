@@ -60,7 +60,12 @@ final class RowStore {
 
     boolean isTruck(int slot) {
         int location = getLocation(slot);
-        return location != NO_LOCATION && Rows.isTruck(getPage(location), getOffset(location) + ROW_OFFSET);
+        if (location == NO_LOCATION) {
+            return false;
+        }
+        byte[] page = getPage(location);
+        int offset = getOffset(location);
+        return Rows.isTruck(page, offset + ROW_OFFSET, (char) CHAR.get(page, offset + LENGTH_OFFSET));
     }
 
     /** Loads the rows of {@code slots} into the CPU cache, and returns a number that depends on every load. */

@@ -82,7 +82,7 @@ public final class RowTable {
         return truckCount;
     }
 
-    int getRowCount() {
+    public int getRowCount() {
         return rowCount;
     }
 

@@ -1,61 +1,73 @@
 package com.dellwyn.skyline.server.partition.state;
 
+import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.google.protobuf.ByteString;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * The rows of a partition, as arrays that are never modified once they are shared. Each starts with a {@link TruckRecord}, so observers use a row as a record.
+ * The rows of a partition, as arrays that are never modified once they are shared. Each starts with a
+ * {@link TruckRecord}, so observers use a row as a record.
  *
  * <ul>
- *   <li>A truck: the record, then its version and the time of each {@link Field}, 8 little-endian bytes each.
- *   <li>A tombstone: the same without fixes. Every time is that of the removal, and the criteria hold the partition's
- *       age when it stored the row.
+ *   <li>A truck, or an absent one, which is removed or incomplete: the record, then a little-endian trailer. That has
+ *       the version (8 bytes), the time of each {@link Field} but the fixes (6 each), the time of the newest full update
+ *       (6) and of the newest removal (6), the stored age (6) and the flags (1). A field without a value has the time
+ *       {@link #NEVER_MS}, and is zero or empty.
  *   <li>A pointer: only a record without fixes. The criteria hold the age, and the time of the fixes holds the owner.
  * </ul>
  */
 public final class Rows {
-    /** The timestamped fields other than the fixes, whose time is in the record. */
-    enum Field {
-        PRICE(8),
-        RATING(16),
-        HOURS(24),
-        EQUIPMENT(32);
-
-        private final int trailerOffset;
-
-        Field(int trailerOffset) {
-            this.trailerOffset = trailerOffset;
-        }
-    }
-
     public static final int FIX_BYTES = 16;
+
+    /** Older than every update. */
+    public static final long NEVER_MS = -1;
+
+    /** The bound on the magnitude of a time or an age in the trailer. */
+    static final long MAX_TIME_MS = 1L << 46;
+
+    /** The stored age of a truck whose position was written in format 1, which did not record it. */
+    static final long UNKNOWN_AGE_MS = -2 * MAX_TIME_MS;
+
+    public static final int ABSENT_FLAG = 1;
+    public static final int UNAVAILABLE_FLAG = 2;
+    public static final int EXPIRED_FLAG = 4;
+
     static final int MAX_EQUIPMENT_BYTES = 32;
-    static final int TRAILER_BYTES = 40;
+    static final int TRAILER_BYTES = 57;
     static final byte[] NO_EQUIPMENT = {};
 
-    private static final List<Field> FIELDS = List.of(Field.values());
+    private static final int TIME_BYTES = 6;
+    private static final int FULL_UPDATE_TIME_INDEX = 5;
+    private static final int REMOVAL_TIME_INDEX = 6;
+    private static final int STORED_AGE_INDEX = 7;
+
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Rows() {}
 
-    /** Allocates a truck or a tombstone. The caller must then set the fixes and the time of each field. */
-    static byte[] allocateRow(
-            ByteString id, byte[] equipment, long criteria, long fixTimeMs, int fixCount, long version) {
-        byte[] row = TruckRecord.allocate(id.toByteArray(), equipment, criteria, fixTimeMs, fixCount, TRAILER_BYTES);
-        LONG.set(row, row.length - TRAILER_BYTES, version);
+    /** Returns the row of a truck that has had no update. */
+    static byte[] createEmptyRow(ByteString id, long version) {
+        byte[] row = TruckRecord.allocate(
+                id.toByteArray(), NO_EQUIPMENT, Criteria.pack(0, 0, 0), NEVER_MS, 0, TRAILER_BYTES);
+        // Every byte of NEVER_MS is -1.
+        Arrays.fill(row, row.length - TRAILER_BYTES, row.length, (byte) NEVER_MS);
+        setVersion(row, version);
+        setFlags(row, ABSENT_FLAG);
         return row;
     }
 
-    static byte[] createTombstone(ByteString id, long version, long removalTimeMs, long ageMs) {
-        byte[] row = allocateRow(id, NO_EQUIPMENT, ageMs, removalTimeMs, 0, version);
-        for (Field field : FIELDS) {
-            setTimeMs(row, field, removalTimeMs);
-        }
+    /** Allocates a row with the id, the times and the trailer of {@code previous}. The caller must then set the fixes. */
+    static byte[] allocateSuccessor(byte[] previous, byte[] equipment, long criteria, int fixCount) {
+        byte[] id = Arrays.copyOfRange(previous, TruckRecord.ID_OFFSET, TruckRecord.getIdEnd(previous, 0));
+        byte[] row = TruckRecord.allocate(
+                id, equipment, criteria, TruckRecord.getFixTimeMs(previous), fixCount, TRAILER_BYTES);
+        System.arraycopy(previous, previous.length - TRAILER_BYTES, row, row.length - TRAILER_BYTES, TRAILER_BYTES);
         return row;
     }
 
@@ -82,47 +94,130 @@ public final class Rows {
     }
 
     static byte[] getEquipment(byte[] row) {
-        return Arrays.copyOfRange(
-                row, TruckRecord.ID_OFFSET + TruckRecord.getIdLength(row), TruckRecord.getFixOffset(row, 0));
+        return Arrays.copyOfRange(row, TruckRecord.getIdEnd(row, 0), TruckRecord.getFixOffset(row, 0));
     }
 
-    /** Returns whether the row at {@code offset} of {@code bytes} is a truck. */
-    static boolean isTruck(byte[] bytes, int offset) {
-        return bytes[offset + TruckRecord.FIX_COUNT_OFFSET] > 0;
+    /** Returns whether the row of {@code length} bytes at {@code offset} of {@code bytes} is a truck. */
+    static boolean isTruck(byte[] bytes, int offset, int length) {
+        return bytes[offset + TruckRecord.FIX_COUNT_OFFSET] > 0 && (bytes[offset + length - 1] & ABSENT_FLAG) == 0;
     }
 
-    /** Returns whether {@code row} is a truck, and not a tombstone or a pointer. */
+    /** Returns whether {@code row} is a truck that exists, and not an absent one or a pointer. */
     public static boolean isTruck(byte[] row) {
-        return TruckRecord.getFixCount(row) > 0;
+        return isTruck(row, 0, row.length);
+    }
+
+    /** Returns whether {@code row} is a truck that is available and not expired. Only those count in answers. */
+    public static boolean isActive(byte[] row) {
+        return TruckRecord.getFixCount(row) > 0 && getFlags(row) == 0;
+    }
+
+    /** Returns whether only a full update can make {@code row} a truck. */
+    public static boolean isRemoved(byte[] row) {
+        return !isTruck(row) && getRemovalTimeMs(row) != NEVER_MS;
+    }
+
+    public static int getFlags(byte[] row) {
+        return row[row.length - 1];
+    }
+
+    static void setFlags(byte[] row, int flags) {
+        row[row.length - 1] = (byte) flags;
+    }
+
+    static void setFlag(byte[] row, int flag, boolean isSet) {
+        setFlags(row, isSet ? getFlags(row) | flag : getFlags(row) & ~flag);
     }
 
     public static long getVersion(byte[] row) {
         return (long) LONG.get(row, row.length - TRAILER_BYTES);
     }
 
-    static long getTimeMs(byte[] row, Field field) {
-        return (long) LONG.get(row, row.length - TRAILER_BYTES + field.trailerOffset);
+    static void setVersion(byte[] row, long version) {
+        LONG.set(row, row.length - TRAILER_BYTES, version);
+    }
+
+    public static long getTimeMs(byte[] row, Field field) {
+        return field == Field.FIXES ? TruckRecord.getFixTimeMs(row) : readTime(row, getTimeIndex(field));
     }
 
     static void setTimeMs(byte[] row, Field field, long timeMs) {
-        LONG.set(row, row.length - TRAILER_BYTES + field.trailerOffset, timeMs);
+        if (field == Field.FIXES) {
+            TruckRecord.setFixTimeMs(row, timeMs);
+        } else {
+            writeTime(row, getTimeIndex(field), timeMs);
+        }
     }
 
-    /** Returns the highest time of any field, or the time of the removal. */
+    /** Returns the mask of the fields that have a value. */
+    public static int getFieldMask(byte[] row) {
+        int fieldMask = 0;
+        for (Field field : Field.ALL) {
+            fieldMask |= getTimeMs(row, field) == NEVER_MS ? 0 : field.bit;
+        }
+        return fieldMask;
+    }
+
+    /** Returns the time of the newest update with all required fields, or {@link #NEVER_MS} if a removal followed. */
+    public static long getFullUpdateTimeMs(byte[] row) {
+        return readTime(row, FULL_UPDATE_TIME_INDEX);
+    }
+
+    static void setFullUpdateTimeMs(byte[] row, long timeMs) {
+        writeTime(row, FULL_UPDATE_TIME_INDEX, timeMs);
+    }
+
+    public static long getRemovalTimeMs(byte[] row) {
+        return readTime(row, REMOVAL_TIME_INDEX);
+    }
+
+    static void setRemovalTimeMs(byte[] row, long timeMs) {
+        writeTime(row, REMOVAL_TIME_INDEX, timeMs);
+    }
+
+    /** Returns the highest time of any field or removal. */
     public static long getNewestTimeMs(byte[] row) {
-        long newestMs = TruckRecord.getFixTimeMs(row);
-        for (Field field : FIELDS) {
+        long newestMs = getRemovalTimeMs(row);
+        for (Field field : Field.ALL) {
             newestMs = Math.max(newestMs, getTimeMs(row, field));
         }
         return newestMs;
     }
 
-    /** Returns the partition's age when it stored a tombstone or a pointer. */
-    public static long getStoredAgeMs(byte[] row) {
-        return TruckRecord.getCriteria(row);
+    /** Returns the partition's age at the last position update of a truck, or at the last update of an absent one. */
+    static long getStoredAgeMs(byte[] row) {
+        return readTime(row, STORED_AGE_INDEX);
+    }
+
+    static void setStoredAgeMs(byte[] row, long ageMs) {
+        writeTime(row, STORED_AGE_INDEX, ageMs);
+    }
+
+    /** Returns the partition's age when it stored {@code pointer}. */
+    public static long getPointerAgeMs(byte[] pointer) {
+        return TruckRecord.getCriteria(pointer);
     }
 
     public static int getOwner(byte[] pointer) {
         return (int) TruckRecord.getFixTimeMs(pointer);
+    }
+
+    private static int getTimeIndex(Field field) {
+        return field.index < Field.FIXES.index ? field.index : field.index - 1;
+    }
+
+    /** Reads the 8 bytes that end with the time, so that the shift extends its sign. */
+    private static long readTime(byte[] row, int timeIndex) {
+        return (long) LONG.get(row, getTimeOffset(row, timeIndex) - Character.BYTES) >> Character.SIZE;
+    }
+
+    private static void writeTime(byte[] row, int timeIndex, long timeMs) {
+        int offset = getTimeOffset(row, timeIndex);
+        INT.set(row, offset, (int) timeMs);
+        CHAR.set(row, offset + Integer.BYTES, (char) (timeMs >> Integer.SIZE));
+    }
+
+    private static int getTimeOffset(byte[] row, int timeIndex) {
+        return row.length - TRAILER_BYTES + Long.BYTES + timeIndex * TIME_BYTES;
     }
 }

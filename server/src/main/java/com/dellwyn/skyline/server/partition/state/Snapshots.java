@@ -4,12 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Converts between a {@link PartitionState} and snapshot chunks. */
@@ -41,8 +43,21 @@ public final class Snapshots {
             PartitionState state = new PartitionState(partition);
             Iterator<byte[]> rowChunks = chunks.listIterator(1);
             BitSet freeSlots = BitSet.valueOf(header.getFreeTruckSlots().toByteArray());
-            decodeRows(rowChunks, header.getTruckRowCount(), Rows.TRAILER_BYTES, freeSlots, state.getTrucks());
-            decodeRows(rowChunks, header.getPointerRowCount(), 0, new BitSet(), state.getPointers());
+            int version = header.getFormatVersion();
+            decodeRows(
+                    rowChunks,
+                    header.getTruckRowCount(),
+                    Formats.getTrailerBytes(version),
+                    row -> Formats.readRow(row, version),
+                    freeSlots,
+                    state.getTrucks());
+            decodeRows(
+                    rowChunks,
+                    header.getPointerRowCount(),
+                    0,
+                    ByteString::toByteArray,
+                    new BitSet(),
+                    state.getPointers());
             checkArgument(!rowChunks.hasNext(), "snapshot of partition %s has chunks after its last row", partition);
             state.restoreFrom(header);
             return state;
@@ -69,14 +84,19 @@ public final class Snapshots {
     }
 
     private static void decodeRows(
-            Iterator<byte[]> chunks, int rowCount, int trailerBytes, BitSet freeSlots, RowTable table)
+            Iterator<byte[]> chunks,
+            int rowCount,
+            int trailerBytes,
+            Function<ByteString, byte[]> decoder,
+            BitSet freeSlots,
+            RowTable table)
             throws InvalidProtocolBufferException {
         int slot = -1;
         while (table.getRowCount() < rowCount && chunks.hasNext()) {
             RowList rows = RowList.parseFrom(chunks.next());
             Formats.checkRows(rows, trailerBytes);
             for (int index = 0; index < rows.getRowsCount(); index++) {
-                byte[] row = rows.getRows(index).toByteArray();
+                byte[] row = decoder.apply(rows.getRows(index));
                 slot = freeSlots.nextClearBit(slot + 1);
                 table.putRow(Rows.getId(row), row, rows.getEpochs(index), slot);
             }

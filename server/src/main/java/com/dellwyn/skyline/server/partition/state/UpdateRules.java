@@ -1,81 +1,161 @@
 package com.dellwyn.skyline.server.partition.state;
 
+import static com.dellwyn.skyline.server.partition.state.Rows.NEVER_MS;
+
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
-import com.dellwyn.skyline.server.partition.state.Rows.Field;
+import com.dellwyn.skyline.server.proto.partition.Absence;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
-import com.google.protobuf.ByteString;
-import org.jspecify.annotations.Nullable;
 
-/** The last-writer-wins rules for one truck. */
+/**
+ * The update rules for one truck. A row holds only maxima: the newest value of each field, the newest full update and
+ * the newest removal. Whether the truck exists is a function of those, so the order of updates does not matter.
+ *
+ * <p>Invariant: every other time in a row is newer than its removal, or is {@link Rows#NEVER_MS}.
+ */
 public final class UpdateRules {
-    private static final long NEVER_MS = -1;
-
     private UpdateRules() {}
 
-    /** Returns whether {@code update} has the four fields that create a truck. */
-    public static boolean isComplete(FieldUpdate update) {
-        return update.hasPrice()
-                && update.hasRating()
-                && update.hasHours()
-                && !update.getFixes().isEmpty();
+    /** Returns the mask of the fields that {@code update} has. */
+    public static int getFieldMask(FieldUpdate update) {
+        return (update.hasPrice() ? Field.PRICE_PER_MILE.bit : 0)
+                | (update.hasRating() ? Field.RATING.bit : 0)
+                | (update.hasHours() ? Field.HOURS_LEFT.bit : 0)
+                | (update.getFixes().isEmpty() ? 0 : Field.FIXES.bit)
+                | (update.hasEquipment() ? Field.EQUIPMENT.bit : 0)
+                | (update.hasAvailable() ? Field.AVAILABLE.bit : 0);
     }
 
-    /** Returns the stand-in for a truck that has no row: a tombstone older than every update. */
-    static byte[] createAbsentRow(ByteString id, long versionFloor) {
-        return Rows.createTombstone(id, versionFloor, NEVER_MS, 0);
+    /** Returns whether {@code update} has all required fields. */
+    public static boolean isComplete(FieldUpdate update) {
+        return (getFieldMask(update) & Field.REQUIRED_MASK) == Field.REQUIRED_MASK;
     }
 
     /**
-     * Returns the row after {@code update}: {@code row} itself if it supersedes the update, or null if the update is
-     * partial and there is no truck.
+     * Returns the row after {@code update}, which is {@code row} itself if nothing changes. The version rises only if the
+     * update is applied. A late removal or full update may change no field and still be recorded, because it decides
+     * what later arrivals do.
      */
-    static byte @Nullable [] applyUpdate(byte[] row, ByteString id, FieldUpdate update, long nowMs, long ageMs) {
-        long timeMs = update.hasTimeMs() ? update.getTimeMs() : Math.max(nowMs, Rows.getNewestTimeMs(row) + 1);
-        boolean exists = Rows.isTruck(row);
-        if (!exists && timeMs <= Rows.getNewestTimeMs(row)) {
+    static byte[] applyUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
+        long timeMs = resolveTimeMs(row, update, nowMs);
+        long previousRemovalMs = Rows.getRemovalTimeMs(row);
+        long removalMs = Math.max(previousRemovalMs, getRemovalTimeMs(update, timeMs));
+        long fullUpdateMs = Math.max(Rows.getFullUpdateTimeMs(row), getFullUpdateTimeMs(update, timeMs));
+        fullUpdateMs = fullUpdateMs > removalMs ? fullUpdateMs : NEVER_MS;
+        int newerMask = findNewerFields(row, update, timeMs, removalMs);
+        if (newerMask == 0 && removalMs == previousRemovalMs && fullUpdateMs == Rows.getFullUpdateTimeMs(row)) {
             return row;
         }
-        if (update.getRemove()) {
-            return timeMs < Rows.getNewestTimeMs(row)
-                    ? row
-                    : Rows.createTombstone(id, Rows.getVersion(row) + 1, timeMs, ageMs);
+        int droppedMask = removalMs == previousRemovalMs ? 0 : findDroppedFields(row, removalMs) & ~newerMask;
+        byte[] next = mergeFields(row, update, timeMs, newerMask, droppedMask);
+        Rows.setRemovalTimeMs(next, removalMs);
+        Rows.setFullUpdateTimeMs(next, fullUpdateMs);
+        boolean exists = fullUpdateMs != NEVER_MS || (removalMs == NEVER_MS && findMissingFields(next) == 0);
+        Rows.setFlag(next, Rows.ABSENT_FLAG, !exists);
+        boolean existsThroughout = exists && Rows.isTruck(row);
+        if (!existsThroughout || Field.FIXES.isIn(newerMask)) {
+            Rows.setStoredAgeMs(next, ageMs);
         }
-        return exists || isComplete(update) ? mergeFields(row, id, update, timeMs) : null;
+        if (!existsThroughout || (newerMask | droppedMask) != 0) {
+            Rows.setVersion(next, Rows.getVersion(row) + 1);
+        }
+        return next;
     }
 
-    /** If {@code row} is a tombstone, all four fields are newer, and the equipment keeps the time of the removal. */
-    private static byte[] mergeFields(byte[] row, ByteString id, FieldUpdate update, long timeMs) {
-        boolean price = update.hasPrice() && timeMs > Rows.getTimeMs(row, Field.PRICE);
-        boolean rating = update.hasRating() && timeMs > Rows.getTimeMs(row, Field.RATING);
-        boolean hours = update.hasHours() && timeMs > Rows.getTimeMs(row, Field.HOURS);
-        boolean equipment = update.hasEquipment() && timeMs > Rows.getTimeMs(row, Field.EQUIPMENT);
-        boolean fixes = !update.getFixes().isEmpty() && timeMs > TruckRecord.getFixTimeMs(row);
-        if (!(price || rating || hours || equipment || fixes)) {
-            return row;
+    /** Returns why {@code row}, the row after {@code update}, is no truck. */
+    static Absence describeAbsence(byte[] row, FieldUpdate update) {
+        if (!Rows.isRemoved(row)) {
+            return Absence.newBuilder()
+                    .setMissingFieldMask(findMissingFields(row))
+                    .build();
         }
+        return Absence.newBuilder()
+                .setRemoved(true)
+                .setMissingFieldMask(update.getRemove() ? 0 : Field.REQUIRED_MASK & ~getFieldMask(update))
+                .build();
+    }
+
+    static long resolveTimeMs(byte[] row, FieldUpdate update, long nowMs) {
+        return update.hasTimeMs() ? update.getTimeMs() : Math.max(nowMs, Rows.getNewestTimeMs(row) + 1);
+    }
+
+    private static long getRemovalTimeMs(FieldUpdate update, long timeMs) {
+        if (update.getRemove()) {
+            return timeMs;
+        }
+        return update.hasTimes() ? update.getTimes().getRemovalMs() : NEVER_MS;
+    }
+
+    private static long getFullUpdateTimeMs(FieldUpdate update, long timeMs) {
+        if (!isComplete(update)) {
+            return NEVER_MS;
+        }
+        return update.hasTimes() ? update.getTimes().getFullUpdateMs() : timeMs;
+    }
+
+    private static long getFieldTimeMs(FieldUpdate update, Field field, long timeMs) {
+        return update.hasTimes() ? update.getTimes().getFieldMs(field.index) : timeMs;
+    }
+
+    private static int findMissingFields(byte[] row) {
+        return Field.REQUIRED_MASK & ~Rows.getFieldMask(row);
+    }
+
+    private static int findNewerFields(byte[] row, FieldUpdate update, long timeMs, long removalMs) {
+        int newerMask = 0;
+        for (int rest = getFieldMask(update); rest != 0; rest &= rest - 1) {
+            Field field = Field.ALL.get(Integer.numberOfTrailingZeros(rest));
+            if (getFieldTimeMs(update, field, timeMs) > Math.max(Rows.getTimeMs(row, field), removalMs)) {
+                newerMask |= field.bit;
+            }
+        }
+        return newerMask;
+    }
+
+    private static int findDroppedFields(byte[] row, long removalMs) {
+        int olderMask = 0;
+        for (Field field : Field.ALL) {
+            olderMask |= Rows.getTimeMs(row, field) <= removalMs ? field.bit : 0;
+        }
+        return olderMask & Rows.getFieldMask(row);
+    }
+
+    /** Copies the fields of {@code newerMask} from {@code update}, and clears those of {@code droppedMask}. */
+    private static byte[] mergeFields(byte[] row, FieldUpdate update, long timeMs, int newerMask, int droppedMask) {
+        int changedMask = newerMask | droppedMask;
+        // An update without a field has that field's default, which is also the value of a dropped field.
+        FieldUpdate cleared = FieldUpdate.getDefaultInstance();
+        FieldUpdate price = Field.PRICE_PER_MILE.isIn(newerMask) ? update : cleared;
+        FieldUpdate rating = Field.RATING.isIn(newerMask) ? update : cleared;
+        FieldUpdate hours = Field.HOURS_LEFT.isIn(newerMask) ? update : cleared;
+        FieldUpdate position = Field.FIXES.isIn(newerMask) ? update : cleared;
+        FieldUpdate equipment = Field.EQUIPMENT.isIn(newerMask) ? update : cleared;
         long criteria = TruckRecord.getCriteria(row);
-        int fixCount = fixes ? update.getFixes().size() / Rows.FIX_BYTES : TruckRecord.getFixCount(row);
-        byte[] merged = Rows.allocateRow(
-                id,
-                equipment ? update.getEquipment().toByteArray() : Rows.getEquipment(row),
+        int fixCount = Field.FIXES.isIn(changedMask)
+                ? position.getFixes().size() / Rows.FIX_BYTES
+                : TruckRecord.getFixCount(row);
+        byte[] next = Rows.allocateSuccessor(
+                row,
+                Field.EQUIPMENT.isIn(changedMask) ? equipment.getEquipment().toByteArray() : Rows.getEquipment(row),
                 Criteria.pack(
-                        price ? update.getPrice() : Criteria.getPrice(criteria),
-                        rating ? update.getRating() : Criteria.getRating(criteria),
-                        hours ? update.getHours() : Criteria.getHours(criteria)),
-                fixes ? timeMs : TruckRecord.getFixTimeMs(row),
-                fixCount,
-                Rows.getVersion(row) + 1);
-        int fixOffset = TruckRecord.getFixOffset(merged, 0);
-        if (fixes) {
-            update.getFixes().copyTo(merged, fixOffset);
+                        Field.PRICE_PER_MILE.isIn(changedMask) ? price.getPrice() : Criteria.getPrice(criteria),
+                        Field.RATING.isIn(changedMask) ? rating.getRating() : Criteria.getRating(criteria),
+                        Field.HOURS_LEFT.isIn(changedMask) ? hours.getHours() : Criteria.getHours(criteria)),
+                fixCount);
+        int fixOffset = TruckRecord.getFixOffset(next, 0);
+        if (Field.FIXES.isIn(changedMask)) {
+            position.getFixes().copyTo(next, fixOffset);
+            Rows.setFlag(next, Rows.EXPIRED_FLAG, position.getExpired());
         } else {
-            System.arraycopy(row, TruckRecord.getFixOffset(row, 0), merged, fixOffset, fixCount * Rows.FIX_BYTES);
+            System.arraycopy(row, TruckRecord.getFixOffset(row, 0), next, fixOffset, fixCount * Rows.FIX_BYTES);
         }
-        Rows.setTimeMs(merged, Field.PRICE, price ? timeMs : Rows.getTimeMs(row, Field.PRICE));
-        Rows.setTimeMs(merged, Field.RATING, rating ? timeMs : Rows.getTimeMs(row, Field.RATING));
-        Rows.setTimeMs(merged, Field.HOURS, hours ? timeMs : Rows.getTimeMs(row, Field.HOURS));
-        Rows.setTimeMs(merged, Field.EQUIPMENT, equipment ? timeMs : Rows.getTimeMs(row, Field.EQUIPMENT));
-        return merged;
+        if (Field.AVAILABLE.isIn(changedMask)) {
+            Rows.setFlag(next, Rows.UNAVAILABLE_FLAG, Field.AVAILABLE.isIn(newerMask) && !update.getAvailable());
+        }
+        for (int rest = changedMask; rest != 0; rest &= rest - 1) {
+            Field field = Field.ALL.get(Integer.numberOfTrailingZeros(rest));
+            Rows.setTimeMs(next, field, field.isIn(newerMask) ? getFieldTimeMs(update, field, timeMs) : NEVER_MS);
+        }
+        return next;
     }
 }

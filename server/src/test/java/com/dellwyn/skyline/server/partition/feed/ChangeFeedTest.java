@@ -85,7 +85,7 @@ class ChangeFeedTest {
     void corruptSegmentYieldsWholePagesOrAGap() {
         Fuzz.runSeeds(200, random -> {
             feed = openFeed("fuzz");
-            byte[] row = Arrays.copyOf(TruckRecord.allocate(new byte[] {'T'}, new byte[0], 0, 0, 1), 76);
+            byte[] row = Arrays.copyOf(TruckRecord.allocate(new byte[] {'T'}, new byte[0], 0, 0, 1), 93);
             for (long sequence = 1; sequence <= 10; sequence++) {
                 feed.addEntry(
                         new ChangeFeed.Entry(sequence - 1, sequence, Collections.nCopies(random.nextInt(3), row)));
@@ -153,7 +153,7 @@ class ChangeFeedTest {
     /** Adds an entry with one change at each even sequence in (after, through]. */
     private static void addEntries(ChangeFeed feed, long after, long through) {
         byte[] row = Arrays.copyOf(
-                TruckRecord.allocate(new byte[] {'T'}, new byte[0], 0, 0, TruckRecord.MAX_FIX_COUNT), 572);
+                TruckRecord.allocate(new byte[] {'T'}, new byte[0], 0, 0, TruckRecord.MAX_FIX_COUNT), 589);
         for (long sequence : listSequences(after, through)) {
             feed.addEntry(new ChangeFeed.Entry(sequence - 2, sequence, List.of(row)));
         }

@@ -1,19 +1,27 @@
 package com.dellwyn.skyline.server.partition.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.server.partition.TestUpdates;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class UpdateValidatorTest {
@@ -42,6 +50,30 @@ class UpdateValidatorTest {
                 Arguments.of(createTruck().setObservedAtMs(-1), "observed_at_ms is -1"),
                 Arguments.of(createTruck().setEquipment("x".repeat(33)), "equipment has 33 bytes"),
                 Arguments.of(createTruck().setRemove(true), "remove is true"),
+                Arguments.of(
+                        createTruck().addFixes(Fix.newBuilder().setLat(0).setLon(-1e-9)),
+                        "fixes[1].lat and lon are 0,0"),
+                Arguments.of(
+                        createTruck().addFixes(fix.clone().setAccuracyMeters(-1)),
+                        "fixes[1].accuracy_meters is -1, but must be in [0, 100000]"),
+                Arguments.of(
+                        createTruck()
+                                .addAllFixes(Collections.nCopies(
+                                        5, fix.clone().setAccuracyMeters(9).build())),
+                        "fixes has 36 entries with 7 for each that has accuracy_meters"),
+                Arguments.of(createTruck().clearFixes().setExpired(true), "expired is true"),
+                Arguments.of(createTruck().setFieldTimesMs(FieldTimes.newBuilder()), "observed_at_ms is missing"),
+                Arguments.of(createRestoredTruck(FieldTimes.newBuilder().setRating(-1)), "field_times_ms.rating is -1"),
+                Arguments.of(
+                        createRestoredTruck(FieldTimes.newBuilder().setEquipment(1)),
+                        "field_times_ms.equipment is set"),
+                Arguments.of(
+                        createRestoredTruck(FieldTimes.newBuilder().setRemoval(1))
+                                .setRemove(true),
+                        "remove is true, so field_times_ms.removal"),
+                Arguments.of(
+                        createRestoredTruck(FieldTimes.newBuilder().setFixes(1).setFullUpdate(2)),
+                        "field_times_ms.full_update is 2, so the update must have fixes"),
                 Arguments.of(Update.newBuilder().setTruckId("T1"), "the update is empty"));
     }
 
@@ -74,6 +106,49 @@ class UpdateValidatorTest {
                         .setFixes(TestUpdates.encodeFixes(1, TestUpdates.getLongitude(0)))
                         .setTimeMs(NOW_MS + 300_000)
                         .build());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"41.88, -87.63, 25", "90, 0, 1000", "-17, 180, 100000", "0, 1, 3"})
+    void accuracyBecomesTheFixAndAHexagonWithThatRadius(double lat, double lon, double accuracyMeters) {
+        Fix.Builder fix = Fix.newBuilder().setLat(lat).setLon(lon).setWeight(14).setAccuracyMeters(accuracyMeters);
+
+        ByteBuffer fixes = UpdateValidator.validateUpdate(
+                        createTruck().setFixes(0, fix).build(), NOW_MS)
+                .getFixes()
+                .asReadOnlyByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN);
+
+        List<Point> points = new ArrayList<>();
+        while (fixes.hasRemaining()) {
+            points.add(Point.fromE7(fixes.getInt(), fixes.getInt()));
+            assertThat(fixes.getDouble()).isEqualTo(2);
+        }
+        assertThat(points).hasSize(7).startsWith(Point.fromE7((int) Math.round(lat * 1e7), (int)
+                Math.round(lon * 1e7)));
+        for (int index = 1; index <= 6; index++) {
+            for (Point neighbor : List.of(points.getFirst(), points.get(index % 6 + 1))) {
+                assertThat(computeMeters(points.get(index), neighbor))
+                        .isCloseTo(accuracyMeters, within(0.03 + 1e-4 * accuracyMeters));
+            }
+        }
+    }
+
+    @Test
+    void storedFixAtZeroZeroIsRestored() {
+        Update update = createRestoredTruck(FieldTimes.newBuilder())
+                .setFixes(0, Fix.newBuilder().setLat(0).setLon(0))
+                .build();
+        assertThat(UpdateValidator.validateUpdate(update, NOW_MS).getFixes().substring(0, 8))
+                .containsOnly((byte) 0);
+    }
+
+    private static double computeMeters(Point from, Point to) {
+        return Math.hypot(Math.hypot(from.x() - to.x(), from.y() - to.y()), from.z() - to.z()) / 100;
+    }
+
+    private static Update.Builder createRestoredTruck(FieldTimes.Builder times) {
+        return createTruck().setObservedAtMs(NOW_MS).setFieldTimesMs(times);
     }
 
     private static Update.Builder createTruck() {

@@ -1,0 +1,24 @@
+package com.dellwyn.skyline.server.partition.state;
+
+/**
+ * Decides which trucks have had no position update for too long.
+ *
+ * @param ageMs the partition's age
+ * @param upgradeAgeMs its age at its last entry of format 1, which stands in for the unknown ages of that format
+ */
+public record PositionExpiry(long ageMs, long upgradeAgeMs, long ttlMs) {
+    /** Returns whether {@code row} is a truck that is past the TTL and not yet marked. */
+    public boolean isDue(byte[] row) {
+        long storedAgeMs = Rows.getStoredAgeMs(row);
+        return Rows.isTruck(row)
+                && (Rows.getFlags(row) & Rows.EXPIRED_FLAG) == 0
+                && ageMs - (storedAgeMs == Rows.UNKNOWN_AGE_MS ? upgradeAgeMs : storedAgeMs) >= ttlMs;
+    }
+
+    static byte[] markExpired(byte[] row) {
+        byte[] marked = row.clone();
+        Rows.setFlag(marked, Rows.EXPIRED_FLAG, true);
+        Rows.setVersion(marked, Rows.getVersion(row) + 1);
+        return marked;
+    }
+}
