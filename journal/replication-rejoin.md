@@ -27,6 +27,22 @@ shutdown would not help, since a restored backup has one too.
   membership during the start, but left a quorum of 1, and two tests caught the election. A sole voter is now elected
   only by `RaftGroup`.
 
+## Membership changes
+
+Three defects lost writes or elected a second leader once an old disk met a membership change (`OldDiskRejoinTest`). The
+gate had asked only the voters of the most up-to-date log.
+
+| defect | options | chosen |
+| --- | --- | --- |
+| {A, B} promotes C, and commits on A and C. A restarts empty, and B knows C only as a learner. | Always wait for learners: a learner that never started then blocked a restart of four voters, which an existing test caught. Always withhold a promotion from its subject until a majority of the previous voters has it: two voters then cannot gain a third while one fails. | Wait for learners with two voters, and withhold otherwise, where the commit needs about that majority anyway. |
+| An entry from before the promotion commits on A and C, while C does not know that it votes. C's log cannot be a floor, because C cannot be elected. | Let learners campaign: MicroRaft counts a candidate's own vote. Send learners only committed entries: that deadlocks 3 to 4 voters with one dead. | A third voter is promoted only while the log is fully committed. |
+| An uncommitted entry removes a voter that holds the forgotten vote. | | Reports name the committed membership and its successor. Commitment is not stored, so the final membership is appended twice. Otherwise a removed, dead voter would block the next restart of all. |
+| A founder restarts on its disk from before the group grew. | A listening period: unsafe in a partition. Detecting a copy by a file's creation time: misses block-level snapshots, and blocks a moved directory. | The configuration is not on that disk, and growth already requires other `seeds` in it. A sole voter asks them. |
+
+Two more followed from writing the argument down. A shrink to one voter commits without the removed node, so that node
+is now demoted first. And a replica that was deleted and opened again is an emptied disk without any failure, so its
+view counts until it has caught up.
+
 ## Evidence
 
 With the wait for other voters removed, both of these tests in `RejoinTest` fail: the old disk with a lagging replica and

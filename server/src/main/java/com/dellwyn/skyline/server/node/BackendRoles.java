@@ -61,6 +61,7 @@ final class BackendRoles implements LocalRoles {
         raftHost = new RaftHost(nodeId, config.getDataDirectory(), channels, registry);
         raftHost.setPlacementHint(
                 groupId -> StateView.getHostNodeIds(views.get().getPlacement(groupId)));
+        raftHost.setSeedNodeIds(List.copyOf(config.getSettings().getSeedsMap().keySet()));
         partitionRole = resources.addResource(new PartitionRole(
                 nodeId, config.getDataDirectory(), raftHost, channels, views, candidateRole, registry));
         // Closed before the partition role, whose change feeds must have every applied entry.

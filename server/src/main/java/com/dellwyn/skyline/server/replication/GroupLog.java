@@ -75,8 +75,9 @@ final class GroupLog implements RaftStore {
     }
 
     void markRepaired() {
-        if (state.damaged) {
+        if (state.damaged || state.joining) {
             state.damaged = false;
+            state.joining = false;
             LogRecords.appendRepaired(log, groupId);
         }
     }

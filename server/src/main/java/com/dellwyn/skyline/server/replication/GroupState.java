@@ -23,6 +23,8 @@ final class GroupState {
     int votedNodeId = NO_VOTE;
     /** Stored data was found missing or corrupt, and the replica has not caught up since. */
     boolean damaged;
+    /** The log was empty at a start, and the replica has not caught up since. */
+    boolean joining;
 
     private final List<Entry> entries = new ArrayList<>();
     private RaftPosition snapshotPosition = Positions.ZERO;

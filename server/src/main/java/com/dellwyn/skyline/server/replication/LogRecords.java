@@ -11,6 +11,8 @@ final class LogRecords implements SegmentScanner.Visitor {
     private static final byte TERM = 2;
     private static final byte REPAIRED = 3;
     private static final byte DELETED = 4;
+    private static final int DAMAGED_FLAG = 1;
+    private static final int JOINING_FLAG = 2;
     private static final int MAX_HEADER_BYTES = 26;
 
     private final Map<Integer, GroupState> groups = new HashMap<>();
@@ -39,7 +41,7 @@ final class LogRecords implements SegmentScanner.Visitor {
         beginRecord(log, TERM, groupId)
                 .putInt(state.term)
                 .putInt(state.votedNodeId)
-                .put((byte) (state.damaged ? 1 : 0));
+                .put((byte) ((state.damaged ? DAMAGED_FLAG : 0) | (state.joining ? JOINING_FLAG : 0)));
     }
 
     static void appendRepaired(WriteAheadLog log, int groupId) {
@@ -65,10 +67,13 @@ final class LogRecords implements SegmentScanner.Visitor {
                 case TERM -> {
                     group.term = records.getInt();
                     group.votedNodeId = records.getInt();
-                    group.damaged |= records.get() != 0;
+                    byte flags = records.get();
+                    group.damaged |= (flags & DAMAGED_FLAG) != 0;
+                    group.joining |= (flags & JOINING_FLAG) != 0;
                 }
                 case REPAIRED -> {
                     group.damaged = false;
+                    group.joining = false;
                     unlinkedPositions.remove(groupId);
                 }
                 case DELETED -> {
@@ -93,7 +98,11 @@ final class LogRecords implements SegmentScanner.Visitor {
 
     Map<Integer, GroupState> finishReplay() {
         // A crash can leave the snapshot of a deleted group, which is then its state.
-        snapshotPositions.keySet().forEach(this::getGroup);
+        for (int groupId : snapshotPositions.keySet()) {
+            if (!groups.containsKey(groupId)) {
+                getGroup(groupId).joining = true;
+            }
+        }
         groups.forEach((groupId, group) -> {
             RaftPosition last = group.getLastPosition();
             group.damaged |= Positions.isBefore(last, unlinkedPositions.getOrDefault(groupId, Positions.ZERO));

@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.server.replication;
 
 import com.dellwyn.skyline.server.proto.RaftMembers;
-import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,24 +15,40 @@ import org.jspecify.annotations.Nullable;
  * promoted, and only then an old one is removed. Each step follows from the current membership, so a change that was
  * interrupted continues when it is requested again.
  *
+ * <p>Three rules serve the {@link RejoinGate}. A third voter is promoted only while no entry is uncommitted. The last
+ * other voter is demoted before it is removed. And the final membership is appended twice, which proves to a restarted
+ * replica that it is committed.
+ *
  * <p>A leader that must go first transfers its leadership, and asks its successor to make the change.
  */
 final class MembershipChange {
     private static final int MAX_PROMOTION_LAG_ENTRIES = 64;
     private static final long FORWARD_TIMEOUT_MS = 5_000;
     private static final long FORWARD_RETRY_DELAY_MS = 50;
+    /** How long a promotion waits for a moment without uncommitted entries before it pauses writes. */
+    private static final long WRITE_PAUSE_DELAY_MS = 500;
 
     private final RaftGroup group;
     private final HostContext host;
     private final List<Integer> targetNodeIds;
+    private final Set<Integer> addedLearnerIds;
     private final CompletableFuture<Void> result;
     /** The node to which the leadership is going, or null. */
     private @Nullable Integer successorNodeId;
 
     private boolean waiting;
+    private boolean confirmed;
     private long retryTimeMs;
+    private long writePauseTimeMs = Long.MAX_VALUE;
 
-    MembershipChange(RaftGroup group, HostContext host, List<Integer> targetNodeIds, CompletableFuture<Void> result) {
+    /** {@code addedLearnerIds} is updated, and outlives the change. */
+    MembershipChange(
+            RaftGroup group,
+            HostContext host,
+            List<Integer> targetNodeIds,
+            Set<Integer> addedLearnerIds,
+            CompletableFuture<Void> result) {
+        this.addedLearnerIds = addedLearnerIds;
         this.group = group;
         this.host = host;
         this.targetNodeIds = targetNodeIds;
@@ -56,6 +71,14 @@ final class MembershipChange {
         }
     }
 
+    boolean isDone() {
+        return result.isDone();
+    }
+
+    boolean isPausingWrites() {
+        return !result.isDone() && host.loop().getTimeMs() >= writePauseTimeMs;
+    }
+
     /** Takes the next step, if the previous one has finished. */
     void advance() {
         if (waiting || result.isDone() || host.loop().getTimeMs() < retryTimeMs) {
@@ -73,6 +96,11 @@ final class MembershipChange {
     private void takeStep(RaftMembers members) {
         List<Integer> voters = new ArrayList<>(members.getVoterNodeIdsList());
         List<Integer> learners = new ArrayList<>(members.getLearnerNodeIdsList());
+        long pauseTimeMs = writePauseTimeMs;
+        writePauseTimeMs = Long.MAX_VALUE;
+        if (voters.size() == 1 && learners.stream().anyMatch(this::mayBeUnawareOfDemotion)) {
+            return;
+        }
         Optional<Integer> successor = targetNodeIds.stream()
                 .filter(nodeId -> voters.contains(nodeId) && isCaughtUp(nodeId))
                 .findFirst();
@@ -90,35 +118,61 @@ final class MembershipChange {
             proposeMembers(voters, learners);
         } else if (leaving.isPresent() && voters.size() > targetNodeIds.size()) {
             voters.remove(leaving.get());
+            if (voters.size() == 1) {
+                learners.add(leaving.get());
+                addedLearnerIds.remove(leaving.get());
+            }
             proposeMembers(voters, learners);
         } else if (joining.isEmpty()) {
-            if (leaderStays) {
+            if (leaderStays && confirmed) {
                 result.complete(null);
+            } else if (leaderStays) {
+                awaitStep(replicateMembers(voters, learners).thenRun(() -> confirmed = true));
             }
         } else if (!learners.contains(joining.get())) {
             learners.add(joining.get());
+            addedLearnerIds.add(joining.get());
             proposeMembers(voters, learners);
         } else if (isCaughtUp(joining.get())) {
+            RaftState state = group.getState();
+            if (voters.size() == KnownVoters.PAIR_SIZE
+                    && state.commitIndex() < state.log().lastLogOrSnapshotIndex()) {
+                // Such an entry could commit on the leader and on a log whose replica does not know that it votes.
+                writePauseTimeMs = Math.min(pauseTimeMs, host.loop().getTimeMs() + WRITE_PAUSE_DELAY_MS);
+                return;
+            }
             learners.remove(joining.get());
+            addedLearnerIds.remove(joining.get());
             voters.add(joining.get());
             proposeMembers(voters, learners);
         }
     }
 
+    /** With an old disk of the sole voter, such a node would restore the membership that they shared. */
+    private boolean mayBeUnawareOfDemotion(int learnerId) {
+        return !addedLearnerIds.contains(learnerId)
+                && !host.rejoin().lostNodeIds.contains(learnerId)
+                && group.getMatchIndex(learnerId)
+                        < group.getState().committedGroupMembers().getLogIndex();
+    }
+
     private boolean isCaughtUp(int nodeId) {
-        FollowerState follower = group.findFollower(nodeId);
         RaftState state = group.getState();
         long requiredIndex =
                 Math.max(state.committedGroupMembers().getLogIndex(), state.commitIndex() - MAX_PROMOTION_LAG_ENTRIES);
-        return follower != null && follower.matchIndex() >= Math.max(1, requiredIndex) && group.isResponsive(nodeId);
+        return group.getMatchIndex(nodeId) >= Math.max(1, requiredIndex) && group.isResponsive(nodeId);
     }
 
     private void proposeMembers(List<Integer> voters, List<Integer> learners) {
+        awaitStep(replicateMembers(voters, learners));
+    }
+
+    private CompletableFuture<?> replicateMembers(List<Integer> voters, List<Integer> learners) {
         RaftMembers members = RaftMembers.newBuilder()
                 .addAllVoterNodeIds(voters)
                 .addAllLearnerNodeIds(learners)
                 .build();
-        awaitStep(group.getNode().replicate(RaftModels.toOperation(members)));
+        return group.getNode().replicate(RaftModels.toOperation(members));
     }
 
     private void forwardToSuccessor() {

@@ -41,6 +41,7 @@ final class RaftGroup {
     /** The term of the leadership that the state machine knows of, or 0. */
     private int announcedTerm;
 
+    private int lastLedTerm;
     private boolean stopped;
 
     /** {@code stepListener} runs after each step, outside MicroRaft. */
@@ -185,6 +186,15 @@ final class RaftGroup {
         return announcedTerm != 0;
     }
 
+    /** Returns the last term whose leadership was announced, or 0. */
+    int getLastLedTerm() {
+        return lastLedTerm;
+    }
+
+    List<Integer> getAwaitedNodeIds() {
+        return rejoin.getAwaitedNodeIds();
+    }
+
     boolean isStopped() {
         return stopped;
     }
@@ -194,6 +204,15 @@ final class RaftGroup {
     FollowerState findFollower(int nodeId) {
         LeaderState leader = getState().leaderState();
         return leader == null ? null : leader.getFollowerStateOrNull(new NodeEndpoint(nodeId));
+    }
+
+    /** Returns the index up to which this leader knows the log of a member, which may be itself, to be durable. */
+    long getMatchIndex(int nodeId) {
+        if (nodeId == host.nodeId()) {
+            return log.getSyncedIndex();
+        }
+        FollowerState follower = findFollower(nodeId);
+        return follower == null ? 0 : follower.matchIndex();
     }
 
     /** Returns whether this leader has heard from a follower within the leader timeout. */
@@ -299,6 +318,7 @@ final class RaftGroup {
                 && getEntryTerm(state.lastApplied()) == state.term()
                 && log.isSynced()) {
             announcedTerm = state.term();
+            lastLedTerm = announcedTerm;
             host.metrics().elections().increment();
             LOG.debug("Leading group {} in term {}", id, announcedTerm);
             stateMachine.onLeadershipAcquired(announcedTerm);

@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +54,11 @@ public final class RaftHost implements ReplicaHost {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open " + directory + ": " + e.getMessage(), e);
         }
-        service = new ReplicationService(context.loop(), context.timeouts(), replicas);
+        service = new ReplicationService(
+                context.loop(),
+                context.timeouts(),
+                replicas,
+                (senderNodeId, envelope) -> RejoinProtocol.answerWithoutReplica(context, senderNodeId, envelope));
         registry.gauge("skyline.raft.log.bytes", logBytes);
         registry.gauge(
                 "skyline.raft.leaders",
@@ -114,8 +117,8 @@ public final class RaftHost implements ReplicaHost {
      */
     public void forceRecovery(Set<Integer> lostNodeIds) {
         LOG.warn("Forcing recovery without nodes {}. {}", lostNodeIds, FORCE_RECOVERY_WARNING);
-        context.lostNodeIds().addAll(lostNodeIds);
-        context.lossAccepted().set(true);
+        context.rejoin().lostNodeIds.addAll(lostNodeIds);
+        context.rejoin().lossAccepted = true;
     }
 
     /**
@@ -124,7 +127,15 @@ public final class RaftHost implements ReplicaHost {
      * has grown or moved. Call this before {@link #openReplica}. {@code placement} runs on the groups' thread.
      */
     public void setPlacementHint(IntFunction<List<Integer>> placement) {
-        context.placement().set(placement);
+        context.rejoin().placement = placement;
+    }
+
+    /**
+     * Sets the nodes that this node's configuration names. A replica that starts as the only voter waits for the
+     * placement hint of each, because its own may come from an old disk. Call this before {@link #openReplica}.
+     */
+    public void setSeedNodeIds(List<Integer> nodeIds) {
+        context.rejoin().seedNodeIds = List.copyOf(nodeIds);
     }
 
     /** Must not be called on the groups' thread. */
@@ -173,9 +184,7 @@ public final class RaftHost implements ReplicaHost {
                 new PeerClient(nodeId, channels, loop, timeouts),
                 timeouts,
                 metrics,
-                ConcurrentHashMap.newKeySet(),
-                new AtomicBoolean(),
-                new AtomicReference<>(groupId -> List.of()),
+                new RejoinSettings(),
                 new AtomicLong());
     }
 

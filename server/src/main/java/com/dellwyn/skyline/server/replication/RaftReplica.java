@@ -8,11 +8,14 @@ import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
+import io.microraft.impl.state.RaftState;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -40,7 +43,11 @@ final class RaftReplica<R> implements Replica<R> {
     /** Null until the snapshot has been read. */
     private volatile @Nullable RaftGroup group;
 
+    /** The learners that this process added to the group, as opposed to voters that were demoted. */
+    private final Set<Integer> addedLearnerIds = new HashSet<>();
+
     private @Nullable MembershipChange membershipChange;
+    private long learnerDeadlineMs;
     private volatile boolean caughtUp;
     private volatile boolean closed;
 
@@ -67,7 +74,9 @@ final class RaftReplica<R> implements Replica<R> {
         var unused = result.whenComplete((value, error) -> host.proposedBytes().addAndGet(-payload.length));
         return submitRequest(result, leader -> {
             String refusal = findWriteRefusal(leader);
-            if (refusal == null) {
+            if (membershipChange != null && membershipChange.isPausingWrites()) {
+                result.completeExceptionally(Failures.createNotLeader("group " + groupId + " is promoting a learner"));
+            } else if (refusal == null) {
                 forwardOutcome(leader.getNode().replicate(payload), result);
             } else {
                 result.completeExceptionally(Failures.createOverload(refusal));
@@ -104,6 +113,12 @@ final class RaftReplica<R> implements Replica<R> {
     }
 
     @Override
+    public List<Integer> getAwaitedNodeIds() {
+        RaftGroup current = group;
+        return current == null || closed ? List.of() : current.getAwaitedNodeIds();
+    }
+
+    @Override
     public List<Integer> getMemberNodeIds() {
         RaftGroup current = group;
         return current == null
@@ -119,13 +134,7 @@ final class RaftReplica<R> implements Replica<R> {
                     "nodeIds is " + nodeIds + ", expected 2 or an odd number of distinct nodes"));
         }
         CompletableFuture<Void> result = new CompletableFuture<>();
-        return submitRequest(result, leader -> {
-            MembershipChange change = new MembershipChange(leader, host, targetNodeIds, result);
-            if (membershipChange != null) {
-                membershipChange.yieldTo(change);
-            }
-            membershipChange = change;
-        });
+        return submitRequest(result, leader -> startMembershipChange(leader, targetNodeIds, result));
     }
 
     @Override
@@ -187,6 +196,7 @@ final class RaftReplica<R> implements Replica<R> {
         RaftGroup current = group;
         if (current != null) {
             current.onTick();
+            removeIdleLearners(current);
         }
         while (!pendingRequests.isEmpty()
                 && (pendingRequests.element().result().isDone()
@@ -229,6 +239,30 @@ final class RaftReplica<R> implements Replica<R> {
         started.onTick();
     }
 
+    private void startMembershipChange(RaftGroup leader, List<Integer> targetNodeIds, CompletableFuture<Void> result) {
+        MembershipChange change = new MembershipChange(leader, host, targetNodeIds, addedLearnerIds, result);
+        if (membershipChange != null) {
+            membershipChange.yieldTo(change);
+        }
+        membershipChange = change;
+    }
+
+    /** A restart of one of two voters waits for the learners, so a learner stays only while a change asks for it. */
+    private void removeIdleLearners(RaftGroup current) {
+        RaftState state = current.getState();
+        long nowMs = host.loop().getTimeMs();
+        if (!current.isLeading()
+                || state.memberCount() == state.votingMemberCount()
+                || (membershipChange != null && !membershipChange.isDone())) {
+            learnerDeadlineMs = nowMs + REQUEST_TIMEOUT_MS;
+        } else if (nowMs >= learnerDeadlineMs) {
+            CompletableFuture<Void> result = new CompletableFuture<>();
+            admitRequest(
+                    result,
+                    leader -> startMembershipChange(leader, NodeEndpoint.toNodeIds(state.votingMembers()), result));
+        }
+    }
+
     private void onStep() {
         RaftGroup current = requireNonNull(group);
         if (current.isStopped()) {
@@ -240,7 +274,7 @@ final class RaftReplica<R> implements Replica<R> {
                 && gate.getPhase() == RejoinGate.Phase.CAUGHT_UP
                 && current.getState().lastApplied() >= gate.getCommitFloor()
                 && current.getState().leader() != null) {
-            caughtUp = true;
+            current.getLog().runWhenSynced(() -> caughtUp = true);
         }
         if (membershipChange != null) {
             membershipChange.advance();

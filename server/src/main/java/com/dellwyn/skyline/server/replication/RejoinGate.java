@@ -1,28 +1,29 @@
 package com.dellwyn.skyline.server.replication;
 
 import com.dellwyn.skyline.server.proto.RaftPosition;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a replica may do after a start, when its disk may have lost votes and entries that others rely on.
  *
  * <pre>
- * FENCED      -> CATCHING_UP  every other voter has reported its term and last log position since this start
- * CATCHING_UP -> CAUGHT_UP    the local log has reached the most up-to-date reported position
+ * FENCED      -> CATCHING_UP  every node that may rely on this replica has reported since this start
+ * CATCHING_UP -> CAUGHT_UP    the local log has reached the log floor
  * CATCHING_UP -> FENCED       an operator declares a node lost, so that its report no longer counts
  * </pre>
  *
  * A fenced replica takes no part in Raft. Afterwards it behaves as if it had voted in the highest reported term and
- * held the most up-to-date reported log. Any vote that it forgot is known to the candidate, and any entry that it
- * acknowledged is known to the leader, so both are within those bounds. docs/replication.md has the argument.
+ * held every entry that may be committed. Any vote that it forgot is known to the candidate, and any entry that it
+ * helped to commit is on another voter, so both are within those floors. docs/replication.md has the argument.
  */
 final class RejoinGate {
     enum Phase {
@@ -31,14 +32,45 @@ final class RejoinGate {
         CAUGHT_UP
     }
 
-    /** A member's state at some time after this replica's start. */
-    record Report(int term, RaftPosition last, long commitIndex, List<Integer> voterNodeIds, boolean damaged) {}
+    /**
+     * A replica's state at some time after this replica's start.
+     *
+     * @param voterNodeIds the voters according to the last membership entry of its log
+     * @param ledTerm the last term in which its process led the group and committed an entry, or 0
+     * @param unverified whether it is fenced and has not caught up since its log was empty. It may then have deleted
+     *     what it knew of the membership.
+     */
+    record Report(
+            int term,
+            RaftPosition last,
+            long commitIndex,
+            List<Integer> voterNodeIds,
+            boolean damaged,
+            KnownVoters members,
+            int ledTerm,
+            boolean unverified) {
+        /** Creates the report of a follower that knows of no committed membership entry. */
+        Report(int term, RaftPosition last, long commitIndex, List<Integer> voterNodeIds, boolean damaged) {
+            this(
+                    term,
+                    last,
+                    commitIndex,
+                    voterNodeIds,
+                    damaged,
+                    KnownVoters.of(0, voterNodeIds, voterNodeIds),
+                    0,
+                    false);
+        }
+    }
 
     private final int localNodeId;
-    private final Map<Integer, Report> reports = new HashMap<>();
+    private final Map<Integer, Report> reports = new TreeMap<>();
+    /** The nodes that host the group, according to the view of each node that has answered. */
+    private final Map<Integer, List<Integer>> placements = new HashMap<>();
+
     private Phase phase = Phase.FENCED;
     private Set<Integer> lostNodeIds = Set.of();
-    private List<Integer> placedNodeIds = List.of();
+    private List<Integer> seedNodeIds = List.of();
     private boolean lossAccepted;
     private int termFloor;
     private RaftPosition logFloor = Positions.ZERO;
@@ -59,6 +91,16 @@ final class RejoinGate {
         }
     }
 
+    /** Records the placement in the view of {@code nodeId}, which need not have a replica. */
+    void addPlacement(int nodeId, List<Integer> placedNodeIds) {
+        placements.put(nodeId, placedNodeIds);
+    }
+
+    /** Sets the nodes that this node's configuration names. Unlike its view, they do not come from its disk. */
+    void setSeedNodeIds(List<Integer> nodeIds) {
+        seedNodeIds = nodeIds;
+    }
+
     /** Stops waiting for {@code nodeIds}, and for what only they or a corrupt disk held. */
     void acceptLoss(Set<Integer> nodeIds) {
         lossAccepted = true;
@@ -68,49 +110,47 @@ final class RejoinGate {
         }
     }
 
-    /** Sets the nodes that host the group according to a source other than its own log. */
-    void setPlacement(List<Integer> nodeIds) {
-        placedNodeIds = nodeIds;
+    /** Returns the latest membership that any report knows. */
+    KnownVoters getMembers() {
+        return reports.values().stream()
+                .map(Report::members)
+                .reduce(KnownVoters::merge)
+                .orElseThrow();
     }
 
-    /**
-     * Returns the voters according to the most up-to-date report. The local report must exist. An empty log, or one
-     * whose only voter is this replica, may predate a move of the group that no voter in it knows of, so the placement
-     * then counts too.
-     */
-    List<Integer> getVoterNodeIds() {
-        Report best = getBestReport();
-        boolean mayHaveMoved =
-                best.last().getIndex() == 0 || best.voterNodeIds().equals(List.of(localNodeId));
-        return mayHaveMoved
-                ? Stream.concat(best.voterNodeIds().stream(), placedNodeIds.stream())
-                        .distinct()
-                        .toList()
-                : best.voterNodeIds();
+    /** Returns the nodes whose answer the gate needs and does not have. The local report must exist. */
+    List<Integer> getAwaitedNodeIds() {
+        if (isConfirmedNonVoter()) {
+            return List.of();
+        }
+        KnownVoters members = getMembers();
+        SortedSet<Integer> awaited = new TreeSet<>(members.nodeIds());
+        // A sole voter changes the membership without any other member, so only the views of other nodes can tell.
+        boolean wasSoleVoter = members.soleVoterNodeIds().contains(localNodeId);
+        placements.forEach((nodeId, placedNodeIds) -> {
+            Report report = reports.get(nodeId);
+            if (wasSoleVoter || (report != null && report.unverified())) {
+                awaited.addAll(placedNodeIds);
+            }
+        });
+        awaited.removeAll(reports.keySet());
+        if (wasSoleVoter) {
+            seedNodeIds.stream()
+                    .filter(nodeId -> nodeId != localNodeId && !placements.containsKey(nodeId))
+                    .forEach(awaited::add);
+        }
+        awaited.removeAll(lostNodeIds);
+        return List.copyOf(awaited);
     }
 
     /** Returns why the replica must stay fenced, or null. */
     @Nullable
     String findObstacle() {
-        List<Integer> voters = getVoterNodeIds();
-        List<Integer> missing = voters.stream()
-                .filter(nodeId -> !reports.containsKey(nodeId) && !lostNodeIds.contains(nodeId))
-                .toList();
-
-        // A non-voter has no vote to forget. It must be able to join while the member that it replaces is down.
-        if (voters.contains(localNodeId) ? !missing.isEmpty() : 2 * missing.size() >= voters.size()) {
-            return "waiting to hear from nodes " + missing;
+        List<Integer> awaitedNodeIds = getAwaitedNodeIds();
+        if (!awaitedNodeIds.isEmpty()) {
+            return "waiting to hear from nodes " + awaitedNodeIds;
         }
-        List<Integer> holders = getBestReport().voterNodeIds();
-        List<Integer> damaged = holders.stream()
-                .filter(nodeId ->
-                        reports.containsKey(nodeId) && reports.get(nodeId).damaged())
-                .toList();
-        if (damaged.size() > holders.size() / 2 && !lossAccepted) {
-            return "nodes " + damaged
-                    + " found corruption on disk, so acknowledged writes may be lost; restore their data or force recovery";
-        }
-        return null;
+        return lossAccepted ? null : findDataLoss();
     }
 
     /** Leaves the fenced phase if possible. The caller must then raise its term to {@link #getTermFloor}. */
@@ -119,11 +159,11 @@ final class RejoinGate {
             return false;
         }
         phase = Phase.CATCHING_UP;
-        logFloor = getBestReport().last();
+        logFloor = computeLogFloor();
         commitFloor = 0;
         for (Report report : reports.values()) {
             termFloor = Math.max(termFloor, report.term());
-            commitFloor = Math.max(commitFloor, report.commitIndex());
+            commitFloor = Math.max(commitFloor, Math.min(report.commitIndex(), logFloor.getIndex()));
         }
         return true;
     }
@@ -150,7 +190,71 @@ final class RejoinGate {
         return commitFloor;
     }
 
-    private Report getBestReport() {
-        return Collections.max(reports.values(), Comparator.comparing(Report::last, Positions.ORDER));
+    /**
+     * Returns whether a leader does not count this replica as a voter, and a majority of its voters knows no later
+     * term. Nothing then relies on this replica, and it can join while the member that it replaces is down.
+     */
+    private boolean isConfirmedNonVoter() {
+        return reports.values().stream()
+                .filter(leader -> leader.ledTerm() != 0 && leader.ledTerm() == leader.term())
+                .filter(leader -> !leader.voterNodeIds().contains(localNodeId))
+                .anyMatch(leader -> isMajority(
+                        leader.voterNodeIds().stream()
+                                .map(reports::get)
+                                .filter(voter -> voter != null && !voter.unverified() && voter.term() <= leader.term())
+                                .toList(),
+                        leader.voterNodeIds()));
+    }
+
+    private @Nullable String findDataLoss() {
+        Report best = findBestVoterReport();
+        if (best == null) {
+            return "no voter has a log; restore their data or force recovery";
+        }
+        List<Integer> damagedNodeIds = best.voterNodeIds().stream()
+                .filter(nodeId ->
+                        reports.containsKey(nodeId) && reports.get(nodeId).damaged())
+                .toList();
+        if (isMajority(damagedNodeIds, best.voterNodeIds())) {
+            return "nodes " + damagedNodeIds
+                    + " found corruption on disk, so acknowledged writes may be lost; restore their data or force recovery";
+        }
+        Report local = reports.get(localNodeId);
+        boolean hasLostOnlyLog = local != null
+                && reports.values().stream()
+                        .anyMatch(report -> report.voterNodeIds().equals(List.of(localNodeId))
+                                && report.members().index() == getMembers().index()
+                                && report.commitIndex() > local.last().getIndex());
+        return hasLostOnlyLog
+                ? "this node is the only voter, and its log lacks committed entries; restore its data or force recovery"
+                : null;
+    }
+
+    /** Only the leader of a term commits its entries, so that leader's commit index is exact for the last term. */
+    private RaftPosition computeLogFloor() {
+        Report best = findBestVoterReport();
+        if (best == null) {
+            return Positions.ZERO;
+        }
+        int lastTerm = best.last().getTerm();
+        return reports.values().stream()
+                .filter(report -> report.ledTerm() != 0 && report.ledTerm() == lastTerm)
+                .filter(leader -> leader.last().getTerm() == lastTerm)
+                .map(leader -> Positions.of(lastTerm, leader.commitIndex()))
+                .findAny()
+                .orElse(best.last());
+    }
+
+    /** Ignores the logs of non-voters. Their last entries may be on no voter, so no candidate could reach them. */
+    private @Nullable Report findBestVoterReport() {
+        return reports.entrySet().stream()
+                .filter(entry -> entry.getValue().voterNodeIds().contains(entry.getKey()))
+                .map(Map.Entry::getValue)
+                .max((first, second) -> Positions.ORDER.compare(first.last(), second.last()))
+                .orElse(null);
+    }
+
+    private static boolean isMajority(Collection<?> part, Collection<?> whole) {
+        return 2 * part.size() > whole.size();
     }
 }

@@ -2,10 +2,13 @@ package com.dellwyn.skyline.server.replication;
 
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
 import java.security.SecureRandom;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,16 +25,38 @@ final class RejoinProtocol {
     private final RejoinGate gate;
     private final long nonce = NONCES.nextLong();
     /** Nodes that have addressed this replica. They may be members that an old disk does not know. */
-    private final Set<Integer> senderNodeIds = new HashSet<>();
+    private final Set<Integer> senderNodeIds = new TreeSet<>();
 
     private long nextRequestTimeMs;
     private long warningTimeMs;
+    private volatile List<Integer> awaitedNodeIds = List.of();
 
     RejoinProtocol(RaftGroup group, HostContext host) {
         this.group = group;
         this.host = host;
         gate = new RejoinGate(host.nodeId());
         warningTimeMs = host.loop().getTimeMs() + WARNING_DELAY_MS;
+        GroupState stored = group.getLog().getState();
+        stored.joining |= stored.getLastIndex() == 0;
+    }
+
+    /** Answers {@code request} on a node that has no open replica of its group. */
+    static void answerWithoutReplica(HostContext host, int nodeId, RaftEnvelope request) {
+        if (!request.hasRejoinNonce()) {
+            return;
+        }
+        host.peers()
+                .getStream(nodeId)
+                .enqueue(RaftEnvelope.newBuilder()
+                        .setGroupId(request.getGroupId())
+                        .setRejoinStatus(createStatus(host, request.getGroupId(), request.getRejoinNonce())
+                                .setNoReplica(true))
+                        .build());
+    }
+
+    /** See {@link Replica#getAwaitedNodeIds}. Thread-safe. */
+    List<Integer> getAwaitedNodeIds() {
+        return awaitedNodeIds;
     }
 
     RejoinGate getGate() {
@@ -42,14 +67,15 @@ final class RejoinProtocol {
         if (gate.getPhase() == RejoinGate.Phase.CAUGHT_UP) {
             return;
         }
-        if (host.lossAccepted().get()) {
-            gate.acceptLoss(host.lostNodeIds());
+        if (host.rejoin().lossAccepted) {
+            gate.acceptLoss(host.rejoin().lostNodeIds);
         }
         tryUnfence();
         long nowMs = host.loop().getTimeMs();
         if (gate.getPhase() == RejoinGate.Phase.FENCED && nowMs >= nextRequestTimeMs) {
             nextRequestTimeMs = nowMs + REQUEST_INTERVAL_MS;
-            Stream.concat(gate.getVoterNodeIds().stream(), senderNodeIds.stream())
+            Stream.of(gate.getMembers().nodeIds(), awaitedNodeIds, senderNodeIds)
+                    .flatMap(Collection::stream)
                     .distinct()
                     .filter(nodeId -> nodeId != host.nodeId())
                     .forEach(this::requestReport);
@@ -70,14 +96,11 @@ final class RejoinProtocol {
         }
         RaftEnvelope.RejoinStatus status = envelope.getRejoinStatus();
         if (envelope.hasRejoinStatus() && status.getNonce() == nonce) {
-            gate.addReport(
-                    senderNodeId,
-                    new RejoinGate.Report(
-                            envelope.getTerm(),
-                            status.getLast(),
-                            status.getCommitIndex(),
-                            status.getVoterNodeIdsList(),
-                            status.getDamaged()));
+            gate.addPlacement(senderNodeId, status.getPlacedNodeIdsList());
+            if (!status.getNoReplica()) {
+                gate.addReport(senderNodeId, decodeReport(envelope.getTerm(), status));
+            }
+            senderNodeIds.add(senderNodeId);
             tryUnfence();
         } else if (senderNodeIds.add(senderNodeId)) {
             requestReport(senderNodeId);
@@ -93,22 +116,34 @@ final class RejoinProtocol {
     }
 
     private void tryUnfence() {
+        if (gate.getPhase() != RejoinGate.Phase.FENCED) {
+            return;
+        }
         gate.addReport(host.nodeId(), createLocalReport());
-        gate.setPlacement(host.getPlacement(group.getId()));
+        gate.addPlacement(host.nodeId(), host.rejoin().placement.apply(group.getId()));
+        gate.setSeedNodeIds(host.rejoin().seedNodeIds);
+        awaitedNodeIds = gate.getAwaitedNodeIds();
         if (gate.tryUnfence() && gate.getTermFloor() > group.getState().term()) {
             group.getNode().toFollower(gate.getTermFloor());
         }
     }
 
+    /** While its log may be behind, a replica also passes on the membership that its own gate has learned. */
     private RejoinGate.Report createLocalReport() {
         RaftState state = group.getState();
         GroupState stored = group.getLog().getState();
+        long membersIndex = state.committedGroupMembers().getLogIndex();
+        KnownVoters members = toKnownVoters(membersIndex, state.committedGroupMembers())
+                .merge(toKnownVoters(membersIndex, state.effectiveGroupMembers()));
         return new RejoinGate.Report(
                 state.term(),
                 stored.getLastPosition(),
                 state.commitIndex(),
                 NodeEndpoint.toNodeIds(state.votingMembers()),
-                stored.damaged);
+                stored.damaged,
+                gate.getPhase() == RejoinGate.Phase.CATCHING_UP ? members.merge(gate.getMembers()) : members,
+                group.getLastLedTerm(),
+                stored.joining && gate.getPhase() == RejoinGate.Phase.FENCED);
     }
 
     private void requestReport(int nodeId) {
@@ -122,13 +157,45 @@ final class RejoinProtocol {
             follower.matchIndex(0);
         }
         RejoinGate.Report report = createLocalReport();
-        RaftEnvelope.RejoinStatus.Builder status = RaftEnvelope.RejoinStatus.newBuilder()
-                .setNonce(requestNonce)
+        RaftEnvelope.RejoinStatus.Builder status = createStatus(host, group.getId(), requestNonce)
                 .setLast(report.last())
                 .setCommitIndex(report.commitIndex())
                 .addAllVoterNodeIds(report.voterNodeIds())
-                .setDamaged(report.damaged());
+                .setDamaged(report.damaged())
+                .setMembersIndex(report.members().index())
+                .addAllMemberNodeIds(report.members().nodeIds())
+                .addAllSoleVoterNodeIds(report.members().soleVoterNodeIds())
+                .setLedTerm(report.ledTerm())
+                .setUnverified(report.unverified());
         group.sendWhenSynced(
                 nodeId, RaftEnvelope.newBuilder().setTerm(report.term()).setRejoinStatus(status));
+    }
+
+    private static RaftEnvelope.RejoinStatus.Builder createStatus(HostContext host, int groupId, long requestNonce) {
+        return RaftEnvelope.RejoinStatus.newBuilder()
+                .setNonce(requestNonce)
+                .addAllPlacedNodeIds(host.rejoin().placement.apply(groupId));
+    }
+
+    private static RejoinGate.Report decodeReport(int term, RaftEnvelope.RejoinStatus status) {
+        return new RejoinGate.Report(
+                term,
+                status.getLast(),
+                status.getCommitIndex(),
+                status.getVoterNodeIdsList(),
+                status.getDamaged(),
+                new KnownVoters(
+                        status.getMembersIndex(),
+                        new TreeSet<>(status.getMemberNodeIdsList()),
+                        new TreeSet<>(status.getSoleVoterNodeIdsList())),
+                status.getLedTerm(),
+                status.getUnverified());
+    }
+
+    private static KnownVoters toKnownVoters(long committedIndex, RaftGroupMembersState members) {
+        return KnownVoters.of(
+                committedIndex,
+                NodeEndpoint.toNodeIds(members.getMembers()),
+                NodeEndpoint.toNodeIds(members.getVotingMembers()));
     }
 }

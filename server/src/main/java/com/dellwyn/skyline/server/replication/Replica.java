@@ -29,6 +29,9 @@ public interface Replica<R> {
     /** Returns whether this replica has caught up since its start, and so votes. */
     boolean isCaughtUp();
 
+    /** Returns the nodes that this replica must hear from before it takes part in its group. Usually empty. */
+    List<Integer> getAwaitedNodeIds();
+
     /** Returns the nodes of the committed membership. */
     List<Integer> getMemberNodeIds();
 

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotEntry;
@@ -241,7 +242,9 @@ final class ReplicaLink implements Transport {
     private void sendAppend(int followerNodeId, AppendEntriesRequest request) {
         long nowMs = host.loop().getTimeMs();
         Long lastAppendTimeMs = lastAppendTimesMs.get(followerNodeId);
-        boolean expectsResult = request.getFlowControlSequenceNumber() != 0;
+        List<LogEntry> sendable = withholdPromotion(followerNodeId, request.getLogEntries());
+        boolean expectsResult = request.getFlowControlSequenceNumber() != 0
+                && sendable.isEmpty() == request.getLogEntries().isEmpty();
         PeerStream stream = host.peers().getStream(followerNodeId);
         if (stream.isDropping()
                 || (!expectsResult && lastAppendTimeMs != null && nowMs - lastAppendTimeMs < COMMIT_NOTICE_DELAY_MS)) {
@@ -249,7 +252,7 @@ final class ReplicaLink implements Transport {
         }
         lastAppendTimesMs.put(followerNodeId, nowMs);
         // A retry is empty, so that a slow follower gets no duplicates. Its result shows whether entries were lost.
-        List<LogEntry> entries = awaitedNodeIds.contains(followerNodeId) ? List.of() : request.getLogEntries();
+        List<LogEntry> entries = awaitedNodeIds.contains(followerNodeId) ? List.of() : sendable;
         if (!entries.isEmpty()) {
             awaitedNodeIds.add(followerNodeId);
         }
@@ -262,6 +265,30 @@ final class ReplicaLink implements Transport {
             }
             offerSnapshot(followerNodeId, request.getQuerySequenceNumber(), request.getFlowControlSequenceNumber());
         }
+    }
+
+    /**
+     * A learner receives its promotion only after a majority of the previous voters has stored it. A restarting voter
+     * can then learn of every possible candidate from the other voters, and need not wait for learners. Two voters
+     * are exempt, so that they can gain a third while one of them fails.
+     */
+    private List<LogEntry> withholdPromotion(int followerNodeId, List<LogEntry> entries) {
+        RaftState state = group.getState();
+        RaftGroupMembersState previous = state.committedGroupMembers();
+        NodeEndpoint follower = new NodeEndpoint(followerNodeId);
+        if (previous.isVotingMember(follower) || !state.isVotingMember(follower)) {
+            return entries;
+        }
+        long promotionIndex = state.effectiveGroupMembers().getLogIndex();
+        List<Integer> voterIds = NodeEndpoint.toNodeIds(previous.getVotingMembers());
+        long holderCount = voterIds.stream()
+                .filter(nodeId -> group.getMatchIndex(nodeId) >= promotionIndex)
+                .count();
+        return voterIds.size() == KnownVoters.PAIR_SIZE || 2 * holderCount > voterIds.size()
+                ? entries
+                : entries.stream()
+                        .takeWhile(entry -> entry.getIndex() != promotionIndex)
+                        .toList();
     }
 
     private void offerSnapshot(int followerNodeId, long querySequence, long flowSequence) {

@@ -13,6 +13,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Passes the calls of other nodes to the local replicas, on the event loop. */
@@ -23,12 +24,19 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     private final EventLoop loop;
     private final PeerTimeouts timeouts;
     private final Map<Integer, RaftReplica<?>> replicas;
+    private final BiConsumer<Integer, RaftEnvelope> unknownGroupHandler;
     private final Map<Integer, InboundStream> currentStreams = new HashMap<>();
     private long acceptedStreamCount;
 
-    ReplicationService(EventLoop loop, PeerTimeouts timeouts, Map<Integer, RaftReplica<?>> replicas) {
+    /** {@code unknownGroupHandler} receives the sender and the message if its group is not open. */
+    ReplicationService(
+            EventLoop loop,
+            PeerTimeouts timeouts,
+            Map<Integer, RaftReplica<?>> replicas,
+            BiConsumer<Integer, RaftEnvelope> unknownGroupHandler) {
         this.loop = loop;
         this.timeouts = timeouts;
+        this.unknownGroupHandler = unknownGroupHandler;
         this.replicas = replicas;
     }
 
@@ -135,6 +143,8 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                 RaftReplica<?> replica = replicas.get(envelope.getGroupId());
                 if (replica != null) {
                     replica.onMessage(batch.getSenderNodeId(), envelope);
+                } else {
+                    unknownGroupHandler.accept(batch.getSenderNodeId(), envelope);
                 }
             }
         }

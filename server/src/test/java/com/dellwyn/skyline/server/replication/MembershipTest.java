@@ -99,6 +99,7 @@ class MembershipTest {
             group.startNode(2);
             changeMembers(group, 2);
             group.stopNode(1);
+            group.cluster.removeSeed(1);
             group.stopNode(2);
             group.startNode(2);
             group.write(10);

@@ -38,6 +38,9 @@ public final class RaftTestCluster implements AutoCloseable {
     private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
     private final Map<Integer, ManagedChannel> channels = new ConcurrentHashMap<>();
     private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
+    /** The nodes that have been started, which is what an operator lists in the configuration. */
+    private final Set<Integer> seedNodeIds = ConcurrentHashMap.newKeySet();
+
     private final ManagedChannel closedChannel = createChannel(1).shutdownNow();
 
     public RaftTestCluster(Path directory) {
@@ -59,6 +62,8 @@ public final class RaftTestCluster implements AutoCloseable {
         MeterRegistry registry = new SimpleMeterRegistry();
         RaftHost host =
                 new RaftHost(nodeId, getDataDirectory(nodeId), getChannels(nodeId), registry, options.apply(nodeId));
+        seedNodeIds.add(nodeId);
+        host.setSeedNodeIds(List.copyOf(seedNodeIds));
         NettyServerBuilder builder = NettyServerBuilder.forAddress(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .directExecutor()
@@ -81,6 +86,11 @@ public final class RaftTestCluster implements AutoCloseable {
         channels.remove(nodeId).shutdownNow();
         node.server().shutdownNow();
         node.host().close();
+    }
+
+    /** Leaves a stopped node out of the configuration of later starts. */
+    void removeSeed(int nodeId) {
+        seedNodeIds.remove(nodeId);
     }
 
     public RaftHost getHost(int nodeId) {

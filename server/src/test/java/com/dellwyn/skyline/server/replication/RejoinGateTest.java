@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 class RejoinGateTest {
     private static final List<Integer> VOTERS = List.of(1, 2, 3);
 
+    private static final long COMMIT_INDEX = 22;
+
     private final RejoinGate gate = new RejoinGate(1);
 
     @Test
@@ -33,12 +35,52 @@ class RejoinGateTest {
     }
 
     @Test
-    void waitsForVotersOfMostUpToDateLog() {
+    void waitsForVotersOfLatestCommittedMembership() {
         addReport(1, 1, Positions.of(1, 10), VOTERS);
-        addReport(2, 2, Positions.of(2, 30), List.of(1, 2, 4));
+        addMemberReport(2, Positions.of(2, 30), List.of(1, 2, 4), 20, 0);
         assertThat(gate.findObstacle()).contains("[4]");
 
-        addReport(4, 2, Positions.of(2, 30), List.of(1, 2, 4));
+        addMemberReport(4, Positions.of(2, 30), List.of(1, 2, 4), 20, 0);
+        addMemberReport(5, Positions.of(2, 35), List.of(1, 2, 4), 20, 0);
+        assertThat(gate.tryUnfence()).isTrue();
+        assertThat(gate.mayVoteFor(3, Positions.of(2, 30)))
+                .as("a learner's log is no floor")
+                .isTrue();
+    }
+
+    @Test
+    void uncommittedEntriesOfReportingLeaderDoNotRaiseLogFloor() {
+        addReport(1, 2, Positions.of(2, 10), VOTERS);
+        addReport(2, 2, Positions.of(2, 25), VOTERS);
+        addMemberReport(3, Positions.of(2, 30), VOTERS, 0, 2);
+        assertThat(gate.tryUnfence()).isTrue();
+        assertThat(gate.mayVoteFor(3, Positions.of(2, COMMIT_INDEX))).isTrue();
+        assertThat(gate.mayVoteFor(3, Positions.of(2, COMMIT_INDEX - 1))).isFalse();
+    }
+
+    @Test
+    void nonVoterNeedsLeaderAndMajority() {
+        List<Integer> voters = List.of(2, 3, 4);
+        addReport(1, 0, Positions.ZERO, voters);
+        addReport(2, 2, Positions.of(2, 30), voters);
+        addReport(3, 2, Positions.of(2, 30), voters);
+        assertThat(gate.getAwaitedNodeIds()).containsExactly(4);
+
+        addMemberReport(3, Positions.of(2, 30), voters, 0, 2);
+        assertThat(gate.tryUnfence()).isTrue();
+    }
+
+    @Test
+    void soleVoterWaitsForSeedsAndTheirPlacements() {
+        gate.setSeedNodeIds(List.of(1, 2));
+        addReport(1, 1, Positions.of(1, 10), List.of(1));
+        gate.addPlacement(1, List.of(1));
+        assertThat(gate.getAwaitedNodeIds()).containsExactly(2);
+
+        gate.addPlacement(2, List.of(1, 4, 5));
+        assertThat(gate.getAwaitedNodeIds()).containsExactly(4, 5);
+
+        gate.addPlacement(2, List.of(1));
         assertThat(gate.tryUnfence()).isTrue();
     }
 
@@ -54,6 +96,20 @@ class RejoinGateTest {
         assertThat(gate.tryUnfence()).isTrue();
         assertThat(gate.mayVoteFor(2, Positions.of(1, 20))).isTrue();
         assertThat(gate.mayVoteFor(2, Positions.of(1, 19))).isFalse();
+    }
+
+    private void addMemberReport(int nodeId, RaftPosition last, List<Integer> voters, long membersIndex, int ledTerm) {
+        gate.addReport(
+                nodeId,
+                new RejoinGate.Report(
+                        last.getTerm(),
+                        last,
+                        COMMIT_INDEX,
+                        voters,
+                        false,
+                        KnownVoters.of(membersIndex, voters, voters),
+                        ledTerm,
+                        false));
     }
 
     private void addReport(int nodeId, int term, RaftPosition last, List<Integer> voters) {

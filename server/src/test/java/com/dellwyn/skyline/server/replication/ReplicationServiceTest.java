@@ -17,7 +17,8 @@ class ReplicationServiceTest {
 
     private final EventLoop loop = new EventLoop("test-loop");
     private final PeerTimeouts timeouts = new PeerTimeouts();
-    private final ReplicationService service = new ReplicationService(loop, timeouts, Map.of());
+    private final ReplicationService service =
+            new ReplicationService(loop, timeouts, Map.of(), (senderNodeId, envelope) -> {});
 
     @Test
     void dropsTheLateFirstBatchOfAStreamFromBeforeARestart() {
