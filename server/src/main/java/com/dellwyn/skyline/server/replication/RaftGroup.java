@@ -191,8 +191,8 @@ final class RaftGroup {
         return lastLedTerm;
     }
 
-    List<Integer> getAwaitedNodeIds() {
-        return rejoin.getAwaitedNodeIds();
+    RejoinProtocol getRejoin() {
+        return rejoin;
     }
 
     boolean isStopped() {
@@ -221,6 +221,14 @@ final class RaftGroup {
         return follower != null
                 && node.getClock().millis() - follower.responseTimestamp()
                         < TimeUnit.SECONDS.toMillis(node.getConfig().getLeaderHeartbeatTimeoutSecs());
+    }
+
+    List<Integer> findSilentVoters() {
+        return isLeading()
+                ? NodeEndpoint.toNodeIds(getState().remoteVotingMembers()).stream()
+                        .filter(nodeId -> !isResponsive(nodeId))
+                        .toList()
+                : List.of();
     }
 
     /** Returns {@code durationMs}, lengthened as much as the leader timeout currently is. */

@@ -48,6 +48,7 @@ final class RaftReplica<R> implements Replica<R> {
 
     private @Nullable MembershipChange membershipChange;
     private long learnerDeadlineMs;
+    private volatile List<Integer> silentNodeIds = List.of();
     private volatile boolean caughtUp;
     private volatile boolean closed;
 
@@ -115,7 +116,18 @@ final class RaftReplica<R> implements Replica<R> {
     @Override
     public List<Integer> getAwaitedNodeIds() {
         RaftGroup current = group;
-        return current == null || closed ? List.of() : current.getAwaitedNodeIds();
+        return current == null || closed ? List.of() : current.getRejoin().getAwaitedNodeIds();
+    }
+
+    @Override
+    public List<Integer> getDamagedNodeIds() {
+        RaftGroup current = group;
+        return current == null || closed ? List.of() : current.getRejoin().getDamagedNodeIds();
+    }
+
+    @Override
+    public List<Integer> getSilentNodeIds() {
+        return closed ? List.of() : silentNodeIds;
     }
 
     @Override
@@ -197,6 +209,7 @@ final class RaftReplica<R> implements Replica<R> {
         if (current != null) {
             current.onTick();
             removeIdleLearners(current);
+            silentNodeIds = current.findSilentVoters();
         }
         while (!pendingRequests.isEmpty()
                 && (pendingRequests.element().result().isDone()

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -124,7 +123,7 @@ final class RejoinGate {
             return List.of();
         }
         KnownVoters members = getMembers();
-        SortedSet<Integer> awaited = new TreeSet<>(members.nodeIds());
+        Set<Integer> awaited = new TreeSet<>(members.nodeIds());
         // A sole voter changes the membership without any other member, so only the views of other nodes can tell.
         boolean wasSoleVoter = members.soleVoterNodeIds().contains(localNodeId);
         placements.forEach((nodeId, placedNodeIds) -> {
@@ -141,6 +140,19 @@ final class RejoinGate {
         }
         awaited.removeAll(lostNodeIds);
         return List.copyOf(awaited);
+    }
+
+    /** Returns the voters that found corruption if they are a majority and no operator has accepted that. */
+    List<Integer> getDamagedMajority() {
+        Report best = findBestVoterReport();
+        if (best == null || lossAccepted) {
+            return List.of();
+        }
+        List<Integer> damagedNodeIds = best.voterNodeIds().stream()
+                .filter(nodeId ->
+                        reports.containsKey(nodeId) && reports.get(nodeId).damaged())
+                .toList();
+        return isMajority(damagedNodeIds, best.voterNodeIds()) ? damagedNodeIds : List.of();
     }
 
     /** Returns why the replica must stay fenced, or null. */
@@ -207,15 +219,8 @@ final class RejoinGate {
     }
 
     private @Nullable String findDataLoss() {
-        Report best = findBestVoterReport();
-        if (best == null) {
-            return "no voter has a log; restore their data or force recovery";
-        }
-        List<Integer> damagedNodeIds = best.voterNodeIds().stream()
-                .filter(nodeId ->
-                        reports.containsKey(nodeId) && reports.get(nodeId).damaged())
-                .toList();
-        if (isMajority(damagedNodeIds, best.voterNodeIds())) {
+        List<Integer> damagedNodeIds = getDamagedMajority();
+        if (!damagedNodeIds.isEmpty()) {
             return "nodes " + damagedNodeIds
                     + " found corruption on disk, so acknowledged writes may be lost; restore their data or force recovery";
         }

@@ -30,6 +30,7 @@ final class RejoinProtocol {
     private long nextRequestTimeMs;
     private long warningTimeMs;
     private volatile List<Integer> awaitedNodeIds = List.of();
+    private volatile List<Integer> damagedNodeIds = List.of();
 
     RejoinProtocol(RaftGroup group, HostContext host) {
         this.group = group;
@@ -57,6 +58,11 @@ final class RejoinProtocol {
     /** See {@link Replica#getAwaitedNodeIds}. Thread-safe. */
     List<Integer> getAwaitedNodeIds() {
         return awaitedNodeIds;
+    }
+
+    /** See {@link Replica#getDamagedNodeIds}. Thread-safe. */
+    List<Integer> getDamagedNodeIds() {
+        return damagedNodeIds;
     }
 
     RejoinGate getGate() {
@@ -123,6 +129,7 @@ final class RejoinProtocol {
         gate.addPlacement(host.nodeId(), host.rejoin().placement.apply(group.getId()));
         gate.setSeedNodeIds(host.rejoin().seedNodeIds);
         awaitedNodeIds = gate.getAwaitedNodeIds();
+        damagedNodeIds = gate.getDamagedMajority();
         if (gate.tryUnfence() && gate.getTermFloor() > group.getState().term()) {
             group.getNode().toFollower(gate.getTermFloor());
         }

@@ -32,7 +32,13 @@ public interface Replica<R> {
     /** Returns the nodes that this replica must hear from before it takes part in its group. Usually empty. */
     List<Integer> getAwaitedNodeIds();
 
-    /** Returns the nodes of the committed membership. */
+    /** Returns the voters whose corrupt disks keep this replica from taking part in its group. Usually empty. */
+    List<Integer> getDamagedNodeIds();
+
+    /** On the leader, returns the voters that have not answered within the leader timeout. Otherwise empty. */
+    List<Integer> getSilentNodeIds();
+
+    /** Returns the voters of the committed membership. */
     List<Integer> getMemberNodeIds();
 
     /** On the leader, moves the membership to {@code nodeIds}, adding and catching up before it removes. */
