@@ -54,9 +54,12 @@ final class CommandsIT {
         assertThat(cluster.startCommand("explain T1 --max-distance-miles 5" + QUERY, minCut)
                         .awaitSuccess())
                 .matches("(?s).*\nT1 +0.75 .*It is in the answer.*");
-        assertThat(cluster.startCommand("explain T2 --threshold 0.3 --min-rating 5 --equipment tanker" + PICKUP, minCut)
+        assertThat(cluster.startCommand("explain T2 --threshold 0.3 --min-rating 5" + PICKUP, minCut)
                         .awaitSuccess())
-                .contains("not in the answer, because of: threshold, min_rating, equipment.");
+                .contains("not in the answer, because of: threshold, min_rating.");
+        assertThat(cluster.startCommand("explain T2 --equipment tanker" + QUERY, minCut)
+                        .awaitSuccess())
+                .matches("(?s).*\nT2 +0 .*not in the answer, because of: equipment.*");
     }
 
     @Test

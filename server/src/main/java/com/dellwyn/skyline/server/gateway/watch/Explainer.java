@@ -68,7 +68,7 @@ final class Explainer {
     private ExplainResponse completeResponse(
             ExplainResponse.Builder response, QueryDefinition definition, boolean hasThreshold) {
         if (!hasEquipment(response.getTruck(), definition.equipment())) {
-            response.addExclusions("equipment");
+            response.setProbability(0).addExclusions("equipment");
         }
         if (response.getTruck().hasAvailable() && !response.getTruck().getAvailable()) {
             response.setProbability(0).addExclusions("unavailable");
