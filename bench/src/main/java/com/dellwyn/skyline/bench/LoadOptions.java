@@ -30,7 +30,7 @@ final class LoadOptions {
     @Option(
             names = "--workload",
             paramLabel = "NAME",
-            description = "Required: independent, anticorrelated, resurface, hotspot, overlap, metro or depot.")
+            description = "Required: independent, anticorrelated, resurface, hotspot, overlap, metro, depot or random.")
     @Nullable
     String workloadName;
 

@@ -7,14 +7,20 @@ import com.dellwyn.skyline.engine.zone.Zone;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 
 /** The command line of {@code bench/engine/run}. Each result is one line of JSON. */
 @Command(
@@ -23,15 +29,26 @@ import picocli.CommandLine.ParameterException;
         showDefaultValues = true,
         sortOptions = false)
 public final class EngineBenchmark {
+    /** The options that have another default in a sweep, so that a draw takes a few seconds. */
+    private static final List<String> SWEEP_DEFAULTS = List.of(
+            "--workload=random",
+            "--scale=0.02",
+            "--partitions=8",
+            "--zones=4",
+            "--intervals=1,4",
+            "--verify-interval-ms=500");
+
     enum Mode {
         STEADY,
         NAIVE,
-        SINGLE
+        SINGLE,
+        SWEEP
     }
 
     @Option(
             names = "--mode",
-            description = "steady (the engine), naive (per-query forwarding) or single (first answers).")
+            description =
+                    "steady (the engine), naive (per-query forwarding), single (first answers) or sweep (random fleets).")
     Mode mode = Mode.STEADY;
 
     @Option(names = "--workload", description = "One of ${COMPLETION-CANDIDATES}.")
@@ -92,26 +109,46 @@ public final class EngineBenchmark {
     @Nullable
     Path outputDirectory;
 
+    @Option(names = "--draws", description = "The draws of a sweep, with consecutive seeds from --seed.")
+    int drawCount = 200;
+
+    @Option(names = "--workers", description = "The processes of a sweep, with one engine thread each.")
+    int workerCount = 4;
+
+    @Option(names = "--draw-timeout", paramLabel = "SECONDS", description = "The limit of a draw's CPU time.")
+    int drawTimeoutSeconds = 30;
+
+    @Option(names = "--draw-heap-mb", description = "The limit of a draw's heap.")
+    int drawHeapMb = 1_500;
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
             description = "Show this help.")
     boolean isHelpRequested;
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws IOException, InterruptedException, ExecutionException {
         EngineBenchmark benchmark = new EngineBenchmark();
         CommandLine commandLine = new CommandLine(benchmark).setCaseInsensitiveEnumValuesAllowed(true);
         try {
-            if (!CommandLine.printHelpIfRequested(commandLine.parseArgs(arguments))) {
-                benchmark.runMode();
+            ParseResult parsed = commandLine.parseArgs(arguments);
+            if (CommandLine.printHelpIfRequested(parsed)) {
+                return;
             }
+            if (benchmark.mode == Mode.SWEEP) {
+                Stream<String> defaults = SWEEP_DEFAULTS.stream()
+                        .filter(option -> !parsed.hasMatchedOption(option.substring(0, option.indexOf('='))));
+                commandLine.parseArgs(
+                        Stream.concat(defaults, Arrays.stream(arguments)).toArray(String[]::new));
+            }
+            benchmark.runMode();
         } catch (ParameterException | IllegalArgumentException e) {
             System.err.println("bench/engine/run: " + e.getMessage());
             System.exit(CommandLine.ExitCode.USAGE);
         }
     }
 
-    private void runMode() throws IOException {
+    private void runMode() throws IOException, InterruptedException, ExecutionException {
         requireRange("--reserve-depth", reserveDepth, 0, 8);
         requireRange("--partition-tick-ms", partitionTickMs, 1, 1_000);
         requireRange("--zone-tick-ms", zoneTickMs, 1, 1_000);
@@ -122,6 +159,7 @@ public final class EngineBenchmark {
         Workload workload = new Workload(kind, scale, seed, variants, hotspotSize, portPickupCount, 0, 1);
         switch (mode) {
             case STEADY -> runSteady(workload);
+            case SWEEP -> runSweep();
             case NAIVE -> {
                 NaiveRun run = new NaiveRun(workload, partitionCount, sampleCount);
                 for (int seconds : intervalSeconds) {
@@ -134,11 +172,37 @@ public final class EngineBenchmark {
         }
     }
 
-    private void runSteady(Workload workload) throws IOException {
-        SteadyRun run = new SteadyRun(
-                workload,
-                new SteadyRun.Settings(
-                        partitionCount, zoneCount, reserveDepth, partitionTickMs, zoneTickMs, verifyIntervalMs));
+    private void runSweep() throws InterruptedException, ExecutionException {
+        requireRange("--draws", drawCount, 1, 100_000);
+        requireRange("--workers", workerCount, 1, 256);
+        requireRange("--draw-timeout", drawTimeoutSeconds, 1, 86_400);
+        requireRange("--draw-heap-mb", drawHeapMb, 64, 1_000_000);
+        requireRange("the number of --intervals in a sweep", intervalSeconds.length, 2, 2);
+        Sweep.Summary summary = Sweep.runDraws(
+                new SweepWorker.Request(
+                        kind,
+                        seed,
+                        scale,
+                        List.copyOf(variants),
+                        createSettings(),
+                        intervalSeconds[0],
+                        intervalSeconds[1]),
+                LongStream.range(seed, seed + drawCount).boxed().toList(),
+                new Sweep.Limits(workerCount, Duration.ofSeconds(drawTimeoutSeconds), drawHeapMb),
+                EngineBenchmark::printResult);
+        printResult(summary);
+        if (!summary.failedSeeds().isEmpty()) {
+            System.exit(CommandLine.ExitCode.SOFTWARE);
+        }
+    }
+
+    private SteadyRun.Settings createSettings() {
+        return new SteadyRun.Settings(
+                partitionCount, zoneCount, reserveDepth, partitionTickMs, zoneTickMs, verifyIntervalMs);
+    }
+
+    private void runSteady(Workload workload) {
+        SteadyRun run = new SteadyRun(workload, createSettings());
         for (int seconds : intervalSeconds) {
             printResult(run.runTicks(seconds * 1000 / zoneTickMs));
         }
@@ -149,8 +213,8 @@ public final class EngineBenchmark {
         }
     }
 
-    private static void printResult(Record result) throws IOException {
-        System.out.println(new ObjectMapper().writeValueAsString(result));
+    private static void printResult(Record result) {
+        System.out.println(new ObjectMapper().valueToTree(result).toString());
     }
 
     private static void requireRange(String option, int value, int min, int max) {

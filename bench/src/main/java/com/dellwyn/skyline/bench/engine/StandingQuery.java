@@ -10,6 +10,7 @@ import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A query whose changes are encoded as a coordinator does, without details. A sampled query also holds its answer. */
@@ -66,6 +67,12 @@ final class StandingQuery implements AnswerSink {
         return cluster.isCutCurrent(zone);
     }
 
+    /** Encodes an upsert of each of {@code trucks} as one change of an answer, and discards the bytes. */
+    static void encodeChange(List<byte[]> trucks) {
+        trucks.forEach(truck -> encodeUpsert(truck, 1));
+        ENCODERS.get().drain();
+    }
+
     /** Returns the number of upserts and removals so far, the first answer included. */
     long getEntryCount() {
         return entryCount;
@@ -74,7 +81,7 @@ final class StandingQuery implements AnswerSink {
     @Override
     public void onUpsert(byte[] truck, double probability) {
         entryCount++;
-        ENCODERS.get().addUpsert(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), probability);
+        encodeUpsert(truck, probability);
         if (isSampled) {
             members.put(TruckRecord.getId(truck), probability);
         }
@@ -92,5 +99,9 @@ final class StandingQuery implements AnswerSink {
     @Override
     public void onChangesComplete() {
         ENCODERS.get().drain();
+    }
+
+    private static void encodeUpsert(byte[] truck, double probability) {
+        ENCODERS.get().addUpsert(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), probability);
     }
 }

@@ -7,9 +7,11 @@ import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 
 /** Runs the updates, queries and moves of a workload through an {@link EngineCluster}, and verifies sampled answers. */
 final class SteadyRun {
@@ -26,6 +28,7 @@ final class SteadyRun {
     /**
      * The figures of one interval. Cores are seconds of CPU time per virtual second.
      *
+     * @param loadSeconds the CPU time to load the fleet and open the queries, before the first interval
      * @param entriesPerSecond the upserts and removals of all answers, those of pickup moves included
      * @param maxHoldMs the longest virtual time for which a zone held its cut for a refetch
      * @param laggingVerifiedCount how many of the verified answers were at a cut that excluded some entries
@@ -42,7 +45,10 @@ final class SteadyRun {
             long refetchCount,
             long maxHoldMs,
             int verifiedCount,
-            int laggingVerifiedCount) {}
+            int laggingVerifiedCount,
+            double loadSeconds,
+            long updateCount,
+            SortedMap<String, Long> workCounts) {}
 
     private final Workload workload;
     private final Settings settings;
@@ -56,6 +62,7 @@ final class SteadyRun {
     private final CpuTimer zoneTimer = new CpuTimer();
     private final CpuTimer moveTimer = new CpuTimer();
     private final long[] holdsMs;
+    private final double loadSeconds;
     private long timeMs;
     private long moveCount;
 
@@ -63,17 +70,20 @@ final class SteadyRun {
         this.workload = workload;
         this.settings = settings;
         fleet = new PartitionedFleet(workload, settings.partitionCount(), UnaryOperator.identity());
-        cluster = new EngineCluster(fleet, settings.zoneCount(), settings.reserveDepth(), new CpuTimer());
+        CpuTimer loadTimer = new CpuTimer();
+        cluster = new EngineCluster(fleet, settings.zoneCount(), settings.reserveDepth(), loadTimer);
         holdsMs = new long[settings.zoneCount()];
         queryGenerator = new QueryGenerator(workload);
         // The cluster has no zones by equipment, so every query is over all trucks.
         List<Subscribe> requests = queryGenerator.getQueries().stream()
                 .map(query -> query.toBuilder().clearEquipment().build())
                 .toList();
-        queries = IntStream.range(0, requests.size())
-                .parallel()
-                .mapToObj(index -> new StandingQuery(cluster, requests.get(index), index < SAMPLED_QUERY_COUNT))
-                .toList();
+        StandingQuery[] opened = new StandingQuery[requests.size()];
+        loadTimer.timeTasks(
+                opened.length,
+                index -> opened[index] = new StandingQuery(cluster, requests.get(index), index < SAMPLED_QUERY_COUNT));
+        queries = List.of(opened);
+        loadSeconds = loadTimer.drainSeconds();
         queries.stream().limit(SAMPLED_QUERY_COUNT).forEach(sampledQueries::add);
     }
 
@@ -87,6 +97,7 @@ final class SteadyRun {
         long firstShippedCount = cluster.countShippedChanges();
         long firstRefetchCount = cluster.countRefetches();
         long firstEntryCount = countEntries();
+        Map<String, Long> firstWorkCounts = WorkCounters.readCounts(cluster);
         long maxHoldMs = 0;
         int verifiedCount = 0;
         int laggingVerifiedCount = 0;
@@ -104,6 +115,8 @@ final class SteadyRun {
         double seconds = tickCount * (settings.zoneTickMs() / 1e3);
         var candidateCounts =
                 cluster.getZones().stream().mapToInt(Zone::getCandidateCount).summaryStatistics();
+        SortedMap<String, Long> workCounts = WorkCounters.readCounts(cluster);
+        workCounts.replaceAll((name, count) -> count - firstWorkCounts.getOrDefault(name, 0L));
         return new Result(
                 timeMs,
                 partitionTimer.drainSeconds() / seconds,
@@ -117,7 +130,26 @@ final class SteadyRun {
                 cluster.countRefetches() - firstRefetchCount,
                 maxHoldMs,
                 verifiedCount,
-                laggingVerifiedCount);
+                laggingVerifiedCount,
+                loadSeconds,
+                fleet.getUpdateCount() - firstUpdateCount,
+                workCounts);
+    }
+
+    /** Returns the CPU time to encode one answer entry, from about {@code entryCount} of them in changes of 100. */
+    double measureSecondsPerEntry(int entryCount) {
+        List<byte[]> trucks = Arrays.stream(fleet.copyRecords(0))
+                .filter(Objects::nonNull)
+                .limit(100)
+                .toList();
+        int changeCount = entryCount / trucks.size();
+        CpuTimer timer = new CpuTimer();
+        timer.timeTask(() -> {
+            for (int change = 0; change < changeCount; change++) {
+                StandingQuery.encodeChange(trucks);
+            }
+        });
+        return timer.drainSeconds() / changeCount / trucks.size();
     }
 
     private long countEntries() {

@@ -16,7 +16,7 @@ final class NamedProfiles {
     static final Depots NO_DEPOTS = new Depots(0, 0, 0, 0, 0);
     static final Dominants NO_DOMINANTS = new Dominants(0, 0, false);
 
-    private static final Range HUNDREDS_OF_MILES = new Range(300_000, 1_200_000);
+    private static final Range HUNDREDS_OF_MILES = new Range(500_000, 1_500_000);
     private static final Range INTERCONTINENTAL = new Range(7_000_000, 15_000_000);
     private static final Range WIDE_DIAMETER = new Range(1_000, 5_000);
     private static final Range THRESHOLDS = new Range(0.05, 0.9);
@@ -26,7 +26,7 @@ final class NamedProfiles {
     private static final Clouds NARROW_CLOUDS = new Clouds(3, 8, new Range(20, 300), 0, 0, HUNDREDS_OF_MILES);
     private static final Clouds WIDE_CLOUDS = new Clouds(32, 32, WIDE_DIAMETER, 0, 0, HUNDREDS_OF_MILES);
     private static final Clouds OVERLAP_CLOUDS = new Clouds(8, 32, WIDE_DIAMETER, 0, 0, HUNDREDS_OF_MILES);
-    private static final Clouds HEAVY_TAILED_CLOUDS = new Clouds(3, 8, new Range(40, 160), 1.4, 0, HUNDREDS_OF_MILES);
+    private static final Clouds HEAVY_TAILED_CLOUDS = new Clouds(3, 8, new Range(40, 160), 1.2, 0, HUNDREDS_OF_MILES);
 
     private NamedProfiles() {}
 
@@ -36,7 +36,8 @@ final class NamedProfiles {
             case METRO -> createMetroProfile(HEAVY_TAILED_CLOUDS, NO_DEPOTS);
             case DEPOT ->
                 createMetroProfile(
-                        HEAVY_TAILED_CLOUDS.withStrays(0.01, HUNDREDS_OF_MILES), new Depots(1.0 / 3, 48, 12, 4, 20));
+                        HEAVY_TAILED_CLOUDS.withStrays(0.01, HUNDREDS_OF_MILES), new Depots(1.0 / 3, 36, 4, 3, 20));
+            case RANDOM -> RandomProfiles.drawProfile(workload);
         };
         return applyVariants(workload, base);
     }
@@ -71,7 +72,7 @@ final class NamedProfiles {
     /** With 24 metro areas and an exponent of 0.8, the largest has a fifth of the metro share: a sixth of the fleet. */
     private static Profile createMetroProfile(Clouds clouds, Depots depots) {
         return new Profile(
-                new Terrain(24, new Range(0.8, 0.8), 0.25, 5.0 / 6, 1.0 / 6),
+                new Terrain(24, new Range(0.8, 0.8), 0.6, 5.0 / 6, 1.0 / 6),
                 clouds,
                 new Criteria(Correlation.NEGATIVE, 0.7, 0.15, 1_000, 100),
                 new Port(0, PORT_RADIUS_METERS, clouds, 0),

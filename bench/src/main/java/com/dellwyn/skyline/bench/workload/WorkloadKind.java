@@ -17,7 +17,9 @@ public enum WorkloadKind {
     /** Few, dense metro areas and highways, with heavy-tailed cloud widths. */
     METRO,
     /** Like {@link #METRO}, with a third of the fleet parked on shared fixes, and some clouds with a distant fix. */
-    DEPOT;
+    DEPOT,
+    /** Every distribution is itself drawn from the seed. */
+    RANDOM;
 
     /** Returns the name on the command line. */
     @Override

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -91,7 +92,7 @@ class WorkloadTest {
     @Test
     void hotspotTrucksAndPickupsStayAtThePort() {
         Workload workload = new Workload(WorkloadKind.HOTSPOT, 0.004, 4);
-        Position port = new Geography(workload.seed(), workload.createProfile()).getPort();
+        Position port = createGeography(workload).getPort();
         FleetGenerator generator = new FleetGenerator(workload);
         Map<String, Fix> firstFixes = new HashMap<>();
         Stream.concat(createFleet(generator).stream(), createUpdates(generator, 300).stream())
@@ -138,6 +139,111 @@ class WorkloadTest {
     }
 
     @Test
+    void overlapKeepsItsPortAtEveryScale() {
+        Workload workload = new Workload(WorkloadKind.OVERLAP, 0.001, 5, Set.of(), 3_000, 100, 0, 1);
+        Position port = createGeography(workload).getPort();
+        List<Update> portTrucks =
+                createFleet(new FleetGenerator(workload)).stream().skip(2_000).toList();
+        assertThat(portTrucks)
+                .hasSize(3_000)
+                .allMatch(truck -> truck.getFixesCount() >= 8 && truck.getFixesCount() <= 32)
+                .allMatch(truck -> measureWidthMeters(truck) > 300 && measureWidthMeters(truck) < 5_010)
+                .allMatch(truck -> port.getMetersTo(toPosition(truck.getFixes(0))) < 4_510);
+        assertThat(new QueryGenerator(workload).getQueries())
+                .hasSize(100)
+                .allMatch(query -> port.getMetersTo(new Position(
+                                query.getPickup().getLat(), query.getPickup().getLon()))
+                        < 2_001);
+        assertThat(workload.getUpdatesPerSecond() / 5_000).isCloseTo(0.03, within(0.001));
+    }
+
+    @Test
+    void metroHasADenseCoreHeavyTailsAndSharedDocks() {
+        Workload workload = new Workload(WorkloadKind.METRO, 0.01, 6);
+        FleetGenerator generator = new FleetGenerator(workload);
+        List<Update> fleet = createFleet(generator);
+        Position center = createGeography(workload).getMetroCenter(0);
+        assertThat(computeShare(fleet, truck -> center.getMetersTo(toPosition(truck.getFixes(0))) < 60_000))
+                .isBetween(0.16, 0.2);
+        assertThat(computeShare(fleet, truck -> measureWidthMeters(truck) < 10)).isBetween(0.01, 0.1);
+        assertThat(computeShare(fleet, truck -> measureWidthMeters(truck) > 1_000))
+                .isBetween(0.005, 0.05);
+        assertThat(computeShare(fleet, truck -> truck.getRating() == 5)).isBetween(0.1, 0.2);
+        assertThat(computeShare(fleet, truck -> truck.getHoursLeft() == 14)).isBetween(0.1, 0.2);
+        assertThat(createUpdates(generator, 2))
+                .allMatch(update -> update.getFixesCount() == 0 || update.hasHoursLeft());
+        assertThat(new QueryGenerator(new Workload(WorkloadKind.METRO, 1, 6))
+                        .getQueries().stream()
+                                .map(Subscribe::getPickup)
+                                .distinct()
+                                .count())
+                .isBetween(16_000L, 18_000L);
+    }
+
+    @Test
+    void depotParksAThirdOfTheFleetOnSharedFixes() {
+        FleetGenerator generator = new FleetGenerator(new Workload(WorkloadKind.DEPOT, 0.006, 7));
+        List<Update> fleet = createFleet(generator);
+        List<Update> parked = fleet.subList(8_000, 12_000);
+        assertThat(parked.stream()
+                        .map(truck -> toPosition(truck.getFixes(0)))
+                        .distinct()
+                        .count())
+                .isBetween(36L, 144L);
+        assertThat(parked.stream().map(Update::getPricePerMile).distinct()).hasSize(3);
+        assertThat(computeShare(fleet, truck -> measureWidthMeters(truck) > 400_000))
+                .isBetween(0.007, 0.013);
+        assertThat(createFleet(generator).subList(8_000, 12_000)).isEqualTo(parked);
+    }
+
+    @Test
+    void identicalTrucksStayIdenticalAndFarFixesHaveTheirShare() {
+        FleetGenerator generator = new FleetGenerator(SMALL.withVariants(Variant.IDENTICAL, Variant.MANY_FAR_FIXES));
+        createUpdates(generator, 30);
+        List<Update> fleet = createFleet(generator);
+        assertThat(fleet).hasSize(30_000);
+        assertThat(fleet.stream()
+                        .skip(10_000)
+                        .map(truck -> truck.toBuilder().clearTruckId().build())
+                        .distinct())
+                .singleElement()
+                .matches(truck -> truck.getFixesCount() == 1);
+        assertThat(computeShare(fleet.subList(0, 10_000), truck -> measureWidthMeters(truck) > 3_000_000))
+                .isBetween(0.09, 0.11);
+    }
+
+    @Test
+    void eachChurningTruckChangesEveryTwoSeconds() {
+        List<Update> updates =
+                createUpdates(new FleetGenerator(SMALL.withVariants(Variant.DOMINANT_CHURN)), 11).stream()
+                        .filter(update -> Integer.parseInt(update.getTruckId().substring(1)) >= 10_000)
+                        .toList();
+        assertThat(updates)
+                .hasSize(8 * 5)
+                .anyMatch(Update::getRemove)
+                .anyMatch(update -> update.getFixesCount() > 0)
+                .anyMatch(update -> update.hasPricePerMile() && update.getFixesCount() == 0);
+    }
+
+    @Test
+    void randomWorkloadsAreValidAndDeterminedByTheirSeed() {
+        for (int seed = 0; seed < 100; seed++) {
+            Workload workload = new Workload(WorkloadKind.RANDOM, 0.0002, seed);
+            FleetGenerator generator = new FleetGenerator(workload);
+            List<Update> fleet = createFleet(generator);
+            assertThat(fleet).as("seed %d", seed).isEqualTo(createFleet(new FleetGenerator(workload)));
+            assertThat(Stream.concat(fleet.stream(), createUpdates(generator, 20).stream())
+                            .flatMap(update -> update.getFixesList().stream()))
+                    .as("seed %d", seed)
+                    .allMatch(fix -> Math.abs(fix.getLat()) <= 90 && Math.abs(fix.getLon()) <= 180);
+            assertThat(fleet).as("seed %d", seed).allMatch(truck -> truck.getFixesCount() <= 32);
+            assertThat(new QueryGenerator(workload).getQueries())
+                    .as("seed %d", seed)
+                    .allMatch(query -> query.getThreshold() >= 1e-6 && query.getThreshold() <= 1);
+        }
+    }
+
+    @Test
     void shardsDivideTheFleet() {
         List<String> truckIds = IntStream.range(0, 4)
                 .mapToObj(index -> new Workload(SMALL.kind(), SMALL.scale(), 1, Set.of(), 0, 0, index, 4))
@@ -145,6 +251,27 @@ class WorkloadTest {
                 .map(Update::getTruckId)
                 .toList();
         assertThat(truckIds).hasSize(10_000).doesNotHaveDuplicates();
+    }
+
+    private static Geography createGeography(Workload workload) {
+        return new Geography(workload.seed(), workload.createProfile());
+    }
+
+    private static Position toPosition(Fix fix) {
+        return new Position(fix.getLat(), fix.getLon());
+    }
+
+    /** Returns the distance from the first fix to the farthest other one. */
+    private static double measureWidthMeters(Update truck) {
+        Position first = toPosition(truck.getFixes(0));
+        return truck.getFixesList().stream()
+                .mapToDouble(fix -> first.getMetersTo(toPosition(fix)))
+                .max()
+                .orElseThrow();
+    }
+
+    private static double computeShare(List<Update> trucks, Predicate<Update> predicate) {
+        return (double) trucks.stream().filter(predicate).count() / trucks.size();
     }
 
     private static List<Update> createFleet(FleetGenerator generator) {
