@@ -27,6 +27,7 @@ final class RejoinProtocol {
     /** Nodes that have addressed this replica. They may be members that an old disk does not know. */
     private final Set<Integer> senderNodeIds = new TreeSet<>();
 
+    private final long startTimeMs;
     private long nextRequestTimeMs;
     private long warningTimeMs;
     private volatile List<Integer> awaitedNodeIds = List.of();
@@ -36,7 +37,8 @@ final class RejoinProtocol {
         this.group = group;
         this.host = host;
         gate = new RejoinGate(host.nodeId());
-        warningTimeMs = host.loop().getTimeMs() + WARNING_DELAY_MS;
+        startTimeMs = host.loop().getTimeMs();
+        warningTimeMs = startTimeMs + WARNING_DELAY_MS;
         GroupState stored = group.getLog().getState();
         stored.joining |= stored.getLastIndex() == 0;
     }
@@ -128,6 +130,12 @@ final class RejoinProtocol {
         gate.addReport(host.nodeId(), createLocalReport());
         gate.addPlacement(host.nodeId(), host.rejoin().placement.apply(group.getId()));
         gate.setSeedNodeIds(host.rejoin().seedNodeIds);
+        for (int nodeId : awaitedNodeIds) {
+            if (host.peers().getStream(nodeId).wasUnboundSince(startTimeMs)) {
+                // Such a seed has no view, and can join only after this node serves.
+                gate.addPlacement(nodeId, List.of());
+            }
+        }
         awaitedNodeIds = gate.getAwaitedNodeIds();
         damagedNodeIds = gate.getDamagedMajority();
         if (gate.tryUnfence() && gate.getTermFloor() > group.getState().term()) {
