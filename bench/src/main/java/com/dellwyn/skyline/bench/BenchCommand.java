@@ -4,6 +4,7 @@ import com.dellwyn.skyline.bench.driver.BenchRun;
 import com.dellwyn.skyline.bench.driver.RunSettings;
 import com.dellwyn.skyline.bench.measure.Report;
 import com.dellwyn.skyline.bench.measure.RunResult;
+import com.dellwyn.skyline.bench.overload.Overload;
 import com.dellwyn.skyline.bench.transport.Endpoints;
 import com.dellwyn.skyline.bench.transport.Transport;
 import com.dellwyn.skyline.bench.workload.Workload;
@@ -40,6 +41,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     FaultOptions faults = new FaultOptions();
 
+    @Mixin
+    OverloadOptions overloads = new OverloadOptions();
+
     @Option(names = "--output", paramLabel = "FILE", description = "Write the histograms and counts for 'bench merge'.")
     @Nullable
     Path outputFile;
@@ -57,9 +61,18 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        refuseCombination("--fault", "--output", "--protocol", "--start-at", "--one-shot-rate", "--verify-from-feed");
+        refuseCombination(
+                "--fault",
+                "--output",
+                "--protocol",
+                "--start-at",
+                "--one-shot-rate",
+                "--verify-from-feed",
+                "--overload");
         refuseCombination("--start-file", "--start-at", "--fault");
         refuseCombination("--url", "--nodes", "--partitions", "--data-dir");
+        // A second writer's updates reach the oracle only through the feed.
+        load.verifiesFromFeed |= overloads.parseKind(target.urls.isEmpty()) == Overload.Kind.HEAVY_WRITER;
         RunSettings settings = load.createSettings();
         Workload workload = settings.workload();
         if (workload.shardCount() > 1 && target.urls.isEmpty()) {
@@ -72,7 +85,8 @@ public final class BenchCommand implements Callable<Integer> {
         }
         RunResult result;
         try (OwnedCluster cluster = target.createCluster()) {
-            result = runLoad(settings, target.createEndpoints(cluster == null ? target.urls : cluster.startNodes()));
+            Endpoints endpoints = target.createEndpoints(cluster == null ? target.urls : cluster.startNodes());
+            result = runLoad(settings, endpoints, overloads.createOverload(workload, endpoints, cluster));
         }
         int exitCode = new Report(result)
                 .printFields(
@@ -95,11 +109,12 @@ public final class BenchCommand implements Callable<Integer> {
         }
     }
 
-    private RunResult runLoad(RunSettings settings, Endpoints endpoints) throws IOException, InterruptedException {
+    private RunResult runLoad(RunSettings settings, Endpoints endpoints, @Nullable Overload overload)
+            throws IOException, InterruptedException {
         try (Transport transport = transportDecorator.apply(settings.protocol().openTransport(endpoints));
                 BenchRun run = new BenchRun(settings, endpoints, transport, this::logMessage)) {
             run.prepareLoad();
-            return run.measureLoad(load.awaitStartTime(settings, this::logMessage));
+            return run.measureLoad(load.awaitStartTime(settings, this::logMessage), overload);
         }
     }
 

@@ -154,7 +154,7 @@ final class LoadOptions {
         return Instant.ofEpochSecond(epochSeconds);
     }
 
-    private static <T> T parseName(String option, String name, T[] values) {
+    static <T> T parseName(String option, String name, T[] values) {
         return Arrays.stream(values)
                 .filter(value -> value.toString().equalsIgnoreCase(name))
                 .findFirst()

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.bench.measure.Latency;
 import com.dellwyn.skyline.bench.measure.Measurement;
 import com.dellwyn.skyline.bench.measure.RunResult;
 import com.dellwyn.skyline.bench.measure.Timeline;
+import com.dellwyn.skyline.bench.overload.Overload;
 import com.dellwyn.skyline.bench.transport.Endpoints;
 import com.dellwyn.skyline.bench.transport.Transport;
 import com.dellwyn.skyline.bench.verify.AcknowledgedHistory;
@@ -92,12 +93,15 @@ public final class BenchRun implements AutoCloseable {
         fleetInitialization.join();
     }
 
-    /** Runs the warm-up and the measured window, from {@code startTime} or at once if that is null. */
-    public RunResult measureLoad(@Nullable Instant startTime) throws InterruptedException {
+    /**
+     * Runs the warm-up and the measured window, from {@code startTime} or at once if that is null.
+     * An {@code overload} lasts for the measured window.
+     */
+    public RunResult measureLoad(@Nullable Instant startTime, @Nullable Overload overload) throws InterruptedException {
         Verifier verifier = history == null ? null : new Verifier(history, queries.getHeldAnswers(), log);
         Timeline timeline = createTimeline(startTime);
         var newQueries = new NewQueryLoad(workload, timeline, events);
-        var sampler = new ProgressSampler(verifier == null ? null : monitor, queries::getReceivedByteCount, log);
+        var sampler = new ProgressSampler(verifier == null ? null : monitor, queries, log);
         try (Scheduler scheduler = new Scheduler(timeline)) {
             queries.startMoves(scheduler, timeline);
             updates.startStream(scheduler, timeline);
@@ -114,11 +118,20 @@ public final class BenchRun implements AutoCloseable {
                 });
             }
             sampler.sampleWindow("warm-up", timeline.warmup());
+            if (overload != null) {
+                overload.start();
+            }
             figures.putAll(sampler.sampleWindow("measure", timeline.measured()));
+            if (overload != null) {
+                figures.putAll(overload.stop());
+            }
             waitUntilDrained(
                     () -> updates.hasSentUpdatesBefore(timeline.measured().getEndNanos())
                             && queries.hasCaughtUp(timeline)
                             && newQueries.hasCaughtUp());
+            figures.put(
+                    Figure.DRAIN_SECONDS,
+                    (System.nanoTime() - timeline.measured().getEndNanos()) / 1e9);
             queries.stopMeasuring();
             newQueries.stopMeasuring();
         }

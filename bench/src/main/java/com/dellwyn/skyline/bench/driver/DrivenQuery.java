@@ -56,6 +56,10 @@ final class DrivenQuery implements PackedListener {
         return Cuts.includesCut(cut, minCut) && (pendingMoveNanos.isEmpty() || pendingMoveNanos.element() >= endNanos);
     }
 
+    synchronized long[] getCut() {
+        return cut;
+    }
+
     /** Records the outstanding pairs and moves with their current age. */
     synchronized void stopMeasuring() {
         if (timeline != null) {

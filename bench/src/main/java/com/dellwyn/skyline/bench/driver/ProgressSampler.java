@@ -9,7 +9,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -18,20 +17,20 @@ final class ProgressSampler {
     private static final long INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final @Nullable ClusterMonitor monitor;
-    private final LongSupplier receivedByteCount;
+    private final QueryLoad queries;
     private final Consumer<String> log;
 
     /** With a null {@code monitor}, the figures of the servers are omitted. */
-    ProgressSampler(@Nullable ClusterMonitor monitor, LongSupplier receivedByteCount, Consumer<String> log) {
+    ProgressSampler(@Nullable ClusterMonitor monitor, QueryLoad queries, Consumer<String> log) {
         this.monitor = monitor;
-        this.receivedByteCount = receivedByteCount;
+        this.queries = queries;
         this.log = log;
     }
 
     /** Blocks until the end of {@code window}, and returns the resource figures for it. */
     Map<Figure, Double> sampleWindow(String label, Measurement window) throws InterruptedException {
         TimeUnit.NANOSECONDS.sleep(window.getStartNanos() - System.nanoTime());
-        long firstByteCount = receivedByteCount.getAsLong();
+        long firstByteCount = queries.getReceivedByteCount();
         Usage first = Usage.measure(window);
         if (monitor != null) {
             monitor.sampleMetrics();
@@ -42,7 +41,7 @@ final class ProgressSampler {
         for (long dueNanos = window.getStartNanos(); dueNanos < window.getEndNanos(); ) {
             dueNanos = Math.min(dueNanos + INTERVAL_NANOS, window.getEndNanos());
             TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
-            byteCount = receivedByteCount.getAsLong();
+            byteCount = queries.getReceivedByteCount();
             Usage current = Usage.measure(window);
             logProgress(label, window, previous, current);
             previous = current;
@@ -57,16 +56,17 @@ final class ProgressSampler {
     }
 
     private void logProgress(String label, Measurement window, Usage previous, Usage current) {
+        queries.observeCuts(window.getFreshness());
         Histogram freshness = window.getRecorder(Latency.FRESHNESS).takeInterval();
         log.accept(String.format(
                 Locale.ROOT,
-                "%s %3.0f s: %.0f updates/s | freshness p50 %d p99 %d max %d ms | p99 ack %d move %d lag %d ms"
+                "%s %3.0f s: %.0f updates/s | freshness p50 %s p99 %s max %d ms | p99 ack %s move %s lag %s ms"
                         + " | cores server %s driver %.1f",
                 label,
                 (current.nanos - window.getStartNanos()) / 1e9,
                 (current.acknowledgedCount - previous.acknowledgedCount) * 1e9 / (current.nanos - previous.nanos),
-                freshness.getValueAtPercentile(50) / 1_000,
-                freshness.getValueAtPercentile(99) / 1_000,
+                formatMillis(freshness, 50),
+                formatMillis(freshness, 99),
                 window.getFreshness().takeIntervalMaxNanos() / 1_000_000,
                 takeP99Millis(window, Latency.ACK),
                 takeP99Millis(window, Latency.MOVE),
@@ -75,8 +75,13 @@ final class ProgressSampler {
                 current.getCoresSince(previous)));
     }
 
-    private static long takeP99Millis(Measurement window, Latency latency) {
-        return window.getRecorder(latency).takeInterval().getValueAtPercentile(99) / 1_000;
+    private static String takeP99Millis(Measurement window, Latency latency) {
+        return formatMillis(window.getRecorder(latency).takeInterval(), 99);
+    }
+
+    /** An interval in which nothing ended has no percentile. */
+    private static String formatMillis(Histogram histogram, int percentile) {
+        return histogram.getTotalCount() == 0 ? "-" : Long.toString(histogram.getValueAtPercentile(percentile) / 1_000);
     }
 
     private record Usage(long nanos, long cpuNanos, long acknowledgedCount) {

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.bench.driver;
 
 import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.bench.measure.FreshnessTracker;
 import com.dellwyn.skyline.bench.measure.Timeline;
 import com.dellwyn.skyline.bench.transport.Requests;
 import com.dellwyn.skyline.bench.transport.Transport;
@@ -81,6 +82,11 @@ final class QueryLoad {
         return queries.stream()
                 .allMatch(query ->
                         query.hasCaughtUp(acknowledgedCut, timeline.measured().getEndNanos()));
+    }
+
+    /** Makes the maximum of {@code freshness} cover the queries that receive nothing. */
+    void observeCuts(FreshnessTracker freshness) {
+        queries.forEach(query -> freshness.observeCut(query.getCut()));
     }
 
     void stopMeasuring() {

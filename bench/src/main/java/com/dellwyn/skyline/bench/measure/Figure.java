@@ -29,11 +29,15 @@ public enum Figure {
     FRESHNESS_MAX_MS,
     FLEET_LOAD_SECONDS,
     INITIAL_SUBSCRIBE_SECONDS,
-    START_DELAY_SECONDS;
+    START_DELAY_SECONDS,
+    DRAIN_SECONDS,
+    OVERLOAD_OFFERED,
+    OVERLOAD_SERVED,
+    OVERLOAD_REFUSED;
 
     double combine(double first, double second) {
         return switch (this) {
-            case FRESHNESS_MAX_MS, FLEET_LOAD_SECONDS, INITIAL_SUBSCRIBE_SECONDS, START_DELAY_SECONDS ->
+            case FRESHNESS_MAX_MS, FLEET_LOAD_SECONDS, INITIAL_SUBSCRIBE_SECONDS, START_DELAY_SECONDS, DRAIN_SECONDS ->
                 Math.max(first, second);
             default -> first + second;
         };

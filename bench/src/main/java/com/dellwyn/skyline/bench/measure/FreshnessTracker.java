@@ -80,13 +80,7 @@ public final class FreshnessTracker {
     /** Records the pairs that end because a query's cut changes from {@code previousCut} to {@code cut} now. */
     public void onCut(int queryIndex, long[] previousCut, long[] cut) {
         long nowNanos = clock.getAsLong();
-        if (mayExceedIntervalMax(previousCut, nowNanos)) {
-            long firstExcludedNanos = nowNanos;
-            for (AckLog log : advances) {
-                firstExcludedNanos = Math.min(firstExcludedNanos, log.findFirstExcludedNanos(previousCut));
-            }
-            intervalMaxNanos.accumulate(nowNanos - firstExcludedNanos);
-        }
+        observeCut(previousCut, nowNanos);
 
         int sampleCount = samples.getSize();
         int firstOutstandingIndex = Integer.MAX_VALUE;
@@ -104,6 +98,25 @@ public final class FreshnessTracker {
         }
         firstOutstandingIndexes[queryIndex] = Math.min(firstOutstandingIndex, index);
         seenCounts[queryIndex] = sampleCount;
+    }
+
+    /** Includes the age of the oldest outstanding pair of a query that holds {@code cut} in the maximum. */
+    public void observeCut(long[] cut) {
+        observeCut(cut, clock.getAsLong());
+    }
+
+    private void observeCut(long[] cut, long nowNanos) {
+        if (mayExceedIntervalMax(cut, nowNanos)) {
+            intervalMaxNanos.accumulate(computeAgeNanos(cut, nowNanos));
+        }
+    }
+
+    private long computeAgeNanos(long[] cut, long nowNanos) {
+        long firstExcludedNanos = nowNanos;
+        for (AckLog log : advances) {
+            firstExcludedNanos = Math.min(firstExcludedNanos, log.findFirstExcludedNanos(cut));
+        }
+        return nowNanos - firstExcludedNanos;
     }
 
     /** Spares most cuts the search per partition: one that includes a recent checkpoint cannot raise the maximum. */

@@ -48,7 +48,10 @@ public final class Report {
         fields.put("refetch_count", (long) result.getFigure(Figure.SERVER_REFETCHES));
         putCounts(Figure.ZONE_COUNT, Figure.MAX_ZONE_CANDIDATES);
         putDecimals(Figure.FLEET_LOAD_SECONDS, Figure.INITIAL_SUBSCRIBE_SECONDS, Figure.START_DELAY_SECONDS);
-        putDecimals(Figure.DRIVER_CORES);
+        putDecimals(Figure.DRAIN_SECONDS, Figure.DRIVER_CORES);
+        if (result.getFigure(Figure.OVERLOAD_OFFERED) > 0) {
+            putCounts(Figure.OVERLOAD_OFFERED, Figure.OVERLOAD_SERVED, Figure.OVERLOAD_REFUSED);
+        }
         putCounts(Figure.UPDATES_FAILED, Figure.QUERIES_FAILED, Figure.DISCONNECTS, Figure.STALE_ANSWERS);
         putRatio("mean_answer_size", Figure.VERIFIED_MEMBERS, result.getFigure(Figure.ANSWERS_VERIFIED));
         putCounts(Figure.CUT_REGRESSIONS, Figure.ANSWERS_SKIPPED, Figure.ANSWERS_VERIFIED, Figure.ANSWERS_WRONG);

@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.WebSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The URLs of the gateways, and the credentials for them. */
@@ -31,6 +33,15 @@ public record Endpoints(
             }
         }
         return builder.build();
+    }
+
+    public CompletableFuture<WebSocket> openWebSocket(HttpClient http, String baseUrl, WebSocket.Listener listener) {
+        WebSocket.Builder builder = http.newWebSocketBuilder();
+        if (token != null) {
+            builder.header("Authorization", "Bearer " + token);
+        }
+        return builder.buildAsync(
+                URI.create(baseUrl.replaceFirst("^http", "ws")).resolve("/v1/watch"), listener);
     }
 
     public HttpRequest.Builder createHttpRequest(String baseUrl, String path, Duration timeout) {

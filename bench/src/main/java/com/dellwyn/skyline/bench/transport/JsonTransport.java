@@ -70,7 +70,7 @@ final class JsonTransport implements Transport {
 
     @Override
     public Connection openConnection() {
-        return usesWebSocket ? new WebSocketConnection(http, selectUrl(), endpoints.token()) : grpc.openConnection();
+        return usesWebSocket ? new WebSocketConnection(endpoints, http, selectUrl()) : grpc.openConnection();
     }
 
     @Override

@@ -24,7 +24,7 @@ public final class Requests {
                 .build();
     }
 
-    static String printJson(Message message) {
+    public static String printJson(Message message) {
         try {
             return PRINTER.print(message);
         } catch (InvalidProtocolBufferException e) {

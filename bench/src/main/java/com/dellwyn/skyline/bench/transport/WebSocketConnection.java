@@ -13,7 +13,6 @@ import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.api.WatchFrame;
 import com.dellwyn.skyline.bench.measure.Cuts;
 import com.dellwyn.skyline.client.PackedListener;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.nio.charset.StandardCharsets;
@@ -33,13 +32,8 @@ final class WebSocketConnection implements Transport.Connection, WebSocket.Liste
     /** A WebSocket accepts one send at a time, so each is chained to the previous one. */
     private CompletableFuture<WebSocket> lastSend;
 
-    WebSocketConnection(HttpClient http, String baseUrl, @Nullable String token) {
-        WebSocket.Builder builder = http.newWebSocketBuilder();
-        if (token != null) {
-            builder.header("Authorization", "Bearer " + token);
-        }
-        lastSend = builder.buildAsync(
-                URI.create(baseUrl.replaceFirst("^http", "ws")).resolve("/v1/watch"), this);
+    WebSocketConnection(Endpoints endpoints, HttpClient http, String baseUrl) {
+        lastSend = endpoints.openWebSocket(http, baseUrl, this);
     }
 
     @Override
@@ -74,8 +68,7 @@ final class WebSocketConnection implements Transport.Connection, WebSocket.Liste
         receivedByteCount.addAndGet(data.length());
         partialMessage.append(data);
         if (isLast) {
-            onFrame(Requests.parseJson(partialMessage.toString(), WatchFrame.newBuilder())
-                    .build());
+            onFrame(FrameParser.parseFrame(partialMessage.toString()));
             partialMessage.setLength(0);
             partialMessage.trimToSize();
         }

@@ -34,6 +34,17 @@ class FreshnessTrackerTest {
     }
 
     @Test
+    void intervalMaximumCoversAQueryThatReceivesNothing() {
+        var tracker = new FreshnessTracker(1, 1, 1, () -> nowNanos);
+        tracker.onAcknowledgement(0, 2);
+        nowNanos += 5_000_000_000L;
+
+        tracker.observeCut(new long[] {1});
+
+        assertThat(tracker.takeIntervalMaxNanos()).isEqualTo(5_000_000_000L);
+    }
+
+    @Test
     void manyQueriesShareTheSampledUpdatesEvenly() {
         var tracker = new FreshnessTracker(1, 9_000, 1, () -> nowNanos);
         for (int sequence = 1; sequence <= 30; sequence++) {
