@@ -68,7 +68,7 @@ class PlantedFaultTest {
             source = source.substring(0, source.lastIndexOf('}')) + """
                     private boolean isBelowThreshold(int slot, QueryParameters parameters) {
                         return trucks.current.contains(slot)
-                                && Explanation.compute(trucks.current, trucks.current.copyTruck(slot), parameters.pickup()).probability() < parameters.threshold();
+                                && Explanation.compute(trucks.current, trucks.current.copyTruck(slot), new QueryParameters(parameters.pickup(), 1, Criteria.WORST, Long.MAX_VALUE, false)).probability() < parameters.threshold();
                     }}
                     """;
         }

@@ -4,9 +4,12 @@ import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.server.gateway.GatewayOptions.TokenVerifier;
 import com.dellwyn.skyline.server.security.AccessLevel;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Metadata;
@@ -20,10 +23,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Checks bearer tokens, and keeps the pages of other origins away. Every check precedes reading the request body. */
+/** Checks bearer tokens, and keeps the pages of origins that are not allowed away. Every check precedes reading the request body. */
 final class AccessControl implements ServerInterceptor {
     private static final String BEARER_PREFIX = "bearer ";
 
@@ -34,30 +38,52 @@ final class AccessControl implements ServerInterceptor {
             SkylineGrpc.getApplyUpdatesMethod().getFullMethodName(), AccessLevel.WRITE,
             SkylineGrpc.getDrainNodeMethod().getFullMethodName(), AccessLevel.ADMIN);
 
+    private static final ResponseHeaders PREFLIGHT_RESPONSE = ResponseHeaders.builder(HttpStatus.NO_CONTENT)
+            .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
+            .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type")
+            .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "600")
+            .build();
+
     private final @Nullable TokenVerifier verifier;
     private final boolean isHostChecked;
     private final String boundHost;
+    private final Set<String> allowedOrigins;
 
     AccessControl(GatewayOptions options, boolean isLoopback) {
         this.verifier = options.tokenVerifier();
         this.isHostChecked = isLoopback && verifier == null;
         this.boundHost = options.host();
+        this.allowedOrigins = options.allowedOrigins();
     }
 
     /** Decorates every route. */
-    HttpResponse serveSameOrigin(HttpService delegate, ServiceRequestContext context, HttpRequest request)
+    HttpResponse serveAllowedOrigins(HttpService delegate, ServiceRequestContext context, HttpRequest request)
             throws Exception {
         String authority = Objects.requireNonNullElse(request.authority(), "");
         String origin = request.headers().get(HttpHeaderNames.ORIGIN);
-        if (origin != null && !origin.replaceFirst("^https?://", "").equalsIgnoreCase(authority)) {
-            return createRefusal("Origin is \"%s\", but must match the Host \"%s\"".formatted(origin, authority));
+        boolean isCrossOrigin = origin != null && allowedOrigins.contains(origin);
+        if (origin != null
+                && !isCrossOrigin
+                && !origin.replaceFirst("^https?://", "").equalsIgnoreCase(authority)) {
+            return createRefusal("Origin is \"%s\", but must match the Host \"%s\" or be in allowed_origins"
+                    .formatted(origin, authority));
         }
         if (isHostChecked && !isLocalAuthority(authority)) {
             return createRefusal(
                     "Host is \"%s\", but must be localhost or an IP address on a loopback gateway without tokens"
                             .formatted(authority));
         }
-        return delegate.serve(context, request);
+        if (origin == null || !isCrossOrigin) {
+            return delegate.serve(context, request);
+        }
+        // Unlike a CorsService's headers, these also reach the responses of the server's error handler.
+        context.mutateAdditionalResponseHeaders(
+                headers -> headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
+                        .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*")
+                        .add(HttpHeaderNames.VARY, "origin"));
+        return request.method() == HttpMethod.OPTIONS
+                ? HttpResponse.of(PREFLIGHT_RESPONSE)
+                : delegate.serve(context, request);
     }
 
     Function<HttpService, HttpService> createDecorator(AccessLevel required) {

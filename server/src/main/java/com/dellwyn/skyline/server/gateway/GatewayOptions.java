@@ -4,7 +4,9 @@ import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Collection;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +15,24 @@ import org.jspecify.annotations.Nullable;
  * @param port 0 selects a free port
  * @param tls null serves plain text
  * @param tokenVerifier null grants every request {@link AccessLevel#ADMIN}
+ * @param allowedOrigins the origins besides its own whose pages may call the gateway
  */
 public record GatewayOptions(
         String host,
         int port,
         @Nullable TlsFiles tls,
         @Nullable TokenVerifier tokenVerifier,
-        Limits limits) {
+        Limits limits,
+        Set<String> allowedOrigins) {
+
+    public GatewayOptions(
+            String host, int port, @Nullable TlsFiles tls, @Nullable TokenVerifier tokenVerifier, Limits limits) {
+        this(host, port, tls, tokenVerifier, limits, Set.of());
+    }
+
+    public GatewayOptions withAllowedOrigins(Collection<String> origins) {
+        return new GatewayOptions(host, port, tls, tokenVerifier, limits, Set.copyOf(origins));
+    }
 
     /** Thread-safe and non-blocking. */
     @FunctionalInterface

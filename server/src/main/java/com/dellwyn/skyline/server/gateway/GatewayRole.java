@@ -85,7 +85,7 @@ public final class GatewayRole implements AutoCloseable {
             }
             AccessControl access =
                     new AccessControl(options, address.getAddress().isLoopbackAddress());
-            ServerBuilder builder = configureServer(options, address).decorator(access::serveSameOrigin);
+            ServerBuilder builder = configureServer(options, address).decorator(access::serveAllowedOrigins);
             RequestBudget budget = new RequestBudget(limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops);
             new HttpApi(fleet, queries, admin, workers, access, budget).addRoutes(builder);
             builder.service(

@@ -54,7 +54,7 @@ final class Node implements AutoCloseable {
         ClassArchiveBuilder.startIfNeeded(resources);
         config.checkExposure();
         config.checkSecurityFiles();
-        GatewayOptions gatewayOptions = createGatewayOptions();
+        GatewayOptions gatewayOptions = createGatewayOptions().withAllowedOrigins(settings.getAllowedOriginsList());
         lockDataDirectory();
         WarmupSchedule warmup = WarmupSchedule.startWarmup(config);
         CompilerDirectives.applyIfEnabled(config.getDataDirectory());

@@ -23,6 +23,11 @@ public final class NodeConfig {
     public static final int MAX_NODE_COUNT = 10_000;
     private static final int MAX_NODE_ID = 999_999;
     private static final Pattern CLUSTER_NAME = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+
+    /** The form in which a browser sends it. */
+    private static final Pattern ORIGIN =
+            Pattern.compile("(?!http:.*:80$|https:.*:443$)https?://([a-z0-9._-]+|\\[[0-9a-f:]+])(:\\d{1,5})?");
+
     private static final NodeSettings DEFAULTS = NodeSettings.newBuilder()
             .setClusterName("skyline")
             .setPublicAddress("127.0.0.1:7400")
@@ -186,6 +191,12 @@ public final class NodeConfig {
                 "cluster_name is '%s', but must match %s".formatted(settings.getClusterName(), CLUSTER_NAME));
         for (String role : settings.getRolesList()) {
             require(Roles.ALL.contains(role), "roles contains '%s', but the roles are %s".formatted(role, Roles.ALL));
+        }
+        for (String origin : settings.getAllowedOriginsList()) {
+            require(
+                    ORIGIN.matcher(origin).matches(),
+                    "allowed_origins contains '%s', but an origin is http[s]://host[:port] in lower case, without a wildcard, a path or the scheme's default port"
+                            .formatted(origin));
         }
         requireRange("node_id", getNodeId(), 0, MAX_NODE_ID);
         requireRange("partition_count", settings.getPartitionCount(), 1, MAX_PARTITION_COUNT);

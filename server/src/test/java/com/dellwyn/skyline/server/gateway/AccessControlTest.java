@@ -19,6 +19,9 @@ import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
 import java.net.http.WebSocketHandshakeException;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -92,6 +96,41 @@ class AccessControlTest {
         assertThat(fetchStatusWithHost("localhost:8080")).startsWith("HTTP/1.1 200");
         assertThat(fetchStatusWithHost("[::1]:8080")).startsWith("HTTP/1.1 200");
         assertThat(fetchStatusWithHost("localhost.example:8080")).startsWith("HTTP/1.1 403");
+    }
+
+    @Test
+    void servesAnAllowedOriginWithCorsHeadersAndStillRequiresItsToken() throws Exception {
+        String origin = "https://dispatch.example";
+        fixture = new GatewayFixture(new GatewayOptions(
+                GatewayFixture.HOST,
+                0,
+                null,
+                token -> Optional.ofNullable(TOKENS.get(token)),
+                Limits.DEFAULT,
+                Set.of(origin)));
+        HttpRequest preflight = HttpRequest.newBuilder(fixture.createUri("http", "/v1/updates"))
+                .method("OPTIONS", HttpRequest.BodyPublishers.noBody())
+                .headers("Origin", origin, "Access-Control-Request-Method", "POST")
+                .build();
+
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            assertThat(List.of(
+                            client.send(preflight, HttpResponse.BodyHandlers.ofString()),
+                            fixture.sendRequest("/v1/updates", "{}", "Origin", origin, "Authorization", "Bearer w"),
+                            fixture.sendRequest("/v1/updates", "{", "Origin", origin, "Authorization", "Bearer w"),
+                            fixture.sendRequest("/v1/updates", "{}", "Origin", origin),
+                            fixture.sendRequest("/v1/absent", null, "Origin", origin)))
+                    .allSatisfy(response -> assertThat(response.headers().allValues("access-control-allow-origin"))
+                            .containsExactly(origin))
+                    .map(HttpResponse::statusCode)
+                    .containsExactly(204, 200, 400, 401, 404);
+        }
+        assertThat(connectWebSocket(
+                        createWebSocketBuilder().header("Origin", origin).subprotocols("skyline", "bearer.r")))
+                .isEqualTo(101);
+        assertThat(fixture.sendRequest("/v1/status", null, "Origin", origin + ".org", "Authorization", "Bearer r")
+                        .statusCode())
+                .isEqualTo(403);
     }
 
     @Test

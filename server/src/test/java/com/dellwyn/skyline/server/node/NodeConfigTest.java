@@ -98,6 +98,7 @@ final class NodeConfigTest {
         'seeds': {'1': '127.0.0.1:0'}   | seeds.1: address
         'public_address': '0.0.0.0:80'  | advertised_public_address is required
         'cluster_name': 'a b'           | cluster_name is 'a b'
+        'allowed_origins': ['*']        | allowed_origins contains '*'
         """)
     void namesTheInvalidField(String fields, String expectedMessage) {
         assertThatThrownBy(() -> parseConfig(fields))
