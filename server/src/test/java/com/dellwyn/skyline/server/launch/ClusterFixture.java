@@ -22,7 +22,11 @@ final class ClusterFixture implements AutoCloseable {
     final LocalCluster cluster;
 
     ClusterFixture(Path directory, int nodeCount) {
-        cluster = LocalCluster.create(new LocalCluster.Options(directory, nodeCount, PARTITION_COUNT, 0));
+        this(directory, nodeCount, PARTITION_COUNT);
+    }
+
+    ClusterFixture(Path directory, int nodeCount, int partitionCount) {
+        cluster = LocalCluster.create(new LocalCluster.Options(directory, nodeCount, partitionCount, 0));
         cluster.getNodes()
                 .forEach(node -> cluster.updateSettings(
                         node.id(),

@@ -1,0 +1,149 @@
+import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
+import com.dellwyn.skyline.server.partition.handoff.LedPartition;
+import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
+import com.dellwyn.skyline.server.partition.handoff.RowCollector;
+import com.dellwyn.skyline.server.partition.state.Effects;
+import com.dellwyn.skyline.server.partition.state.Formats;
+import com.dellwyn.skyline.server.partition.state.PartitionState;
+import com.dellwyn.skyline.server.partition.state.Snapshots;
+import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.dellwyn.skyline.server.proto.partition.BatchResult;
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.Operation;
+import com.dellwyn.skyline.server.proto.partition.Redirect;
+import com.dellwyn.skyline.server.proto.partition.RowList;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.google.protobuf.ByteString;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * Records random log entries of partition 0, as a released build applies them. Each is a length-delimited RowList: the
+ * entry, then the chunks of the snapshot after it.
+ *
+ * <p>Usage: {@code java -cp 'RELEASE/lib/*' WritePartitionLog.java OUTPUT.gz}
+ */
+final Random random = new Random(1);
+
+final List<ByteString> ids =
+        IntStream.range(0, 5).mapToObj(index -> ByteString.copyFromUtf8("T" + index)).toList();
+final List<Partition> partitions = List.of(new Partition(0), new Partition(1));
+final ByteArrayOutputStream recording = new ByteArrayOutputStream();
+long nowMs = 1_700_000_000_000L;
+
+final class Partition implements LedPartition {
+    final int number;
+    final PartitionState state;
+
+    Partition(int number) {
+        this.number = number;
+        state = new PartitionState(number);
+    }
+
+    public int getPartition() {
+        return number;
+    }
+
+    public <T> T readState(Function<PartitionState, T> reader) {
+        return reader.apply(state);
+    }
+
+    public long commitCommand(Command.Builder command) {
+        return applyCommand(command).getSequence();
+    }
+
+    Effects applyCommand(Command.Builder command) {
+        long elapsedMs = random.nextInt(40) == 0 ? Duration.ofHours(25).toMillis() : random.nextInt(100);
+        command.setFormatVersion(Formats.VERSION).setTimeMs(nowMs).setElapsedMs(elapsedMs);
+        Effects effects = state.apply(state.getSequence() + 1, command.build());
+        if (number == 0) {
+            RowList.Builder step = RowList.newBuilder().addRows(command.build().toByteString());
+            Snapshots.captureState(state).get().forEach(chunk -> step.addRows(ByteString.copyFrom(chunk)));
+            try {
+                step.build().writeDelimitedTo(recording);
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+        return effects;
+    }
+
+    BatchResult executeOperation(Operation.Builder operation) {
+        UpdateBatch.Builder batch = UpdateBatch.newBuilder()
+                .setNumber(state.getSequence() + 1)
+                .setFirstPendingNumber(state.getSequence() + 1)
+                .addOperations(operation);
+        return applyCommand(Command.newBuilder().setUpdates(UpdateBatches.newBuilder().addBatches(batch)))
+                .getBatchResults()
+                .getFirst();
+    }
+}
+
+final RemotePartitions remotes = new RemotePartitions() {
+    public void requireQuorum(int partition) {}
+
+    public long commitStep(int partition, Command.Builder step) {
+        return partitions.get(partition).commitCommand(step);
+    }
+};
+
+void main(String[] arguments) throws IOException {
+    for (int step = 0; step < 1_000; step++, nowMs += random.nextInt(2)) {
+        Partition partition = partitions.get(random.nextInt(2));
+        ByteString id = ids.get(random.nextInt(ids.size()));
+        switch (random.nextInt(12)) {
+            case 0 ->
+                new HandoffProtocol(partition, remotes)
+                        .moveTrucks(1 - partition.number, partition.state.findOwnedTrucks(ids.subList(0, 4)));
+            case 1 -> {
+                new RowCollector(partition, remotes).expireTombstones(2);
+                new RowCollector(partition, remotes).dropPointers(2);
+            }
+            default -> sendUpdate(id, partition.number);
+        }
+    }
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(Path.of(arguments[0])))) {
+        recording.writeTo(output);
+    }
+}
+
+void sendUpdate(ByteString id, int firstOwner) {
+    Operation.Builder operation = Operation.newBuilder().setTruckId(id);
+    BatchResult result = partitions
+            .get(TruckIds.findDirectory(id, 2))
+            .executeOperation(operation.clone().setFirstOwner(firstOwner));
+    operation.addUpdates(createUpdate()).addUpdates(createUpdate());
+    while (result.getRedirectsCount() > 0) {
+        Redirect redirect = result.getRedirects(0);
+        result = partitions.get(redirect.getOwner()).executeOperation(operation.setGrant(redirect.getGrant()));
+    }
+}
+
+FieldUpdate.Builder createUpdate() {
+    FieldUpdate.Builder update = FieldUpdate.newBuilder();
+    if (random.nextInt(8) > 0) {
+        update.setTimeMs(nowMs + random.nextInt(-8, 4));
+    }
+    if (random.nextInt(4) == 0) {
+        return update.setRemove(true);
+    }
+    int fieldMask = random.nextInt(3) == 0 ? 15 + 16 * random.nextInt(2) : random.nextInt(1, 32);
+    if ((fieldMask & 1) != 0) {
+        update.setPrice(random.nextInt(5_000));
+    }
+    if ((fieldMask & 2) != 0) {
+        update.setRating(random.nextInt(500));
+    }
+    if ((fieldMask & 4) != 0) {
+        update.setHours(random.nextInt(1_000));
+    }
+    if ((fieldMask & 8) != 0) {
+        ByteBuffer fix = ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN);
+        update.setFixes(ByteString.copyFrom(fix.putInt(random.nextInt(100)).putInt(1).putDouble(1).flip()));
+    }
+    if ((fieldMask & 16) != 0) {
+        update.setEquipment(ByteString.copyFromUtf8("e".repeat(random.nextInt(3))));
+    }
+    return update;
+}

@@ -1,0 +1,177 @@
+package com.dellwyn.skyline.server.launch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.dellwyn.skyline.api.Change;
+import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.SkylineResponse;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.client.SkylineClient;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.Message;
+import com.google.protobuf.util.JsonFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Starts three nodes on the data directories of version 0.1.0, and expects the responses that it gave on them. Both their
+ * snapshots and their logs hold handoffs and tombstones. See src/test/golden/write_cluster.py.
+ */
+final class GoldenClusterTest {
+    private static final int PARTITION_COUNT = 2;
+    private static final long TIME_MS = 1_700_000_000_000L;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void opensTheDirectoriesWholeAndContinuesOnThem() throws IOException {
+        JsonNode responses = extractArchive();
+        try (ClusterFixture fixture = new ClusterFixture(directory, 3, PARTITION_COUNT)) {
+            // The stored cluster state names the ports of the recording.
+            Map<Integer, String> peerAddresses = fixture.cluster.getNodes().stream()
+                    .collect(Collectors.toMap(
+                            NodeProcess::id,
+                            node -> node.loadConfig().getSettings().getPeerAddress()));
+            peerAddresses
+                    .keySet()
+                    .forEach(nodeId -> fixture.cluster.updateSettings(
+                            nodeId,
+                            settings -> settings.setClusterName(
+                                            responses.get("cluster_name").asText())
+                                    .putAllPeerAddressOverrides(peerAddresses)));
+            fixture.cluster.startStoppedNodes();
+            try (SkylineClient client = fixture.openClient()) {
+                assertReadsAndFeedsEqual(responses, client);
+                assertExportEquals(responses, client);
+                assertAnswerEquals(responses, client);
+                for (String prefix : List.of("snapshot-", "log-")) {
+                    assertStoredTimesDecideUpdates(prefix, client);
+                }
+            }
+        }
+    }
+
+    private static void assertReadsAndFeedsEqual(JsonNode responses, SkylineClient client) throws IOException {
+        for (JsonNode json : responses.get("reads")) {
+            GetTruckResponse.Builder expected = parseJson(json, GetTruckResponse.newBuilder());
+            expected.getTruckBuilder().setAvailable(true);
+            GetTruckResponse read =
+                    client.getTruck(expected.getTruck().getTruckId()).orElseThrow();
+            assertThat(read.getSequence()).isGreaterThanOrEqualTo(expected.getSequence());
+            assertThat(read).isEqualTo(expected.setSequence(read.getSequence()).build());
+        }
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            List<Change> expected = new ArrayList<>();
+            for (JsonNode json : responses.get("changes").get(partition)) {
+                Change.Builder change = parseJson(json, Change.newBuilder());
+                if (change.hasTruck()) {
+                    change.getTruckBuilder().setAvailable(true);
+                }
+                expected.add(change.build());
+            }
+            List<Change> changes = new ArrayList<>();
+            long after = 0;
+            ChangesResponse page = client.getChanges(partition, after);
+            while (page.getThrough() > after) {
+                changes.addAll(page.getChangesList());
+                after = page.getThrough();
+                page = client.getChanges(partition, after);
+            }
+
+            assertThat(changes).isNotEmpty().isEqualTo(expected);
+        }
+    }
+
+    private static void assertExportEquals(JsonNode responses, SkylineClient client) throws IOException {
+        List<Update> expected = new ArrayList<>();
+        for (JsonNode json : responses.get("export")) {
+            expected.add(parseJson(json, Update.newBuilder()).build());
+        }
+        List<Update> trucks = new ArrayList<>();
+        List<Update> absentTrucks = new ArrayList<>();
+        client.exportFleet(page -> {
+            trucks.addAll(page.getTrucksList());
+            absentTrucks.addAll(page.getAbsentTrucksList());
+        });
+        assertThat(trucks)
+                .extracting(truck -> (truck.getEquipment().isEmpty()
+                                ? truck.toBuilder().clearEquipment()
+                                : truck.toBuilder())
+                        .clearFieldTimesMs()
+                        .build())
+                .containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(absentTrucks)
+                .extracting(Update::getTruckId)
+                .containsExactlyInAnyOrder("snapshot-1", "snapshot-unknown", "log-1", "log-unknown");
+    }
+
+    private static void assertAnswerEquals(JsonNode responses, SkylineClient client) throws IOException {
+        SkylineResponse.Builder expected = parseJson(responses.get("answer"), SkylineResponse.newBuilder());
+        SkylineRequest.Builder query = parseJson(responses.get("query"), SkylineRequest.newBuilder());
+        Map<String, Double> answer =
+                client.querySkyline(query.addAllMinCut(expected.getCutList()).build()).getTrucksList().stream()
+                        .collect(Collectors.toMap(Member::getTruckId, Member::getProbability));
+        assertThat(answer).hasSize(expected.getTrucksCount());
+        expected.getTrucksList()
+                .forEach(member ->
+                        assertThat(answer.get(member.getTruckId())).isCloseTo(member.getProbability(), within(1e-9)));
+    }
+
+    private static void assertStoredTimesDecideUpdates(String prefix, SkylineClient client) {
+        List<UpdateResult> results = client.applyUpdates(List.of(
+                // Version 0.1.0 let this removal lose to a newer position.
+                createUpdate(prefix + "0", 10).setRemove(true).build(),
+                createUpdate(prefix + "1", 10).setRating(1).build(),
+                createUpdate(prefix + "2", 9).setEquipment("reefer").build(),
+                // This one is older than the return, and drops only the time of the empty equipment.
+                createUpdate(prefix + "2", 19).setRemove(true).build(),
+                createUpdate(prefix + "3", 29).setRating(1).build(),
+                createUpdate(prefix + "3", 1).setPricePerMile(1).build(),
+                createUpdate(prefix + "6", 1).setAvailable(false).build()));
+        assertThat(results)
+                .noneMatch(UpdateResult::hasError)
+                .extracting(UpdateResult::getApplied)
+                .containsExactly(true, false, false, true, false, true, true);
+        assertThat(client.getTruck(prefix + "2")).isPresent();
+        assertThat(client.getTruck(prefix + "0")).isEmpty();
+        assertThat(client.getTruck(prefix + "6").orElseThrow().getVersion()).isEqualTo(3);
+    }
+
+    private static Update.Builder createUpdate(String truckId, long offsetMs) {
+        return Update.newBuilder().setTruckId(truckId).setObservedAtMs(TIME_MS + offsetMs);
+    }
+
+    private static <B extends Message.Builder> B parseJson(JsonNode json, B builder) throws IOException {
+        JsonFormat.parser().merge(json.toString(), builder);
+        return builder;
+    }
+
+    /** Returns the recorded responses. */
+    private JsonNode extractArchive() throws IOException {
+        try (ZipInputStream archive =
+                new ZipInputStream(GoldenClusterTest.class.getResourceAsStream("/golden/cluster-0.1.0.zip"))) {
+            for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+                Path file = directory.resolve(entry.getName());
+                Files.createDirectories(file.getParent());
+                Files.copy(archive, file);
+            }
+        }
+        return new ObjectMapper().readTree(directory.resolve("responses.json").toFile());
+    }
+}

@@ -1,0 +1,100 @@
+package com.dellwyn.skyline.server.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.server.partition.state.Formats;
+import com.dellwyn.skyline.server.partition.state.PartitionState;
+import com.dellwyn.skyline.server.partition.state.PositionExpiry;
+import com.dellwyn.skyline.server.partition.state.RowRange;
+import com.dellwyn.skyline.server.partition.state.Snapshots;
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.Command.StepCase;
+import com.dellwyn.skyline.server.proto.partition.RowList;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+
+/** Replays a log that version 0.1.0 applied. See src/test/golden/WritePartitionLog.java. */
+class FormatMigrationTest {
+    /** An entry of format 1, and the snapshot that version 0.1.0 took after it. */
+    private record Step(Command command, List<byte[]> snapshot) {}
+
+    /** Snapshots include the results of batches, so the outcomes must be the recorded ones too. */
+    @Test
+    void replayFromAnySnapshotGivesTheStateThatTheEntriesGaveThen() throws IOException {
+        List<Step> steps = readSteps();
+        PartitionState fromStart = new PartitionState(0);
+        PartitionState fromSnapshot = new PartitionState(0);
+        for (Step step : steps) {
+            PartitionState expected = Snapshots.restoreState(0, step.snapshot());
+            for (PartitionState state : List.of(fromStart, fromSnapshot)) {
+                state.apply(expected.getSequence(), step.command());
+                assertThat(captureChunks(state))
+                        .as("entry %d", expected.getSequence())
+                        .isEqualTo(captureChunks(expected));
+            }
+            fromSnapshot =
+                    Snapshots.restoreState(0, Snapshots.captureState(expected).get());
+        }
+        assertThat(steps)
+                .extracting(step -> step.command().getStepCase())
+                .containsAll(EnumSet.complementOf(EnumSet.of(StepCase.EXPIRE_POSITIONS, StepCase.STEP_NOT_SET)));
+    }
+
+    @Test
+    void positionTtlStartsAtTheUpgrade() throws IOException {
+        PartitionState state = readSteps().reversed().stream()
+                .map(step -> Snapshots.restoreState(0, step.snapshot()))
+                .filter(restored -> restored.getTrucks().getTruckCount() > 1)
+                .findFirst()
+                .orElseThrow();
+
+        state.apply(
+                state.getSequence() + 1,
+                Command.newBuilder()
+                        .setFormatVersion(Formats.VERSION)
+                        .setElapsedMs(1_000)
+                        .setUpdates(UpdateBatches.getDefaultInstance())
+                        .build());
+
+        assertThat(countDueTrucks(state, 1_001)).isZero();
+        assertThat(countDueTrucks(state, 1_000)).isEqualTo(state.getTrucks().getTruckCount());
+    }
+
+    private static long countDueTrucks(PartitionState state, long ttlMs) {
+        RowRange rows = state.getTrucks().copyAll();
+        PositionExpiry expiry = state.createPositionExpiry(ttlMs);
+        return IntStream.range(0, rows.getSlotCount())
+                .mapToObj(rows::getRow)
+                .filter(Objects::nonNull)
+                .filter(expiry::isDue)
+                .count();
+    }
+
+    private static List<ByteString> captureChunks(PartitionState state) {
+        return Snapshots.captureState(state).get().stream()
+                .map(ByteString::copyFrom)
+                .toList();
+    }
+
+    private static List<Step> readSteps() throws IOException {
+        List<Step> steps = new ArrayList<>();
+        try (InputStream input =
+                new GZIPInputStream(FormatMigrationTest.class.getResourceAsStream("/golden/partition-log-0.1.0.gz"))) {
+            for (RowList step; (step = RowList.parseDelimitedFrom(input)) != null; ) {
+                List<byte[]> parts =
+                        step.getRowsList().stream().map(ByteString::toByteArray).toList();
+                steps.add(new Step(Formats.parseCommand(parts.getFirst()), parts.subList(1, parts.size())));
+            }
+        }
+        return steps;
+    }
+}
