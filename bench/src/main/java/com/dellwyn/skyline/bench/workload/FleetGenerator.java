@@ -45,6 +45,7 @@ public final class FleetGenerator {
     private final MotionColumns motion;
     private final DominantSchedule dominantSchedule;
     private final BitSet removedTrucks = new BitSet();
+    private final BitSet repricedDominants = new BitSet();
     private final Queue<Integer> returnQueue = new ArrayDeque<>();
 
     private double nextSteadySeconds;
@@ -221,14 +222,17 @@ public final class FleetGenerator {
         return changeCriterion(removedTrucks.get(truck) ? drawPresentTruck() : truck, Criterion.PRICE);
     }
 
-    /** With churn, a present truck vanishes or gets any price with equal probability, and returns at its first price. */
+    /** With churn, a truck either vanishes or takes the highest price, and its next update undoes that. */
     private Update createDominantUpdate() {
         int truck = firstDominantTruck + dominantSchedule.removeNextTruck();
-        if (profile.dominants().isChurning() && !removedTrucks.get(truck) && random.nextBoolean()) {
-            criteria.setPriceCost(truck, random.nextFloat());
+        if (repricedDominants.get(truck)
+                || (profile.dominants().isChurning() && !removedTrucks.get(truck) && random.nextBoolean())) {
+            repricedDominants.flip(truck);
+            criteria.setPriceCost(
+                    truck,
+                    repricedDominants.get(truck) ? 1 : profile.dominants().cost());
             return createCriterionUpdate(truck, Criterion.PRICE);
         }
-        criteria.setPriceCost(truck, profile.dominants().cost());
         return toggleTruck(truck);
     }
 
