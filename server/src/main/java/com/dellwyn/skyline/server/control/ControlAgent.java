@@ -231,14 +231,17 @@ public final class ControlAgent implements AutoCloseable {
 
     private void applyState(ClusterState state) {
         ClusterState current = views.get().getState();
+        if (state.getVersion() <= current.getVersion() || !canBindTo(state.getClusterId())) {
+            return;
+        }
+        // Before the node is a member: a sole voter, which may be control's, first needs Raft's answer from its seeds.
+        views.bindCluster(state.getClusterId());
         // A second process with this node's id must not open the first one's replicas.
-        boolean belongsHere = current.getVersion() == 0
-                ? state.getMembersList().stream()
+        if (current.getVersion() > 0
+                || state.getMembersList().stream()
                         .anyMatch(member -> member.getNodeId() == options.getNodeId()
                                 && member.getPeerAddress()
-                                        .equals(options.member().getPeerAddress()))
-                : state.getClusterId().equals(current.getClusterId());
-        if (state.getVersion() > current.getVersion() && belongsHere && canBindTo(state.getClusterId())) {
+                                        .equals(options.member().getPeerAddress()))) {
             views.publishState(state);
             // Deleted before the save, because a restart opens, and so can delete, only what the saved view assigns.
             replicas.deleteUnassignedReplicas(views.get());

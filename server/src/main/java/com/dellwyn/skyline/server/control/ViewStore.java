@@ -72,6 +72,11 @@ public final class ViewStore implements Supplier<ClusterView> {
         addressHints.put(peerId, address);
     }
 
+    /** Binds the data directory to {@code clusterId}, unless it is bound to that already. */
+    void bindCluster(String clusterId) {
+        binding.bindTo(clusterId);
+    }
+
     void publishState(ClusterState state) {
         if (state.getFormatVersion() != Planner.FORMAT_VERSION) {
             throw new ClusterMismatchException(
@@ -82,7 +87,7 @@ public final class ViewStore implements Supplier<ClusterView> {
             throw new ClusterMismatchException("partition_count is %d, but the cluster was created with %d"
                     .formatted(view.getPartitionCount(), state.getPartitionsCount()));
         }
-        binding.bindTo(state.getClusterId());
+        bindCluster(state.getClusterId());
         view = new StateView(state);
     }
 
