@@ -161,14 +161,14 @@ final class Scenario {
                 lon + Math.rint(random.nextDouble(-1, 1) * degrees / latticeDegrees) * latticeDegrees);
     }
 
-    private static Pickup toPickup(double lat, double lon) {
+    static Pickup toPickup(double lat, double lon) {
         return Pickup.newBuilder()
                 .setLat(Math.rint(Math.clamp(lat, -90, 90) * 1e7) / 1e7)
                 .setLon(Math.rint(Math.IEEEremainder(lon, 360) * 1e7) / 1e7)
                 .build();
     }
 
-    private static FacePoint project(Pickup pickup) {
+    static FacePoint project(Pickup pickup) {
         return FacePoint.fromE7(
                 Quantity.LATITUDE.toStored("lat", pickup.getLat()),
                 Quantity.LONGITUDE.toStored("lon", pickup.getLon()));

@@ -16,14 +16,16 @@ import com.dellwyn.skyline.server.model.Quantity;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** A client's view of one query: the answer that it built from deltas. */
 public final class SimulatedQuery implements AnswerSink {
-    private final Zone zone;
+    private final BiConsumer<Query, QueryParameters> mover;
+    private final Consumer<Query> closer;
     private final Map<String, Member> members = new HashMap<>();
-    private final Query query;
+    private Query query;
     private Subscribe request;
     private QueryParameters parameters;
 
@@ -34,7 +36,16 @@ public final class SimulatedQuery implements AnswerSink {
 
     /** Leaves the opening to {@code opener}. */
     SimulatedQuery(Zone zone, Subscribe request, Consumer<Query> opener) {
-        this.zone = zone;
+        this(request, opener, zone::moveQuery, zone::closeQuery);
+    }
+
+    SimulatedQuery(
+            Subscribe request,
+            Consumer<Query> opener,
+            BiConsumer<Query, QueryParameters> mover,
+            Consumer<Query> closer) {
+        this.mover = mover;
+        this.closer = closer;
         this.request = request;
         parameters = toParameters(request);
         query = new Query(parameters, this);
@@ -73,11 +84,18 @@ public final class SimulatedQuery implements AnswerSink {
     void move(Subscribe newRequest) {
         request = newRequest;
         parameters = toParameters(newRequest);
-        zone.moveQuery(query, parameters);
+        mover.accept(query, parameters);
+    }
+
+    /** Replaces the query with one that {@code resumer} adds, and keeps the answer. */
+    void resume(Consumer<Query> resumer) {
+        close();
+        query = new Query(parameters, this);
+        resumer.accept(query);
     }
 
     void close() {
-        zone.closeQuery(query);
+        closer.accept(query);
     }
 
     /** Throws an AssertionError unless the answer is the oracle's. */

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -54,14 +55,16 @@ public final class Simulation implements Zone.Upstream {
     public static Coverage runSeeds(long firstSeed, long endSeed) {
         return LongStream.range(firstSeed, endSeed)
                 .parallel()
-                .mapToObj(seed -> {
-                    try {
-                        return new Simulation(seed).run();
-                    } catch (RuntimeException | AssertionError e) {
-                        throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
-                    }
-                })
+                .mapToObj(seed -> nameFailingSeed(seed, () -> new Simulation(seed).run()))
                 .reduce(new Coverage(0, 0, 0), Coverage::add);
+    }
+
+    static <T> T nameFailingSeed(long seed, Supplier<T> run) {
+        try {
+            return run.get();
+        } catch (RuntimeException | AssertionError e) {
+            throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+        }
     }
 
     @Override

@@ -27,7 +27,7 @@ class PlantedFaultTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = ';', textBlock = """
-        dropped sub-threshold rival ; zone/Evaluator ; probability.addRival( ; if (!isBelowThreshold(rivalSlots.getInt(position), parameters)) probability.addRival(
+        dropped sub-threshold rival ; zone/Evaluator ; probability.addRivals( ; if (!isBelowThreshold(rival, parameters)) probability.addRivals(
         skipped support check ; zone/Zone ; isConsistent = filters.checkSupport() && hideCandidates() ; isConsistent = (filters.checkSupport() && hideCandidates()) | true
         inward-rounded bound ; geometry/Ball ; Math.nextUp( ; 0.95f * Math.nextDown(
         accepted outdated offer ; candidate/CandidateStream ; states.get(slot) - receivedCount < 0 ; receivedCount >= 0
@@ -35,14 +35,37 @@ class PlantedFaultTest {
         """)
     void simulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
             throws Exception {
+        assertFaultIsFound(Simulation.class, fault, className, correctCode, faultyCode);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = ';', textBlock = """
+        part as a witness ; certificate/CertificateBuilder ; trucks.hasParts() ; false
+        ignored change to equal criteria ; certificate/Recertifier ; (first == criteria) == (second == criteria) ; true
+        equal trucks that are no rivals ; certificate/CertificateBuilder ; trucks.isOwnRival(slot) ? -1 : slot ; slot
+        stale count of a group ; zone/TruckOwners ; group.slots.size() != group.publishedCount ; false
+        removal that outlives an upsert ; zone/AnswerWriter ; !isUpserted(removedSlots.getInt(position)) ; true
+        unwatched member ; zone/ProofEvaluator ; isMember ? liveSquaredChords[rank] ; false ? liveSquaredChords[rank]
+        unwatched proof ; zone/PartProver ; Math.max(unlistedSquaredChord, previousSquaredChord) ; WatchTable.NONE
+        bound reused for a lower threshold ; zone/ProofEvaluator ; total < parameters.getCutoff() ; true
+        large negligible share ; zone/Probability ; NEGLIGIBLE_SHARE = 1e-13 ; NEGLIGIBLE_SHARE = 1e-4
+        proofs assumed after a new build ; zone/AnswerTracker ; events == null || events.isRebuilt() ? null : events ; events
+        """)
+    void evaluatorSimulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
+            throws Exception {
+        assertFaultIsFound(EvaluatorSimulation.class, fault, className, correctCode, faultyCode);
+    }
+
+    private void assertFaultIsFound(
+            Class<?> simulation, String fault, String className, String correctCode, String faultyCode)
+            throws Exception {
         compileWithFault(className, correctCode, faultyCode);
         List<URL> urls = new ArrayList<>(List.of(outputDirectory.toUri().toURL()));
         for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {
             urls.add(Path.of(entry).toUri().toURL());
         }
         try (var loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
-            Method runSeeds =
-                    loader.loadClass(Simulation.class.getName()).getMethod("runSeeds", long.class, long.class);
+            Method runSeeds = loader.loadClass(simulation.getName()).getMethod("runSeeds", long.class, long.class);
 
             assertThatThrownBy(
                             () -> {
@@ -66,9 +89,8 @@ class PlantedFaultTest {
         source = source.replace(correctCode, faultyCode);
         if (faultyCode.contains("isBelowThreshold")) {
             source = source.substring(0, source.lastIndexOf('}')) + """
-                    private boolean isBelowThreshold(int slot, QueryParameters parameters) {
-                        return trucks.current.contains(slot)
-                                && Explanation.compute(trucks.current, trucks.current.copyTruck(slot), new QueryParameters(parameters.pickup(), 1, Criteria.WORST, Long.MAX_VALUE, false)).probability() < parameters.threshold();
+                    private boolean isBelowThreshold(int rival, QueryParameters parameters) {
+                        return rival >= 0 && owners.exists(rival) && !Explanation.compute(owners.trucks.current, owners.trucks.current.copyTruck(rival), parameters).reachesThreshold();
                     }}
                     """;
         }
@@ -80,6 +102,7 @@ class PlantedFaultTest {
                         null,
                         errors,
                         "-proc:none",
+                        "--add-modules=jdk.incubator.vector",
                         "-cp",
                         CLASS_PATH,
                         "-d",

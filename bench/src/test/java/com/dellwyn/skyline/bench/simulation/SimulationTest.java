@@ -23,6 +23,11 @@ class SimulationTest {
     }
 
     @Test
+    void everyAnswerOverACrowdedFleetIsExact() {
+        assertThat(EvaluatorSimulation.runSeeds(0, SEED_COUNT)).isGreaterThan(50_000);
+    }
+
+    @Test
     void everyPublishedCutIsExact() {
         Simulation.Coverage coverage = Simulation.runSeeds(0, SEED_COUNT);
 

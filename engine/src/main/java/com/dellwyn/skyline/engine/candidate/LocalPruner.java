@@ -7,12 +7,15 @@ import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.Scope;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.index.RowKind;
 import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -20,7 +23,10 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Ships each truck of one equipment type to the zones for which it has no witness in its own partition. */
+/**
+ * Ships each truck of one equipment type to the zones for which it has no witness in its own partition. A
+ * <em>scattered</em> cloud has none for most zones and is a witness for few, so it stays out of the fleet and reaches all.
+ */
 final class LocalPruner implements CertifiedFleet.Listener {
     /** What makes two zones able to share a pruner. An empty equipment stands for all trucks. */
     record Key(String equipment, boolean includesAntipode) {}
@@ -36,6 +42,9 @@ final class LocalPruner implements CertifiedFleet.Listener {
     /** A multiple of 64, so that no two tasks write the same word of a bit set. */
     private static final int SLOTS_PER_TASK = 64 * Long.SIZE;
 
+    private static final float MAX_CLOUD_RADIUS = (float) (50_000 * Direction.METRE);
+    private static final Ball WHOLE_SPHERE = new Ball(1, 0, 0, 4);
+
     final CertifiedFleet fleet;
     final StreamSet streams = new StreamSet();
     private final Key key;
@@ -50,6 +59,11 @@ final class LocalPruner implements CertifiedFleet.Listener {
 
     private final IntArrayList anchoredSlots = new IntArrayList();
     private final BitSet reachesSeveralZones = new BitSet();
+    private final BitSet isScattered = new BitSet();
+
+    /** The changed trucks that are or were scattered. */
+    private final IntOpenHashSet scatteredChanges = new IntOpenHashSet();
+
     private int sweepSlot;
     private double sweepCredit;
 
@@ -65,6 +79,7 @@ final class LocalPruner implements CertifiedFleet.Listener {
         sweepCredit = 0;
         fleet.recertify(Collections.nCopies(CertifiedFleet.MAX_WORKER_COUNT, NONE), false);
         isUnreported.clear();
+        scatteredChanges.clear();
         for (int slot = table.findNextSlot(0); slot >= 0; slot = table.findNextSlot(slot + 1)) {
             fleet.getCertificates().load(slot, certificate);
             reachesSeveralZones.set(slot, certificate.getReach() >= 1);
@@ -73,14 +88,26 @@ final class LocalPruner implements CertifiedFleet.Listener {
 
     void putTruck(int slot, byte @Nullable [] truck) {
         boolean wasPresent = table.contains(slot);
-        if (truck != null && (key.equipment().isEmpty() || key.equipment().equals(TruckRecord.getEquipment(truck)))) {
+        boolean isIncluded =
+                truck != null && (key.equipment().isEmpty() || key.equipment().equals(TruckRecord.getEquipment(truck)));
+        boolean isNowScattered =
+                truck != null && isIncluded && Candidate.getBall(truck).radius() > MAX_CLOUD_RADIUS;
+        if (isNowScattered || isScattered.get(slot)) {
+            isScattered.set(slot, isNowScattered);
+            scatteredChanges.add(slot);
+        }
+        if (truck != null && isIncluded && !isNowScattered) {
             long criteria = TruckRecord.getCriteria(truck);
             Ball cloud = Candidate.getBall(truck);
             boolean isAnchored = wasPresent && Anchors.isSuitable(table.getBall(slot), cloud);
             if (!isAnchored) {
-                fleet.put(slot, criteria, Anchors.createAnchor(wasPresent ? table.getBall(slot) : cloud, cloud));
+                fleet.put(
+                        slot,
+                        criteria,
+                        Anchors.createAnchor(wasPresent ? table.getBall(slot) : cloud, cloud),
+                        RowKind.TRUCK);
             } else if (criteria != table.getCriteria(slot)) {
-                fleet.put(slot, criteria, table.getBall(slot));
+                fleet.setCriteria(slot, criteria);
             } else {
                 anchoredSlots.add(slot);
             }
@@ -100,6 +127,9 @@ final class LocalPruner implements CertifiedFleet.Listener {
             reportAnchoredMove(anchoredSlots.getInt(position));
         }
         anchoredSlots.clear();
+        scatteredChanges.forEach(this::reportScatteredChange);
+        scatteredChanges.clear();
+        scatteredChanges.trim(Prefetcher.GROUP_SIZE);
         for (sweepCredit = Math.min(sweepCredit, table.getSlotLimit()); sweepCredit >= 1; sweepCredit--) {
             sweepSlot = (sweepSlot + 1) % table.getSlotLimit();
             if (reachesSeveralZones.get(sweepSlot)) {
@@ -117,24 +147,35 @@ final class LocalPruner implements CertifiedFleet.Listener {
         parallelism.runAll(
                 Math.ceilDiv(table.getSlotLimit(), SLOTS_PER_TASK),
                 task -> markReachingSlots(task * SLOTS_PER_TASK, newSet, reachingSlots));
-        parallelism.runAll(
-                newStreams.size(),
-                index -> newStreams
-                        .get(index)
-                        .writeSnapshot(BitSet.valueOf(reachingSlots[index]), inventories.get(index)));
+        parallelism.runAll(newStreams.size(), index -> {
+            BitSet slots = BitSet.valueOf(reachingSlots[index]);
+            slots.or(isScattered);
+            newStreams.get(index).writeSnapshot(slots, inventories.get(index));
+        });
     }
 
     @Override
     public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
-        if (before == null && after == null) {
-            return;
+        if ((before != null || after != null) && !scatteredChanges.contains(slot)) {
+            reportReach(slot, encloseReaches(before, after), after);
         }
-        Ball ball = table.getBall(slot);
-        streams.selectStreams(encloseReaches(before, after), streamIndices);
+    }
+
+    private void reportScatteredChange(int slot) {
+        isUnreported.set(slot);
+        if (table.contains(slot)) {
+            fleet.getCertificates().load(slot, certificate);
+        }
+        reportReach(slot, WHOLE_SPHERE, table.contains(slot) ? certificate : null);
+    }
+
+    /** Tells the streams near {@code extent} whether the truck reaches their zones. */
+    private void reportReach(int slot, Ball extent, @Nullable Certificate after) {
+        streams.selectStreams(extent, streamIndices);
         int zoneCount = 0;
         for (int position = 0; position < streamIndices.size(); position++) {
             CandidateStream stream = streams.getStream(streamIndices.getInt(position));
-            if (after != null && mayReach(after, ball, stream.area)) {
+            if (after != null ? mayReach(after, table.getBall(slot), stream.area) : isScattered.get(slot)) {
                 stream.updateSlot(slot, isUnreported.get(slot));
                 zoneCount++;
             } else {
@@ -142,7 +183,7 @@ final class LocalPruner implements CertifiedFleet.Listener {
             }
         }
         isUnreported.clear(slot);
-        reachesSeveralZones.set(slot, zoneCount > 1 || (after != null && after.getReach() >= 1));
+        reachesSeveralZones.set(slot, after != null && (zoneCount > 1 || after.getReach() >= 1));
     }
 
     @Override
@@ -174,7 +215,7 @@ final class LocalPruner implements CertifiedFleet.Listener {
     }
 
     private void reportAnchoredMove(int slot) {
-        if (isUnreported.get(slot)) {
+        if (isUnreported.get(slot) && !scatteredChanges.contains(slot)) {
             isUnreported.clear(slot);
             fleet.getCertificates().load(slot, certificate);
             streams.selectStreams(encloseReaches(null, certificate), streamIndices);

@@ -8,7 +8,8 @@ import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Box;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.Plane;
-import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.index.TruckIndex;
+import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.storage.BlockStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * invariant, for every pickup of interest: beyond the bound of its sector, a listed rival is a witness; within the
  * bound, every truck that dominates some fix is listed. The list alone therefore gives the exact probability. A sector
  * is <em>open</em> if it has pickups of interest within its bound, and <em>guarded</em> if it has some beyond.
+ *
+ * <p>A <em>partial</em> certificate keeps only the first half of the invariant. Its list gives an upper bound of the
+ * probability, and the zone extends it with as many rivals as its queries need.
  */
 public final class Certificate {
     private static final int CENTRE = 0;
@@ -35,11 +39,17 @@ public final class Certificate {
     private static final int OPEN_SECTORS = Sectors.COUNT;
 
     private static final int GUARDED_SECTORS = Sectors.COUNT + 1;
-    private static final int INITIAL_RIVAL_COUNT = Sectors.COUNT + 2;
+    /** What the last search found: the number of rivals, or the reach of a partial certificate. */
+    private static final int BASELINE = Sectors.COUNT + 2;
+
     private static final int REACH = Sectors.COUNT + 3;
     private static final int INFLUENCE = Sectors.COUNT + 4;
-    private static final int COSTS = Sectors.COUNT + 8;
-    static final int TRAILER_SIZE = COSTS + Criteria.COUNT;
+    private static final int CRITERIA = Sectors.COUNT + 8;
+    private static final int FLAGS = CRITERIA + 2;
+    static final int TRAILER_SIZE = FLAGS + 1;
+
+    private static final int PARTIAL_FLAG = 1;
+    private static final int PART_FLAG = 2;
     private static final int COLUMN_COUNT = 4;
     private static final int CAPACITY_STEP = BlockStore.UNIT / COLUMN_COUNT;
 
@@ -104,6 +114,15 @@ public final class Certificate {
         return getOpenSectors() == 0;
     }
 
+    public boolean isPartial() {
+        return ((int) data[trailer + FLAGS] & PARTIAL_FLAG) != 0;
+    }
+
+    /** Returns whether the list alone gives the probability of a whole truck. */
+    public boolean isSufficient() {
+        return data[trailer + FLAGS] == 0;
+    }
+
     /** Returns a ball that contains the truck's cloud and every pickup within its reach. */
     public Ball encloseReach() {
         return new Ball(frame.centreX, frame.centreY, frame.centreZ, getReach() + data[start + RADIUS]);
@@ -149,9 +168,13 @@ public final class Certificate {
                     .mul(pickupX)
                     .add(FloatVector.fromArray(FLOATS, data, first + capacity).mul(pickupY))
                     .sub(pickupZ);
-            FloatVector tolerance =
-                    FloatVector.fromArray(FLOATS, data, first + 2 * capacity).mul(sine);
-            anyWitness |= side.compare(VectorOperators.GT, tolerance).toLong() & maskLanes(count);
+            FloatVector margin = FloatVector.fromArray(FLOATS, data, first + 2 * capacity);
+            FloatVector tolerance = margin.abs().mul(sine);
+            anyWitness |= tolerance
+                            .lt(side)
+                            .and(margin.compare(VectorOperators.GT, 0))
+                            .toLong()
+                    & maskLanes(count);
             long undecided = side.compare(VectorOperators.GE, tolerance.neg()).toLong() & maskLanes(count);
             anyUndecided |= undecided;
             for (; undecidedSlots != null && undecided != 0; undecided &= undecided - 1) {
@@ -173,8 +196,8 @@ public final class Certificate {
         return tiles.decideCurves(data, start + HEADER_SIZE, capacity, count, lanes);
     }
 
-    /** Starts an empty certificate. */
-    void reset(long criteria, Ball ball, float margin, int expectedRivalCount) {
+    /** Starts an empty certificate, which is complete until {@link #markPartial}. */
+    void reset(long criteria, Ball ball, boolean isPart, float margin, int expectedRivalCount) {
         resize(computeSize(expectedRivalCount + 1));
         data[CENTRE] = ball.x();
         data[CENTRE + 1] = ball.y();
@@ -183,10 +206,20 @@ public final class Certificate {
         data[RIVAL_COUNT] = 0;
         rivalCount = 0;
         frame.centreOn(ball.x(), ball.y(), ball.z());
-        data[trailer + INITIAL_RIVAL_COUNT] = (float) expectedRivalCount;
-        for (int index = 0; index < Criteria.COUNT; index++) {
-            data[trailer + COSTS + index] = (float) Criteria.getCost(criteria, index);
-        }
+        data[trailer + BASELINE] = (float) expectedRivalCount;
+        data[trailer + CRITERIA] = Float.intBitsToFloat((int) criteria);
+        data[trailer + CRITERIA + 1] = Float.intBitsToFloat((int) (criteria >>> Integer.SIZE));
+        data[trailer + FLAGS] = isPart ? PART_FLAG : 0;
+    }
+
+    void markPartial(float searchedReach) {
+        data[trailer + FLAGS] += PARTIAL_FLAG;
+        data[trailer + BASELINE] = searchedReach;
+    }
+
+    /** Returns the reach that a partial certificate had after its last search of the index. */
+    float getSearchedReach() {
+        return data[trailer + BASELINE];
     }
 
     void setBounds(float[] bounds, int openSectors, int guardedSectors, float reach, Box influence) {
@@ -198,8 +231,8 @@ public final class Certificate {
     }
 
     long getCriteria() {
-        return Criteria.packCosts(
-                (int) data[trailer + COSTS], (int) data[trailer + COSTS + 1], (int) data[trailer + COSTS + 2]);
+        return Integer.toUnsignedLong(Float.floatToRawIntBits(data[trailer + CRITERIA]))
+                | (long) Float.floatToRawIntBits(data[trailer + CRITERIA + 1]) << Integer.SIZE;
     }
 
     /** Returns the backing array, which the next change may replace. */
@@ -226,8 +259,34 @@ public final class Certificate {
                 && data[box + 3] == other.data[otherBox + 3];
     }
 
-    void fitCurve(Curve curve, Ball rival) {
-        curve.fit(frame, rival.x(), rival.y(), rival.z(), rival.radius() + data[start + RADIUS]);
+    void fitCurve(Curve curve, TruckTable trucks, int rivalSlot) {
+        Ball rival = trucks.getBall(rivalSlot);
+        boolean isPart = trucks.isPart(rivalSlot);
+        // In a partial list one part stands for its whole truck, which can matter at any pickup.
+        float radius = isPart && isPartial() ? Sectors.UNBOUNDED : rival.radius() + data[start + RADIUS];
+        curve.fit(frame, rival.x(), rival.y(), rival.z(), radius);
+        curve.margin = isPart ? -curve.margin : curve.margin;
+    }
+
+    /** Adds the truck in {@code rivalSlot} of {@code index}, which it does not list, to a copy of a partial certificate. */
+    public void addRival(TruckIndex index, int rivalSlot) {
+        Curve curve = new Curve();
+        fitCurve(curve, index.getTrucks(), rivalSlot);
+        addRival(
+                rivalSlot,
+                curve.a,
+                curve.b,
+                curve.margin,
+                index.getPlane(),
+                index.getTrucks().getBall(rivalSlot));
+    }
+
+    public boolean listsRival(int slot) {
+        return findRival(slot) >= 0;
+    }
+
+    void extendInfluence(Box box) {
+        setInfluence(getInfluence().unite(box));
     }
 
     /** Returns whether the invariant requires that the rival of {@code curve} be listed. */
@@ -254,7 +313,7 @@ public final class Certificate {
 
     /** Returns whether the list has grown enough that tighter bounds probably exist. */
     boolean isOvergrown() {
-        return rivalCount > 1.5f * data[trailer + INITIAL_RIVAL_COUNT] + 4;
+        return !isPartial() && rivalCount > 1.5f * data[trailer + BASELINE] + 4;
     }
 
     int getRivalSlot(int index) {
@@ -289,7 +348,7 @@ public final class Certificate {
         float v = plane.projectOnV(rival.x(), rival.y(), rival.z());
         int box = trailer + INFLUENCE;
         if (u < data[box] || u > data[box + 1] || v < data[box + 2] || v > data[box + 3]) {
-            setInfluence(getInfluence().unite(new Box(u, u, v, v)));
+            extendInfluence(new Box(u, u, v, v));
         }
     }
 

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.engine.certificate;
 
-import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.Plane;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a {@link Certificate} by searching the index in growing rings, until the witnesses found leave no rival
- * outside.
+ * outside. Past a zone's {@link WorkLimits} it visits only a sample of each ring, and the certificate is partial.
  */
 final class CertificateBuilder implements TruckIndex.GroupVisitor {
     /** In a partition, a smaller reach would ship to the same zones and expire more often. */
@@ -38,6 +37,12 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
     /** A ring around a rural truck can take in a whole city, of which a sample gives nearly the same bounds. */
     private static final int MAX_PARTITION_RING_COUNT = 128;
 
+    /** The same for a partial certificate, and the number of visits that makes one partial. */
+    private static final int MAX_PARTIAL_RING_COUNT = 64;
+
+    private static final int MAX_COMPLETE_VISIT_COUNT = 4_096;
+
+    private static final float PARTIAL_REACH_GROWTH = 1.25f;
     private static final float REUSED_REACH_GROWTH = 1.5f;
     private static final float MAX_REUSED_REACH = (float) (300_000 * Direction.METRE);
 
@@ -58,8 +63,15 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
     /** By sector, the index of its witness in {@code rivals}, or -1 if it is not guarded. */
     private final float[] witnesses = new float[Sectors.COUNT];
 
-    private int visitedCount;
+    /** Whether the build has given up a complete list, and whether it has searched the index. */
+    private boolean isPartial;
+
+    private boolean hasSearched;
+    private int builtSlot;
+
+    /** The slot that is no rival, or -1. */
     private int ownSlot;
+
     private float ownRadius;
     private int openSectors;
 
@@ -81,7 +93,10 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
         long criteria = trucks.getCriteria(slot);
         float margin = scope.getMargin(ball);
         boolean listsRivals = scope instanceof Scope.Inside;
-        ownSlot = slot;
+        ownSlot = trucks.isOwnRival(slot) ? -1 : slot;
+        builtSlot = slot;
+        isPartial = false;
+        hasSearched = false;
         ownRadius = ball.radius() + margin;
         frame.centreOn(ball.x(), ball.y(), ball.z());
         resetSectors();
@@ -90,8 +105,19 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
         }
         float reach = computeReach();
         int guardedSectors = Sectors.matchNonNegative(witnesses);
-        int keptCount = selectKeptRivals(guardedSectors, listsRivals);
-        result.reset(criteria, ball, margin, keptCount);
+        isPartial &= openSectors != 0;
+        int keptCount = selectKeptRivals(guardedSectors, listsRivals && !isPartial);
+        if (scope instanceof Scope.Inside inside
+                && !isPartial
+                && openSectors != 0
+                && keptCount > inside.limits().maxRivalCount()) {
+            isPartial = true;
+            keptCount = selectKeptRivals(guardedSectors, false);
+        }
+        result.reset(criteria, ball, trucks.isPart(slot), margin, keptCount);
+        if (isPartial) {
+            result.markPartial(hasSearched || previous == null ? reach : previous.getSearchedReach());
+        }
         for (int closed = guardedSectors & ~openSectors; closed != 0; closed &= closed - 1) {
             int sector = Integer.numberOfTrailingZeros(closed);
             bounds[sector] = -negatedEntries[sector];
@@ -103,7 +129,7 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
                 openSectors,
                 guardedSectors,
                 listsRivals ? reach : Math.max(reach, MIN_PARTITION_REACH),
-                listsRivals && openSectors != 0 ? rings.getNeededBox() : plane.enclose(ball));
+                listsRivals && openSectors != 0 && !isPartial ? rings.getNeededBox() : plane.enclose(ball));
         for (int position = 0; position < keptCount; position++) {
             int rival = rivals.marks[position];
             result.addRival(
@@ -118,61 +144,88 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
 
     @Override
     public boolean visitDominators(int[] slots, int count) {
-        visitedCount += count;
         int first = rivals.count;
         rivals.addRivals(trucks, slots, count, ownSlot);
         rivals.fitCurves(first, frame, ownRadius);
+        if (trucks.hasParts()) {
+            rivals.markParts(trucks, first);
+        }
         Sectors.raiseBounds(rivals.a, rivals.b, rivals.boundOffsets, first, rivals.count, bounds, floors, witnesses);
         Sectors.roundDown(bounds);
         Sectors.roundDown(floors);
         closeSectors();
-        return openSectors != 0;
+        return openSectors != 0 && !exceedsLimits();
+    }
+
+    private boolean exceedsLimits() {
+        return !isPartial
+                && scope instanceof Scope.Inside inside
+                && (rivals.overlapCount > inside.limits().maxOverlapCount() || rivals.count > MAX_COMPLETE_VISIT_COUNT);
     }
 
     /** Unless the truck is closed, leaves the needed box of {@code rings} up to date. */
     private void searchRivals(long criteria, @Nullable Certificate previous) {
-        float zoneChord = scope instanceof Scope.Inside(Area area)
-                ? (float)
-                        (area.getCentre().computeChord(frame.centreX, frame.centreY, frame.centreZ) - area.getRadius())
+        float zoneChord = scope instanceof Scope.Inside inside
+                ? (float) (inside.area().getCentre().computeChord(frame.centreX, frame.centreY, frame.centreZ)
+                        - inside.area().getRadius())
                 : 0;
         // Nearly all trucks of a zone's fleet that can matter to a distant truck lie toward the zone.
         rings.reset(index.getPlane(), frame, Math.max(typicalExtent, 3 * zoneChord));
-        if (previous != null && !previous.isClosed()) {
+        if (previous != null && !previous.isClosed() && !previous.isPartial()) {
             rings.limitTo(previous.getInfluence(), FIRST_RING_FACTOR);
         }
         int expectedCount = MIN_EXPECTED_COUNT + (previous != null ? 2 * previous.getRivalCount() : 0);
-        visitedCount = 0;
-        for (boolean isFirst = true; openSectors != 0; isFirst = false) {
+        hasSearched = true;
+        visitRings(criteria, zoneChord <= 0 ? expectedCount : 0);
+        typicalExtent = Math.min(rings.getSearchedExtent(), 1.5f * Math.max(0, typicalExtent) + Ball.MARGIN);
+        if (exceedsLimits() && openSectors != 0) {
+            // A first ring just around the cloud keeps the overlapping rivals out of the samples of the later ones.
+            isPartial = true;
+            resetSectors();
+            rings.reset(index.getPlane(), frame, ownRadius);
+            visitRings(criteria, 0);
+        }
+    }
+
+    /** Shrinks the first ring if it has far more trucks than a positive {@code expectedCount}. */
+    private void visitRings(long criteria, int expectedCount) {
+        for (boolean isFirst = true; openSectors != 0 && !exceedsLimits(); isFirst = false) {
             rings.updateNeeded(bounds, floors, ownRadius);
             if (rings.isComplete() || isGoodEnough()) {
                 break;
             }
             int count = index.searchDominators(frontier, criteria, rings.selectRing(), !isFirst);
-            if (isFirst && count > MAX_FIRST_RING_EXCESS * expectedCount && zoneChord <= 0) {
+            if (isFirst && expectedCount > 0 && count > MAX_FIRST_RING_EXCESS * expectedCount) {
                 rings.shrinkRing((float) Math.sqrt((double) expectedCount / count));
                 index.searchDominators(frontier, criteria, rings.selectRing(), false);
             }
             if (scope instanceof Scope.Everywhere) {
                 frontier.sampleResult(MAX_PARTITION_RING_COUNT);
+            } else if (isPartial) {
+                frontier.sampleResult(MAX_PARTIAL_RING_COUNT);
             }
             index.visitDominatorGroups(frontier, criteria, this);
-            rings.growRing(visitedCount < FEW_DOMINATORS ? RING_GROWTH * RING_GROWTH : RING_GROWTH);
+            rings.growRing(countSeparateRivals() < FEW_DOMINATORS ? RING_GROWTH * RING_GROWTH : RING_GROWTH);
         }
-        typicalExtent = Math.min(rings.getSearchedExtent(), 1.5f * Math.max(0, typicalExtent) + Ball.MARGIN);
+    }
+
+    /** Returns how many of the rivals found are witnesses for some pickups. */
+    private int countSeparateRivals() {
+        return rivals.count - rivals.overlapCount;
     }
 
     private boolean isGoodEnough() {
         return scope instanceof Scope.Everywhere
-                && visitedCount > ENOUGH_DOMINATORS
+                && countSeparateRivals() > ENOUGH_DOMINATORS
                 && rings.getSearchedExtent() > 4 * MIN_PARTITION_REACH;
     }
 
     /**
-     * A partition, and a zone for a closed truck, need only some witnesses. Returns whether the previous ones still bound
+     * A partition, and a closed or partial certificate, need only some witnesses. Returns whether the previous ones still bound
      * the reach about as well.
      */
     private boolean reuseWitnesses(long criteria, Certificate previous) {
-        boolean mustClose = scope instanceof Scope.Inside;
+        boolean mustClose = scope instanceof Scope.Inside && !previous.isPartial();
         if (mustClose && !previous.isClosed()) {
             return false;
         }
@@ -181,13 +234,25 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
             previousSlots.add(previous.getRivalSlot(listIndex));
         }
         index.visitDominatorsAmong(frontier, previousSlots, criteria, this);
+        isPartial = previous.isPartial();
+        float maxReach = isPartial
+                ? PARTIAL_REACH_GROWTH * previous.getSearchedReach()
+                : REUSED_REACH_GROWTH * previous.getReach();
+        // A truck that has left its overlapping rivals may have a short complete list again.
         if (mustClose
                 ? openSectors == 0
-                : computeReach() <= Math.min(MAX_REUSED_REACH, REUSED_REACH_GROWTH * previous.getReach())) {
+                : computeReach() <= Math.min(MAX_REUSED_REACH, maxReach) && (!isPartial || isNear(previous))) {
             return true;
         }
+        isPartial = false;
         resetSectors();
         return false;
+    }
+
+    private boolean isNear(Certificate previous) {
+        return trucks.getBall(builtSlot)
+                        .computeChord(previous.frame.centreX, previous.frame.centreY, previous.frame.centreZ)
+                < ownRadius;
     }
 
     private void closeSectors() {
@@ -201,9 +266,9 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
     private void resetSectors() {
         // Far below any real nearness, yet above what an overlapping rival would guard.
         Arrays.fill(bounds, -1e20f);
-        if (scope instanceof Scope.Inside(Area area)) {
+        if (scope instanceof Scope.Inside inside) {
             Arrays.fill(negatedEntries, -Float.MAX_VALUE);
-            frame.clipTo(area, bounds, negatedEntries);
+            frame.clipTo(inside.area(), bounds, negatedEntries);
         } else {
             Arrays.fill(negatedEntries, -1.001f / MIN_PARTITION_REACH);
         }
@@ -213,7 +278,7 @@ final class CertificateBuilder implements TruckIndex.GroupVisitor {
         Arrays.fill(witnesses, -1);
         openSectors = Sectors.ALL;
         closeSectors();
-        rivals.count = 0;
+        rivals.clear();
     }
 
     private float computeReach() {

@@ -9,33 +9,40 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** The certificates of a fleet by slot. A {@link Certificate} is a copy of one. */
 public final class CertificateStore {
+    private static final int SIGNATURE_WORD_COUNT = 4;
     final BlockStore<float[]> blocks = new BlockStore<>(float[]::new);
 
     /** By slot, a Bloom filter of the listed rivals. Most trucks that a departing rival may concern do not list it. */
     private long[] signatures = {};
 
-    static long computeSignature(int rivalSlot) {
-        int hash = HashCommon.mix(rivalSlot);
-        return 1L << hash | 1L << (hash >>> 26);
-    }
-
     void reserveSlots(int slotLimit) {
         blocks.reserveSlots(slotLimit);
-        signatures = LongArrays.ensureCapacity(signatures, blocks.getSlotLimit());
+        signatures = LongArrays.ensureCapacity(signatures, SIGNATURE_WORD_COUNT * blocks.getSlotLimit());
     }
 
     /** Must follow each change of the list of {@code slot}. Calls for different slots may be concurrent. */
     void updateSignature(int slot, Certificate certificate) {
-        long signature = 0;
-        for (int listIndex = 0; listIndex < certificate.getRivalCount(); listIndex++) {
-            signature |= computeSignature(certificate.getRivalSlot(listIndex));
+        for (int word = 0; word < SIGNATURE_WORD_COUNT; word++) {
+            signatures[SIGNATURE_WORD_COUNT * slot + word] = 0;
         }
-        signatures[slot] = signature;
+        for (int listIndex = 0; listIndex < certificate.getRivalCount(); listIndex++) {
+            int hash = HashCommon.mix(certificate.getRivalSlot(listIndex));
+            signatures[locateSignatureWord(slot, hash)] |= selectSignatureBits(hash);
+        }
     }
 
-    /** Returns false only if the certificate of {@code slot} does not list the rival that has {@code rivalSignature}. */
-    boolean mayList(int slot, long rivalSignature) {
-        return (rivalSignature & ~signatures[slot]) == 0;
+    /** Returns false only if the certificate of {@code slot} does not list {@code rivalSlot}. */
+    boolean mayList(int slot, int rivalSlot) {
+        int hash = HashCommon.mix(rivalSlot);
+        return (selectSignatureBits(hash) & ~signatures[locateSignatureWord(slot, hash)]) == 0;
+    }
+
+    private static int locateSignatureWord(int slot, int hash) {
+        return SIGNATURE_WORD_COUNT * slot + (hash >>> 24 & (SIGNATURE_WORD_COUNT - 1));
+    }
+
+    private static long selectSignatureBits(int hash) {
+        return 1L << hash | 1L << (hash >>> 18) | 1L << (hash >>> 26);
     }
 
     boolean contains(int slot) {
@@ -48,7 +55,7 @@ public final class CertificateStore {
     }
 
     /** Makes {@code result} a read-only view of a present truck's certificate, which is valid until that is replaced. */
-    void view(int slot, Certificate result) {
+    public void view(int slot, Certificate result) {
         result.view(blocks.getArray(), blocks.getOffset(slot), blocks.getLength(slot));
     }
 

@@ -2,11 +2,13 @@ package com.dellwyn.skyline.engine.certificate;
 
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Plane;
+import com.dellwyn.skyline.engine.index.RowKind;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -51,17 +53,27 @@ public final class CertifiedFleet {
 
         /** Only rivals of the truck in {@code slot} changed. */
         void onRivalsChanged(int slot, Certificate before, Certificate after, Events events);
+
+        /** The truck in {@code rivalSlot} changed, and was or is near the influence of the watching {@code slot}. */
+        default void onWatchedRivalChanged(int slot, int rivalSlot) {}
     }
 
     /** What a changed truck was before the batch. */
-    record Previous(long criteria, Ball ball) {}
+    record Previous(long criteria, Ball ball, boolean isListed, boolean isClosed) {}
 
     final BitSet isChanged = new BitSet();
 
-    /** By slot, whether some certificate may list the truck, and whether its own is closed. Workers write these when flushed. */
+    /** The changed trucks of which more than the criteria changed. */
+    final BitSet hasNewCloud = new BitSet();
+
+    /** The trucks with partial certificates that are told of all changed rivals in their influence. */
+    final BitSet isWatching = new BitSet();
+
+    /** By slot, whether some certificate may list the truck, and whether its own is closed or partial. Workers write these when flushed. */
     final BitSet isListed = new BitSet();
 
     final BitSet isClosed = new BitSet();
+    final BitSet isPartial = new BitSet();
 
     private final Scope scope;
     private final Parallelism parallelism;
@@ -76,7 +88,7 @@ public final class CertifiedFleet {
 
     private final IntArrayList changedSlots = new IntArrayList();
 
-    /** Of the changed trucks, those that some certificate may list. */
+    /** Of the changed trucks, those that some certificate may list or watch. */
     private Int2ObjectOpenHashMap<Previous> listedTrucks = new Int2ObjectOpenHashMap<>();
 
     private Plane certifiedPlane = index.getPlane();
@@ -114,13 +126,19 @@ public final class CertifiedFleet {
     }
 
     /** Sets the truck in {@code slot}, whose fixes lie in {@code ball}. */
-    public void put(int slot, long criteria, Ball ball) {
+    public void put(int slot, long criteria, Ball ball, RowKind kind) {
+        markCloudChanged(slot);
+        index.put(slot, criteria, ball, kind);
+    }
+
+    /** Changes the criteria of a present truck whose fixes are the same. Most of its listings then need no event. */
+    public void setCriteria(int slot, long criteria) {
         markChanged(slot);
-        index.put(slot, criteria, ball);
+        index.setCriteria(slot, criteria);
     }
 
     public void remove(int slot) {
-        markChanged(slot);
+        markCloudChanged(slot);
         index.remove(slot);
     }
 
@@ -141,6 +159,7 @@ public final class CertifiedFleet {
             applyEvents(listeners);
         }
         isChanged.clear();
+        hasNewCloud.clear();
         changedSlots.clear();
         changedSlots.trim(MAX_WAVE_SIZE);
         listedTrucks = new Int2ObjectOpenHashMap<>(Math.min(listedTrucks.size(), MAX_WAVE_SIZE));
@@ -153,18 +172,56 @@ public final class CertifiedFleet {
         flushWorkers();
     }
 
+    /** Returns whether the certificate of {@code slot} is {@link Certificate#isSufficient}, between batches. */
+    public boolean isSufficient(int slot) {
+        return !isPartial.get(slot) && !getTrucks().isPart(slot);
+    }
+
+    /** Between batches, adds to the partial certificate of {@code slot} those of {@code rivalSlots} that it lacks. */
+    public void extendCertificate(int slot, IntList rivalSlots) {
+        workers.getFirst().extendCertificate(slot, rivalSlots, null);
+        workers.getFirst().flush(closedQueue, openQueue);
+    }
+
+    /**
+     * Between batches, has the partial certificate of {@code slot} told of changed rivals in {@code ball}, until
+     * {@link #stopWatching}. A new build of the certificate forgets the ball.
+     */
+    public void watchRivals(int slot, Ball ball) {
+        isWatching.set(slot);
+        workers.getFirst()
+                .extendCertificate(slot, IntList.of(), index.getPlane().enclose(ball));
+        workers.getFirst().flush(closedQueue, openQueue);
+    }
+
+    public void stopWatching(int slot) {
+        isWatching.clear(slot);
+    }
+
+    private void markCloudChanged(int slot) {
+        markChanged(slot);
+        hasNewCloud.set(slot);
+        // Each certificate that lists the truck gets an event, and marks it again if it keeps it.
+        isListed.clear(slot);
+    }
+
     private void markChanged(int slot) {
-        if (isListed.get(slot)) {
-            isListed.clear(slot);
+        if (isChanged.get(slot)) {
+            return;
+        }
+        boolean isOpenRival = scope instanceof Scope.Inside && getTrucks().contains(slot) && !isClosed.get(slot);
+        if (isListed.get(slot) || isOpenRival) {
             listedTrucks.put(
                     slot,
-                    new Previous(getTrucks().getCriteria(slot), getTrucks().getBall(slot)));
+                    new Previous(
+                            getTrucks().getCriteria(slot),
+                            getTrucks().getBall(slot),
+                            isListed.get(slot),
+                            isClosed.get(slot)));
         }
         certificates.reserveSlots(slot + 1);
-        if (!isChanged.get(slot)) {
-            isChanged.set(slot);
-            changedSlots.add(slot);
-        }
+        isChanged.set(slot);
+        changedSlots.add(slot);
     }
 
     private void replaceAll(List<? extends Listener> listeners) {
@@ -192,9 +249,9 @@ public final class CertifiedFleet {
     /** Two passes, so that each finds its table of the index in the cache. */
     private void applyChanges(List<? extends Listener> listeners) {
         replaceChanged(listeners);
-        shareWork(changedSlots, 4 * MIN_CHANGES_PER_WORKER, listeners, (worker, _, position) -> {
+        shareWork(changedSlots, 4 * MIN_CHANGES_PER_WORKER, listeners, (worker, listener, position) -> {
             int slot = changedSlots.getInt(position);
-            worker.fireEvents(slot, listedTrucks.get(slot));
+            worker.fireEvents(slot, listedTrucks.get(slot), listener);
         });
     }
 
@@ -217,7 +274,7 @@ public final class CertifiedFleet {
                 changedSlots,
                 4 * MIN_CHANGES_PER_WORKER,
                 listeners,
-                (worker, _, position) -> worker.fireEvents(changedSlots.getInt(position), null));
+                (worker, listener, position) -> worker.fireEvents(changedSlots.getInt(position), null, listener));
         openQueue.groupBySlot();
         shareWork(
                 openQueue.slots,

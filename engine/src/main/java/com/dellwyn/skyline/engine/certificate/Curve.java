@@ -5,6 +5,8 @@ package com.dellwyn.skyline.engine.certificate;
  * dominating every fix. In direction {@code e} from the truck, the rival is a witness where the nearness is below
  * {@code (a, b) . e - margin}, and harmless where it is above {@code (a, b) . e + margin}. Mutable and reused.
  *
+ * <p>The margin of a rival that is only a part of a truck is negated: it is undecided where it would be a witness.
+ *
  * <p>With the truck at c, the rival at v and m the sum of their radii, this is the spherical law of cosines for
  * angle(pickup, v) = angle(pickup, c) -/+ m, divided by sin(angle(pickup, c)) * (cos m - c . v).
  */

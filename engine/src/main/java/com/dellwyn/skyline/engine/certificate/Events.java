@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 public final class Events {
     private static final int CURVE_SIZE = 3;
 
+    /** No curve has this margin. */
+    private static final float UNLISTED_MARGIN = 0;
+
     /** The number of unchanged rivals, which begin the list after the batch, or -1 if that list was built again. */
     int commonRivalCount;
 
@@ -71,7 +74,7 @@ public final class Events {
     void setSide(int event, boolean isAfter, @Nullable Curve listed) {
         int offset = (2 * event + (isAfter ? 1 : 0)) * CURVE_SIZE;
         if (listed == null) {
-            curves[offset + 2] = -1;
+            curves[offset + 2] = UNLISTED_MARGIN;
         } else {
             curves[offset] = listed.a;
             curves[offset + 1] = listed.b;
@@ -80,7 +83,7 @@ public final class Events {
     }
 
     private int decideSide(TileBlock block, int offset) {
-        return curves[offset + 2] < 0
+        return curves[offset + 2] == UNLISTED_MARGIN
                 ? TileBlock.ALL_CERTAIN
                 : block.decideCurve(curves[offset], curves[offset + 1], curves[offset + 2]);
     }

@@ -24,6 +24,10 @@ final class FoundRivals {
     private static final float MARGIN_SLACK_SHARE = 0.001f;
 
     int count;
+
+    /** How many of the rivals have a cloud that overlaps the truck's. */
+    int overlapCount;
+
     int[] slots = {};
     float[] a = {};
     float[] b = {};
@@ -39,6 +43,11 @@ final class FoundRivals {
     private float[] ys = {};
     private float[] zs = {};
     private float[] radii = {};
+
+    void clear() {
+        count = 0;
+        overlapCount = 0;
+    }
 
     /** Appends {@code newSlots[0, newCount)} except {@code ownSlot}, without their curves. */
     void addRivals(TruckTable trucks, int[] newSlots, int newCount, int ownSlot) {
@@ -91,6 +100,17 @@ final class FoundRivals {
             newB.intoArray(b, index);
             margin.intoArray(margins, index);
             margin.mul(1 + MARGIN_SLACK_SHARE).add(slack.mul(scale)).intoArray(boundOffsets, index);
+            overlapCount += Long.bitCount(~isApart.toLong() & Species.maskLanes(count - index));
+        }
+    }
+
+    /** Keeps the parts among the rivals from index {@code from} on from being witnesses. Must follow {@link #fitCurves}. */
+    void markParts(TruckTable trucks, int from) {
+        for (int index = from; index < count; index++) {
+            if (trucks.isPart(slots[index])) {
+                margins[index] = -margins[index];
+                boundOffsets[index] = Curve.OVERLAP_MARGIN;
+            }
         }
     }
 

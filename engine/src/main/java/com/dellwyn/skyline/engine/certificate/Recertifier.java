@@ -9,6 +9,7 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,9 @@ final class Recertifier {
     /** The trucks that opened or closed. */
     private final IntArrayList flippedSlots = new IntArrayList();
 
+    /** The trucks whose certificates became or ceased to be partial. */
+    private final IntArrayList flippedPartialSlots = new IntArrayList();
+
     /** Pairs of a slot and its encoded influence. */
     private final LongArrayList influences = new LongArrayList();
 
@@ -85,6 +89,8 @@ final class Recertifier {
         listedSlots.clear();
         listedSlots.trim(RETAINED_ELEMENT_COUNT);
         flippedSlots.clear();
+        flippedPartialSlots.forEach(fleet.isPartial::flip);
+        flippedPartialSlots.clear();
         closedEvents.moveTo(closedQueue);
         openEvents.moveTo(openQueue);
         influences.clear();
@@ -105,38 +111,76 @@ final class Recertifier {
             storeNewCertificate(slot);
         } else {
             listener.onReplaced(slot, previous, null);
+            if (fleet.isPartial.get(slot)) {
+                flippedPartialSlots.add(slot);
+            }
             resizedSlots.add(slot);
             resizedSlots.add(0);
         }
     }
 
     /**
-     * Fires at the unchanged trucks that may list {@code previous}, and at those that may need the truck that is now in
-     * {@code rivalSlot}.
+     * Fires at the unchanged trucks that may list {@code previous}, at those that may need the truck that is now in
+     * {@code rivalSlot}, and at those that watch either.
      */
-    void fireEvents(int rivalSlot, CertifiedFleet.@Nullable Previous previous) {
-        boolean mayLeave = previous != null;
+    void fireEvents(int rivalSlot, CertifiedFleet.@Nullable Previous previous, Listener listener) {
+        boolean mayLeave = previous != null && previous.isListed();
         boolean mayEnter = listsAllRivals && trucks.contains(rivalSlot) && !fleet.isClosed.get(rivalSlot);
-        if (!mayLeave && !mayEnter) {
+        if (!mayLeave && !mayEnter && (previous == null || fleet.isWatching.isEmpty())) {
             return;
         }
-        long criteria = previous != null ? previous.criteria() : trucks.getCriteria(rivalSlot);
+        long newCriteria = trucks.getCriteria(rivalSlot);
+        long oldCriteria = previous != null ? previous.criteria() : newCriteria;
         Box box = index.getPlane().enclose(previous != null ? previous.ball() : trucks.getBall(rivalSlot));
         if (mayEnter) {
-            criteria = Criteria.selectBest(criteria, trucks.getCriteria(rivalSlot));
             box = box.unite(index.getPlane().enclose(trucks.getBall(rivalSlot)));
         }
         hits.clear();
-        index.collectInfluenced(frontier, criteria, box, hits);
-        long signature = CertificateStore.computeSignature(rivalSlot);
+        index.collectInfluenced(
+                frontier, mayEnter ? Criteria.selectBest(oldCriteria, newCriteria) : oldCriteria, box, hits);
+        boolean hasOnlyNewCriteria =
+                previous != null && !fleet.hasNewCloud.get(rivalSlot) && !(previous.isClosed() && mayEnter);
         for (int position = 0; position < hits.size(); position++) {
             int slot = hits.getInt(position);
             boolean isOpen = !fleet.isClosed.get(slot);
-            if (((mayEnter && isOpen) || (mayLeave && certificates.mayList(slot, signature)))
-                    && !fleet.isChanged.get(slot)) {
-                (isOpen ? openEvents : closedEvents).addEvent(slot, rivalSlot, mayLeave, mayEnter && isOpen);
+            boolean mustEnter = mayEnter && isOpen && !fleet.isPartial.get(slot);
+            boolean hasEvent = mustEnter || (mayLeave && certificates.mayList(slot, rivalSlot));
+            boolean isWatching = fleet.isWatching.get(slot);
+            if ((!hasEvent && !isWatching)
+                    || fleet.isChanged.get(slot)
+                    || (hasOnlyNewCriteria && hasSameEffect(oldCriteria, newCriteria, trucks.getCriteria(slot)))) {
+                continue;
+            }
+            if (hasEvent) {
+                (isOpen ? openEvents : closedEvents).addEvent(slot, rivalSlot, mayLeave, mustEnter);
+            }
+            if (isWatching) {
+                listener.onWatchedRivalChanged(slot, rivalSlot);
             }
         }
+    }
+
+    /** Returns whether a rival with either of two criteria dominates the same fixes of a truck with {@code criteria}. */
+    private static boolean hasSameEffect(long first, long second, long criteria) {
+        return Criteria.isNoWorse(first, criteria) == Criteria.isNoWorse(second, criteria)
+                && (first == criteria) == (second == criteria);
+    }
+
+    /** Adds those of {@code newRivalSlots} that it lacks to a partial certificate, and {@code box} to its influence. */
+    void extendCertificate(int slot, IntList newRivalSlots, @Nullable Box box) {
+        certificates.view(slot, before);
+        certificates.load(slot, after);
+        for (int position = 0; position < newRivalSlots.size(); position++) {
+            int rivalSlot = newRivalSlots.getInt(position);
+            if (!after.listsRival(rivalSlot)) {
+                markListed(rivalSlot);
+                after.addRival(index, rivalSlot);
+            }
+        }
+        if (box != null) {
+            after.extendInfluence(box);
+        }
+        storeCertificate(slot, !after.hasSameInfluence(before));
     }
 
     /**
@@ -189,7 +233,7 @@ final class Recertifier {
         if (!EventQueue.mayEnter(event) || !Criteria.isNoWorse(trucks.getCriteria(rivalSlot), before.getCriteria())) {
             return false;
         }
-        before.fitCurve(curve, trucks.getBall(rivalSlot));
+        before.fitCurve(curve, trucks, rivalSlot);
         return before.needsRival(curve);
     }
 
@@ -209,7 +253,7 @@ final class Recertifier {
     private int addRival(int event) {
         int rivalSlot = rivalSlots.getInt(event);
         if (trucks.contains(rivalSlot) && Criteria.isNoWorse(trucks.getCriteria(rivalSlot), after.getCriteria())) {
-            after.fitCurve(curve, trucks.getBall(rivalSlot));
+            after.fitCurve(curve, trucks, rivalSlot);
             int guarded = after.matchGuarded(curve);
             if (guarded != 0 || (listsAllRivals && after.needsRival(curve))) {
                 markListed(rivalSlot);
@@ -229,6 +273,9 @@ final class Recertifier {
         }
         if (fleet.isClosed.get(slot) != after.isClosed()) {
             flippedSlots.add(slot);
+        }
+        if (fleet.isPartial.get(slot) != after.isPartial()) {
+            flippedPartialSlots.add(slot);
         }
         storeCertificate(slot, true);
     }

@@ -12,8 +12,8 @@ public sealed interface Scope {
     /** Returns the margin for rounding in the certificate of a truck with the cloud {@code ball}. */
     float getMargin(Ball ball);
 
-    /** A coordinator's scope: the pickups of one zone. Certificates list witnesses and all other rivals. */
-    record Inside(Area area) implements Scope {
+    /** A coordinator's scope: the pickups of one zone. Certificates list witnesses and, within {@code limits}, all other rivals. */
+    record Inside(Area area, WorkLimits limits) implements Scope {
         @Override
         public float getMargin(Ball ball) {
             return area.isNearAntipode(ball) ? ANTIPODE_MARGIN : Ball.MARGIN;

@@ -88,7 +88,7 @@ final class Sectors {
 
     /** Returns the sectors in which {@code (a, b) . e - margin} exceeds the packed bound for every direction e. */
     static int matchEverywhere(float a, float b, float margin, float[] bounds, int offset) {
-        return matchBothRays(a, b, -margin, bounds, offset, 1);
+        return margin > 0 ? matchBothRays(a, b, -margin, bounds, offset, 1) : 0;
     }
 
     /**
@@ -105,7 +105,7 @@ final class Sectors {
 
     /** Returns the sectors in which {@code (a, b) . e + margin} may reach the packed bound for some direction e. */
     static int matchSomewhere(float a, float b, float margin, float[] bounds, int offset) {
-        return ALL ^ matchBothRays(-a, -b, -margin, bounds, offset, -1);
+        return ALL ^ matchBothRays(-a, -b, -Math.abs(margin), bounds, offset, -1);
     }
 
     /** Rounds each of {@code values} down to the precision of a packed bound. */
@@ -219,12 +219,13 @@ final class Sectors {
             FloatVector secondBound = FloatVector.fromArray(FLOATS, bounds, COUNT + sector);
             int lanes = sectors >>> sector & (int) Species.maskLanes(COUNT);
             for (int curve = 0; curve < count; curve++) {
+                float margin = Math.abs(margins[curve]);
                 FloatVector first =
-                        firstCosines.mul(a[curve]).add(firstSines.mul(b[curve])).add(margins[curve]);
+                        firstCosines.mul(a[curve]).add(firstSines.mul(b[curve])).add(margin);
                 FloatVector second = secondCosines
                         .mul(a[curve])
                         .add(secondSines.mul(b[curve]))
-                        .add(margins[curve]);
+                        .add(margin);
                 matches[curve] |=
                         ~(int) first.lt(firstBound).and(second.lt(secondBound)).toLong() & lanes;
             }

@@ -103,15 +103,17 @@ public final class TileBlock {
         for (int first = offset, rest = count; rest > 0; first += FLOATS.length(), rest -= FLOATS.length()) {
             FloatVector a = FloatVector.fromArray(FLOATS, curves, first);
             FloatVector b = FloatVector.fromArray(FLOATS, curves, first + stride);
-            FloatVector margin = FloatVector.fromArray(FLOATS, curves, first + 2 * stride);
+            FloatVector signedMargin = FloatVector.fromArray(FLOATS, curves, first + 2 * stride);
+            FloatVector margin = signedMargin.abs();
             FloatVector slope = a.mul(a).add(b.mul(b)).add(1).sqrt();
             int valid = (int) maskLanes(rest);
+            int whole = valid & ~(int) signedMargin.lt(0).toLong();
             for (int tiles = lanes; tiles != 0; tiles &= tiles - 1) {
                 int lane = Integer.numberOfTrailingZeros(tiles) & (WIDTH - 1);
                 FloatVector side =
                         a.mul(local[X + lane]).add(b.mul(local[Y + lane])).sub(local[Z + lane]);
                 FloatVector tolerance = margin.mul(local[SINE + lane]).add(slope.mul(local[RADIUS + lane]));
-                pruned |= -((int) tolerance.lt(side).toLong() & valid) >>> 31 << lane;
+                pruned |= -((int) tolerance.lt(side).toLong() & whole) >>> 31 << lane;
                 uncertain |= -(~(int) side.lt(tolerance.neg()).toLong() & valid) >>> 31 << lane;
             }
         }
@@ -128,11 +130,11 @@ public final class TileBlock {
                     .add(FloatVector.fromArray(FLOATS, local, Y + lane).mul(b))
                     .sub(FloatVector.fromArray(FLOATS, local, Z + lane));
             FloatVector tolerance = FloatVector.fromArray(FLOATS, local, SINE + lane)
-                    .mul(margin)
+                    .mul(Math.abs(margin))
                     .add(FloatVector.fromArray(FLOATS, local, RADIUS + lane).mul(slope));
             mask |= side.compare(VectorOperators.GT, tolerance).toLong() << lane;
             mask |= side.lt(tolerance.neg()).toLong() << (WIDTH + lane);
         }
-        return (int) mask;
+        return (int) mask & (margin > 0 ? -1 : ALL_CERTAIN);
     }
 }

@@ -20,7 +20,7 @@ public final class Frontier {
     long prefetchedSum;
 
     /** The slots that a visitor gets at once. */
-    final int[] group = new int[2 * KeyTable.WIDTH];
+    final int[] group = new int[TruckIndex.MAX_GROUP_SIZE];
 
     private int[] spare = new int[KeyTable.WIDTH];
 

@@ -18,6 +18,9 @@ public final class TruckIndex {
     /** Slots are stored as floats, and beside one byte in an int. */
     public static final int MAX_SLOT_COUNT = 1 << 24;
 
+    /** No visitor gets more slots at once from a search. */
+    public static final int MAX_GROUP_SIZE = 2 * KeyTable.WIDTH;
+
     /** Rows are read in groups of at least this size, so that their cache misses overlap. */
     private static final int MIN_GROUP_SIZE = 40;
 
@@ -48,11 +51,17 @@ public final class TruckIndex {
     }
 
     /** Inserts or replaces a truck. Its influence is undefined until it is set. */
-    public void put(int slot, long criteria, Ball ball) {
+    public void put(int slot, long criteria, Ball ball, RowKind kind) {
         if (slot >= MAX_SLOT_COUNT) {
             throw new IllegalArgumentException("slot is " + slot + ", but must be below " + MAX_SLOT_COUNT);
         }
-        trucks.put(slot, criteria, ball);
+        trucks.put(slot, criteria, ball, kind);
+        markUnindexed(slot);
+    }
+
+    /** Changes the criteria of a present truck. Its influence is undefined until it is set. */
+    public void setCriteria(int slot, long criteria) {
+        trucks.setCriteria(slot, criteria);
         markUnindexed(slot);
     }
 

@@ -9,6 +9,8 @@ public final class TruckTable {
     private static final int ROW_SIZE = 3;
 
     private final BitSet isPresent = new BitSet();
+    private final BitSet isPart = new BitSet();
+    private final BitSet isOwnRival = new BitSet();
     private long[] rows = {};
     private int truckCount;
 
@@ -30,6 +32,20 @@ public final class TruckTable {
         return isPresent.nextSetBit(slot);
     }
 
+    public boolean hasParts() {
+        return !isPart.isEmpty();
+    }
+
+    /** Returns whether the last row in {@code slot} was a {@link RowKind#PART}. */
+    public boolean isPart(int slot) {
+        return isPart.get(slot);
+    }
+
+    /** Returns whether the last row in {@code slot} was {@link RowKind#EQUAL_TRUCKS}. */
+    public boolean isOwnRival(int slot) {
+        return isOwnRival.get(slot);
+    }
+
     public long getCriteria(int slot) {
         return rows[slot * ROW_SIZE];
     }
@@ -45,12 +61,18 @@ public final class TruckTable {
         return rows[slot * ROW_SIZE + 2];
     }
 
-    void put(int slot, long criteria, Ball ball) {
+    void setCriteria(int slot, long criteria) {
+        rows[slot * ROW_SIZE] = criteria;
+    }
+
+    void put(int slot, long criteria, Ball ball, RowKind kind) {
         if (slot >= getSlotLimit()) {
             rows = Arrays.copyOf(rows, (slot + slot / 4 + 16) * ROW_SIZE);
         }
         truckCount += contains(slot) ? 0 : 1;
         isPresent.set(slot);
+        isPart.set(slot, kind == RowKind.PART);
+        isOwnRival.set(slot, kind == RowKind.EQUAL_TRUCKS);
         rows[slot * ROW_SIZE] = criteria;
         rows[slot * ROW_SIZE + 1] = packPair(ball.x(), ball.y());
         rows[slot * ROW_SIZE + 2] = packPair(ball.z(), ball.radius());

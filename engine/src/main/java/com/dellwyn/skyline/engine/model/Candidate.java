@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.model;
 
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Point;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 
 /**
@@ -43,6 +44,43 @@ public final class Candidate {
                 (float) Bytes.FLOAT.get(truck, offset + 4),
                 (float) Bytes.FLOAT.get(truck, offset + 8),
                 (float) Bytes.FLOAT.get(truck, offset + 12));
+    }
+
+    public static Point getPoint(byte[] truck, int fixIndex) {
+        int offset = TruckRecord.getByteCount(truck) + fixIndex * POINT_BYTES;
+        return new Point((int) Bytes.INT.get(truck, offset), (int) Bytes.INT.get(truck, offset + 4), (int)
+                Bytes.INT.get(truck, offset + 8));
+    }
+
+    /** Returns whether two trucks have the same fixes and weights, in the same order. */
+    public static boolean hasSameFixes(byte[] left, byte[] right) {
+        return Arrays.equals(
+                left,
+                TruckRecord.getFixOffset(left, 0),
+                TruckRecord.getByteCount(left),
+                right,
+                TruckRecord.getFixOffset(right, 0),
+                TruckRecord.getByteCount(right));
+    }
+
+    /** Returns a hash of the criteria, the fixes and the weights. */
+    public static int hashCriteriaAndFixes(byte[] truck) {
+        long hash = TruckRecord.getCriteria(truck);
+        int end = TruckRecord.getByteCount(truck);
+        for (int offset = TruckRecord.getFixOffset(truck, 0); offset < end; offset += Long.BYTES) {
+            hash = HashCommon.mix(hash) + (long) Bytes.LONG.get(truck, offset);
+        }
+        return (int) HashCommon.murmurHash3(hash);
+    }
+
+    /** Returns the lowest squared chord from {@code pickup} to a fix. */
+    public static long measureNearestFix(byte[] truck, Point pickup) {
+        long nearest = Long.MAX_VALUE;
+        for (int index = 0; index < TruckRecord.getFixCount(truck); index++) {
+            Point point = getPoint(truck, index);
+            nearest = Math.min(nearest, pickup.computeSquaredChord(point.x(), point.y(), point.z()));
+        }
+        return nearest;
     }
 
     /** Fills the squared chord from {@code pickup} and the weight of each fix, and returns the fix count. */

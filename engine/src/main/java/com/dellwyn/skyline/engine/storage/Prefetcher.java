@@ -5,8 +5,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 /**
  * Brings blocks of a {@link BlockStore} into the cache. Java has no prefetch instruction, so a loop over slots calls one
  * of these methods at each position, and at the start of each group it reads one element of each cache line. That loop
- * has so few instructions that dozens of misses overlap, and one miss alone costs as much as 20 overlapping ones. Mutable
- * and reused.
+ * has so few instructions that dozens of misses overlap, and one miss alone costs as much as 20 overlapping ones. Negative
+ * slots are skipped. Mutable and reused.
  */
 public final class Prefetcher {
     public static final int GROUP_SIZE = 64;
@@ -58,8 +58,9 @@ public final class Prefetcher {
         int slotCount = Math.min(GROUP_SIZE, slots.size() - position);
         int[] elements = slots.elements();
         for (int index = 0; index < slotCount; index++) {
-            ranges[2 * index] = store.getOffset(elements[position + index]);
-            ranges[2 * index + 1] = store.getLength(elements[position + index]);
+            int slot = Math.max(0, elements[position + index]);
+            ranges[2 * index] = store.getOffset(slot);
+            ranges[2 * index + 1] = store.getLength(slot);
         }
         int limit = Math.min(maxLength, (MAX_LINE_COUNT - 1) * lineLength);
         int count = 0;

@@ -14,36 +14,93 @@ import org.jspecify.annotations.Nullable;
  * where the two certificates of a truck may disagree, which is along the curves that moved.
  */
 final class AnswerTracker {
-    private final ZoneTrucks trucks;
+    /** What a descent does in the tiles in which the truck is not pruned both before and after. */
+    private enum Mode {
+        COMPARE,
+        /** Compares only for the queries with details, and reports each member to them. */
+        RESEND_DETAILS,
+        MARK_DIRTY
+    }
+
     private final Evaluator evaluator;
     private final QuerySet queries;
     private final ChangeLog changes;
+    private final DirtyPairs dirty;
     private final TileBlock tilesBefore = new TileBlock();
     private final TileBlock tilesAfter = new TileBlock();
 
     // The comparison in progress.
-    private int slot;
+    private Mode mode = Mode.COMPARE;
+    private int owner;
+
+    /** The owner, or one of its trucks. */
+    private int reportedOwner;
+
     private @Nullable Certificate before;
     private @Nullable Certificate after;
     private boolean isTruckChanged;
 
-    AnswerTracker(ZoneTrucks trucks, QuerySet queries, ChangeLog changes) {
-        this.trucks = trucks;
+    AnswerTracker(Evaluator evaluator, QuerySet queries, ChangeLog changes, DirtyPairs dirty) {
+        this.evaluator = evaluator;
         this.queries = queries;
         this.changes = changes;
-        evaluator = new Evaluator(trucks);
+        this.dirty = dirty;
     }
 
-    /** Records how the answers differ between two certificates of a truck. With {@code events} it is unchanged. */
+    /**
+     * Records how the answers differ between two certificates of a part of {@code newOwner}: as changes for those that are
+     * sufficient, and as dirty pairs for the others. With {@code events} the part is unchanged.
+     */
     void compareCertificates(
-            int newSlot, @Nullable Certificate newBefore, @Nullable Certificate newAfter, @Nullable Events events) {
-        before = newBefore == null || newBefore.isClosed() ? null : newBefore;
-        after = newAfter == null || newAfter.isClosed() ? null : newAfter;
+            int newOwner,
+            boolean hasNewRecord,
+            @Nullable Certificate first,
+            @Nullable Certificate second,
+            @Nullable Events events) {
+        owner = newOwner;
+        reportedOwner = newOwner;
+        isTruckChanged = hasNewRecord;
+        boolean isFirstSufficient = first == null || first.isSufficient();
+        boolean isSecondSufficient = second == null || second.isSufficient();
+        if (isFirstSufficient && isSecondSufficient) {
+            descend(Mode.COMPARE, first, second, events);
+            return;
+        }
+        // A new build drops the proofs, so more than the changed rivals may differ.
+        descend(
+                Mode.MARK_DIRTY,
+                isFirstSufficient ? null : first,
+                isSecondSufficient ? null : second,
+                events == null || events.isRebuilt() ? null : events);
+        descend(Mode.COMPARE, isFirstSufficient ? first : null, isSecondSufficient ? second : null, null);
+    }
+
+    /** Records that a truck of a group leaves the answers that the sufficient {@code certificate} gave before the batch. */
+    void reportDeparture(TruckOwners.Member member, Certificate certificate) {
+        selectMember(member);
+        descend(Mode.COMPARE, certificate, null, null);
+    }
+
+    /** Records an upsert of a truck wherever it is a member now, or with {@code isForDetails} where its record is sent too. */
+    void reportMemberships(TruckOwners.Member member, Certificate certificate, boolean isForDetails) {
+        selectMember(member);
+        descend(isForDetails ? Mode.RESEND_DETAILS : Mode.COMPARE, null, certificate, null);
+    }
+
+    private void selectMember(TruckOwners.Member member) {
+        owner = member.owner();
+        reportedOwner = member.slot();
+        isTruckChanged = false;
+    }
+
+    private void descend(
+            Mode newMode, @Nullable Certificate first, @Nullable Certificate second, @Nullable Events events) {
+        before = first == null || first.isClosed() ? null : first;
+        after = second == null || second.isClosed() ? null : second;
         if (queries.getQueryCount() == 0 || (before == null && after == null)) {
             return;
         }
-        slot = newSlot;
-        isTruckChanged = events == null && trucks.isChanged(slot);
+        mode = newMode;
         if (events != null && !events.isRebuilt() && after != null) {
             compareChangedRivals(queries.getTree(), 0, after, events);
         } else {
@@ -70,7 +127,8 @@ final class AnswerTracker {
     private void compareAllRivals(TileTree tree, int block, @Nullable Events events) {
         int reachedBefore = before == null ? 0 : before.projectTiles(tilesBefore, tree.balls, block * FLOAT_COUNT);
         int reachedAfter = after == null ? 0 : after.projectTiles(tilesAfter, tree.balls, block * FLOAT_COUNT);
-        int lanes = tree.usedLanes[block] & (reachedBefore | reachedAfter);
+        int lanes = (mode == Mode.RESEND_DETAILS ? tree.specialLanes : tree.usedLanes)[block]
+                & (reachedBefore | reachedAfter);
         if (events != null) {
             lanes &= events.matchAffected(before != null ? tilesBefore : tilesAfter);
         }
@@ -93,6 +151,9 @@ final class AnswerTracker {
     /** Records the changes in the decided tiles and single pickups of {@code lanes}, and returns the other lanes. */
     private int compareTiles(TileTree tree, int block, int lanes, int verdictsBefore, int verdictsAfter) {
         int bothPruned = verdictsBefore & verdictsAfter;
+        if (mode != Mode.COMPARE) {
+            return visitPickups(tree, block, lanes & ~bothPruned, verdictsAfter);
+        }
         int bothCertain = bothPruned >>> WIDTH & ~(verdictsBefore | verdictsAfter);
         // A member that stays certain is still sent to the queries that depend on its record.
         int unsettled = lanes & ~(bothPruned | (bothCertain & (isTruckChanged ? ~tree.specialLanes[block] : -1)));
@@ -111,12 +172,30 @@ final class AnswerTracker {
         return deferred;
     }
 
+    /** Handles the single pickups of {@code lanes} in the other modes, and returns the other lanes. */
+    private int visitPickups(TileTree tree, int block, int lanes, int verdictsAfter) {
+        for (int rest = lanes & ~tree.innerLanes[block]; rest != 0; rest &= rest - 1) {
+            int lane = Integer.numberOfTrailingZeros(rest);
+            int tile = block * WIDTH + lane;
+            if (mode == Mode.MARK_DIRTY) {
+                dirty.addPairs(owner, tree.firstQueries[tile], tree.endQueries[tile]);
+                continue;
+            }
+            for (int index = tree.firstQueries[tile]; index < tree.endQueries[tile]; index++) {
+                if (tree.queries[index].includesDetails) {
+                    compareSpecial(tree, index, Verdict.PRUNED, TileBlock.getVerdict(verdictsAfter, lane));
+                }
+            }
+        }
+        return lanes & tree.innerLanes[block];
+    }
+
     private void compareDecided(TileTree tree, int tile, Verdict verdictBefore, Verdict verdictAfter) {
         int firstPlain = tree.firstQueries[tile];
         while (firstPlain < tree.endQueries[tile]) {
             int endPlain = Math.min(tree.nextSpecialQueries[firstPlain], tree.endQueries[tile]);
             if (verdictBefore != verdictAfter && firstPlain < endPlain) {
-                changes.addChanges(firstPlain, endPlain, slot, verdictAfter == Verdict.CERTAIN ? 1 : 0);
+                changes.addChanges(firstPlain, endPlain, reportedOwner, verdictAfter == Verdict.CERTAIN ? 1 : 0);
             }
             if (endPlain < tree.endQueries[tile]) {
                 compareSpecial(tree, endPlain, verdictBefore, verdictAfter);
@@ -139,23 +218,23 @@ final class AnswerTracker {
             double cutoff = tree.queries[index].cutoff;
             if (cutoff < sharedCutoff) {
                 sharedCutoff = cutoff;
-                sharedBefore = evaluator.evaluate(slot, true, before, verdictBefore, parameters);
-                sharedAfter = evaluator.evaluate(slot, false, after, verdictAfter, parameters);
+                sharedBefore = evaluator.evaluate(owner, true, before, verdictBefore, parameters);
+                sharedAfter = evaluator.evaluate(owner, false, after, verdictAfter, parameters);
             }
             double valueAfter = sharedAfter < cutoff ? 0 : sharedAfter;
             if (Evaluator.isChange(sharedBefore < cutoff ? 0 : sharedBefore, valueAfter, false)) {
-                changes.addChange(index, slot, valueAfter);
+                changes.addChange(index, reportedOwner, valueAfter);
             }
         }
     }
 
     private void compareSpecial(TileTree tree, int index, Verdict verdictBefore, Verdict verdictAfter) {
         QueryParameters parameters = tree.queries[index].parameters;
-        double valueBefore = evaluator.evaluate(slot, true, before, verdictBefore, parameters);
-        double valueAfter = evaluator.evaluate(slot, false, after, verdictAfter, parameters);
+        double valueBefore = evaluator.evaluate(owner, true, before, verdictBefore, parameters);
+        double valueAfter = evaluator.evaluate(owner, false, after, verdictAfter, parameters);
         boolean resends = isTruckChanged && parameters.includesDetails();
         if (Evaluator.isChange(valueBefore, valueAfter, resends)) {
-            changes.addChange(index, slot, valueAfter);
+            changes.addChange(index, reportedOwner, valueAfter);
         }
     }
 }

@@ -4,52 +4,93 @@ import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
+import com.dellwyn.skyline.engine.model.Candidate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects what one worker's share of a batch means for a zone: changed answers, verdicts and pruned trucks. */
+/** Collects what one worker's share of a batch means for a zone: changed answers, dirty pairs and verdicts. */
 final class BatchObserver implements CertifiedFleet.Listener {
-    private final VerdictMap verdictMap;
     final ChangeLog changes = new ChangeLog();
-    private final AnswerTracker tracker;
+    final AnswerTracker tracker;
+
+    private final ZoneTrucks trucks;
+    private final TruckOwners owners;
+    private final PartTable parts;
+    private final VerdictMap verdictMap;
+    private final StoredAnswers stored;
+    private final DirtyPairs dirty = new DirtyPairs();
     private final TileBlock scratch = new TileBlock();
     private final LongArrayList verdictRecords = new LongArrayList();
+    private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
+
+    /** The parts whose partial certificates were replaced, so that their watches have ended. */
+    private final IntArrayList unwatchedParts = new IntArrayList();
+
     private final IntArrayList prunedSlots = new IntArrayList();
 
     /** The tree of {@code queries} must be built before each batch. */
-    BatchObserver(ZoneTrucks trucks, QuerySet queries, VerdictMap verdictMap) {
+    BatchObserver(TruckOwners owners, PartTable parts, QuerySet queries, VerdictMap verdictMap, StoredAnswers stored) {
+        trucks = owners.trucks;
+        this.owners = owners;
+        this.parts = parts;
         this.verdictMap = verdictMap;
-        tracker = new AnswerTracker(trucks, queries, changes);
+        this.stored = stored;
+        tracker = new AnswerTracker(new Evaluator(owners, parts), queries, changes, dirty);
     }
 
     @Override
-    public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
-        tracker.compareCertificates(slot, before, after, null);
-        verdictMap.updateReach(slot, after);
-        verdictMap.classifyTruck(slot, after, scratch, verdictRecords);
-        if (after != null && after.isClosed()) {
-            prunedSlots.add(slot);
+    public void onReplaced(int part, @Nullable Certificate before, @Nullable Certificate after) {
+        int owner = parts.getOwner(part);
+        tracker.compareCertificates(owner, !TruckOwners.isGroup(owner) && trucks.isChanged(owner), before, after, null);
+        onRebuilt(part, before, after);
+        if (after != null && after.isClosed() && after.isSufficient()) {
+            prunedSlots.addElements(
+                    prunedSlots.size(),
+                    TruckOwners.isGroup(owner) ? owners.listSlots(owner, false) : new int[] {owner});
         }
     }
 
     @Override
-    public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events) {
-        tracker.compareCertificates(slot, before, after, events);
+    public void onRivalsChanged(int part, Certificate before, Certificate after, Events events) {
+        tracker.compareCertificates(parts.getOwner(part), false, before, after, events);
         if (events.isRebuilt()) {
-            verdictMap.updateReach(slot, after);
-        }
-        if (events.isRebuilt() || verdictMap.isOutdated(slot, after, events, scratch)) {
-            verdictMap.classifyTruck(slot, after, scratch, verdictRecords);
+            onRebuilt(part, before, after);
+        } else if (verdictMap.isOutdated(part, after, events, scratch)) {
+            verdictMap.classifyTruck(part, after, scratch, verdictRecords);
         }
     }
 
-    /** Hands over the verdicts and the pruned trucks. Call it when no worker runs. */
+    @Override
+    public void onWatchedRivalChanged(int part, int rivalPart) {
+        markWatches(part, parts.getOwner(rivalPart), true);
+        markWatches(part, parts.getOwner(rivalPart), false);
+    }
+
+    /** Hands over the verdicts and the dirty pairs. Call it when no worker runs. */
     void flush(IntConsumer onPruned) {
         verdictMap.applyRecords(verdictRecords);
         verdictRecords.clear();
+        unwatchedParts.forEach(stored.watches::removePart);
+        unwatchedParts.clear();
+        stored.takePairs(dirty);
         prunedSlots.forEach(onPruned);
         prunedSlots.clear();
+    }
+
+    private void onRebuilt(int part, @Nullable Certificate before, @Nullable Certificate after) {
+        verdictMap.updateReach(part, after);
+        verdictMap.classifyTruck(part, after, scratch, verdictRecords);
+        if (before != null && before.isPartial()) {
+            unwatchedParts.add(part);
+        }
+    }
+
+    private void markWatches(int part, int rivalOwner, boolean isPublished) {
+        byte[] rival = owners.findTruck(rivalOwner, isPublished, buffer);
+        if (rival != null) {
+            stored.watches.markReached(part, parts.getOwner(part), rival, dirty);
+        }
     }
 }

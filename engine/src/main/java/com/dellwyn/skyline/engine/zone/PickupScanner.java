@@ -11,6 +11,7 @@ import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a first answer, or the difference after a move, from the verdicts of the tiles that hold the pickups. */
@@ -25,44 +26,134 @@ final class PickupScanner {
     private final CertifiedFleet fleet;
     private final Frontier frontier = new Frontier();
     private final ZoneTrucks trucks;
+    private final TruckOwners owners;
+    private final PartTable parts;
     private final VerdictMap verdictMap;
     private final Evaluator evaluator;
+    private final ProofEvaluator proofs;
+    private final AnswerWriter writer;
     private final Prefetcher prefetcher = new Prefetcher();
     private final Certificate certificate = new Certificate();
+
+    /** The parts with sufficient certificates, and the others. */
     private final IntArrayList slots = new IntArrayList();
+
+    private final IntArrayList storedParts = new IntArrayList();
+    private final IntArrayList selectedOwners = new IntArrayList();
 
     /** By position in slots, the ordinals of the verdict before and of the verdict after. */
     private final IntArrayList verdicts = new IntArrayList();
 
-    PickupScanner(CertifiedFleet fleet, ZoneTrucks trucks, VerdictMap verdictMap, Evaluator evaluator) {
-        this.verdictMap = verdictMap;
+    PickupScanner(
+            CertifiedFleet fleet, TruckOwners owners, PartTable parts, VerdictMap verdictMap, ProofEvaluator proofs) {
         this.fleet = fleet;
+        trucks = owners.trucks;
+        this.owners = owners;
+        this.parts = parts;
+        this.verdictMap = verdictMap;
+        this.proofs = proofs;
         certificates = fleet.getCertificates();
-        this.trucks = trucks;
-        this.evaluator = evaluator;
+        evaluator = new Evaluator(owners, parts);
+        writer = new AnswerWriter(trucks);
     }
 
-    /** Sends the changes from the answer for {@code previous}, or from no answer, to that for {@code parameters}. */
-    void sendDifference(@Nullable QueryParameters previous, QueryParameters parameters, AnswerSink sink) {
+    /**
+     * Sends the changes from the answer for {@code previous}, or from no answer, to that for the parameters of
+     * {@code query}. The query must have no watches, and the proofs must be flushed before the next batch.
+     */
+    void sendDifference(@Nullable QueryParameters previous, Query query) {
+        QueryParameters parameters = query.parameters;
         selectChangingSlots(previous, parameters);
         QueryParameters origin = previous != null ? previous : parameters;
         boolean resends = parameters.includesDetails() && !parameters.pickup().equals(origin.pickup());
         int prefetchedBytes = parameters.isPlain() ? ZoneTrucks.ID_PREFETCH_BYTES : ZoneTrucks.TRUCK_PREFETCH_BYTES;
+        selectOwners(slots);
         for (int position = 0; position < slots.size(); position++) {
-            trucks.current.prefetch(prefetcher, slots, position, prefetchedBytes);
-            int slot = slots.getInt(position);
+            trucks.current.prefetch(prefetcher, selectedOwners, position, prefetchedBytes);
+            int owner = selectedOwners.getInt(position);
             Verdict verdictBefore = Verdict.fromOrdinal(verdicts.getInt(2 * position));
             Verdict verdictAfter = Verdict.fromOrdinal(verdicts.getInt(2 * position + 1));
             if (verdictBefore == Verdict.UNDECIDED || verdictAfter == Verdict.UNDECIDED) {
-                certificates.load(slot, certificate);
+                certificates.load(slots.getInt(position), certificate);
             }
-            double valueBefore = evaluator.evaluate(slot, false, certificate, verdictBefore, origin);
-            double valueAfter = evaluator.evaluate(slot, false, certificate, verdictAfter, parameters);
+            double valueBefore = evaluator.evaluate(owner, false, certificate, verdictBefore, origin);
+            double valueAfter = evaluator.evaluate(owner, false, certificate, verdictAfter, parameters);
             if (Evaluator.isChange(valueBefore, valueAfter, resends)) {
-                evaluator.sendChange(sink, parameters.includesDetails(), slot, trucks.copyId(slot), valueAfter);
+                sendChange(query, owner, valueAfter);
             }
         }
-        sink.onChangesComplete();
+        sendStoredDifference(query, resends);
+        writer.completeChanges(query.sink);
+    }
+
+    /** Sends only the stored part of a new query's answer, under the conditions of {@link #sendDifference}. */
+    void sendStoredAnswer(Query query) {
+        Direction pickup = query.parameters.pickup().toDirection();
+        int tile = verdictMap.findTile(pickup);
+        slots.clear();
+        verdictMap.collectUndecided(tile, pickup, tile, pickup, slots);
+        separateStoredParts();
+        sendStoredDifference(query, false);
+        writer.completeChanges(query.sink);
+    }
+
+    private void sendStoredDifference(Query query, boolean resends) {
+        Direction pickup = new Direction(query.x, query.y, query.z);
+        int keptCount = 0;
+        for (int position = 0; position < storedParts.size(); position++) {
+            certificates.prefetchCurves(prefetcher, storedParts, position);
+            int part = storedParts.getInt(position);
+            storedParts.set(keptCount, part);
+            keptCount += certificates.classify(part, pickup) != PRUNED ? 1 : 0;
+        }
+        storedParts.size(keptCount);
+        selectOwners(storedParts);
+        selectedOwners.addAll(query.storedValues.keySet());
+        Arrays.sort(selectedOwners.elements(), 0, selectedOwners.size());
+        for (int position = 0; position < selectedOwners.size(); position++) {
+            trucks.current.prefetch(prefetcher, selectedOwners, position, ZoneTrucks.TRUCK_PREFETCH_BYTES);
+            int owner = selectedOwners.getInt(position);
+            if (position == 0 || owner != selectedOwners.getInt(position - 1)) {
+                proofs.loadOwner(owner);
+                double value = proofs.evaluate(query);
+                if (StoredAnswers.isChange(query.storedValues.get(owner), value) || (resends && value > 0)) {
+                    query.storeValue(owner, value);
+                    sendChange(query, owner, value);
+                }
+            }
+        }
+    }
+
+    private void selectOwners(IntArrayList selectedParts) {
+        selectedOwners.size(selectedParts.size());
+        for (int position = 0; position < selectedParts.size(); position++) {
+            selectedOwners.set(position, parts.getOwner(selectedParts.getInt(position)));
+        }
+    }
+
+    private void sendChange(Query query, int owner, double value) {
+        if (!TruckOwners.isGroup(owner)) {
+            writer.addChange(query.sink, query.includesDetails, owner, trucks.copyId(owner), value);
+            return;
+        }
+        for (int slot : owners.listSlots(owner, false)) {
+            sendChange(query, slot, value);
+        }
+    }
+
+    /** Moves the parts whose certificates are not sufficient from {@code slots} to {@code storedParts}. */
+    private void separateStoredParts() {
+        storedParts.clear();
+        int keptCount = 0;
+        for (int position = 0; position < slots.size(); position++) {
+            int part = slots.getInt(position);
+            if (fleet.isSufficient(part)) {
+                slots.set(keptCount++, part);
+            } else {
+                storedParts.add(part);
+            }
+        }
+        slots.size(keptCount);
     }
 
     /** Collects the trucks that may be within the limits of either query, and returns true, if those are few. */
@@ -95,6 +186,7 @@ final class PickupScanner {
         if (!isComplete) {
             verdictMap.collectUndecided(fromTile, from, toTile, to, slots);
         }
+        separateStoredParts();
         verdicts.size(2 * slots.size());
         int[] ordinals = verdicts.elements();
         for (int position = 0; position < slots.size(); position++) {

@@ -1,10 +1,18 @@
 package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.geometry.Direction;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 
-/** A standing query of a {@link Zone}. Its answer is not stored: it follows from the certificates. */
+/** A standing query of a {@link Zone}. Most of its answer is not stored: it follows from the certificates. */
 public final class Query {
     final AnswerSink sink;
+    /** The last sent probabilities of the members whose certificates are not sufficient, by owner. */
+    final Int2DoubleOpenHashMap storedValues = new Int2DoubleOpenHashMap(0);
+
+    /** The parts that have a watch for this query in the {@link WatchTable}. */
+    final IntOpenHashSet watchingParts = new IntOpenHashSet(0);
+
     QueryParameters parameters;
 
     // Derived from the parameters, and kept here to spare the tile tree a cache miss.
@@ -21,10 +29,22 @@ public final class Query {
     /** The tile of the current tile tree that holds only this query's pickup, or -1 if the tree lacks the query. */
     int leafTile = -1;
 
+    /** The index in the current tile tree. */
+    int treeIndex;
+
     public Query(QueryParameters parameters, AnswerSink sink) {
         this.sink = sink;
         this.parameters = parameters;
         setParameters(parameters);
+    }
+
+    /** A {@code value} of 0 removes the entry. */
+    void storeValue(int owner, double value) {
+        if (value > 0) {
+            storedValues.put(owner, value);
+        } else {
+            storedValues.remove(owner);
+        }
     }
 
     void setParameters(QueryParameters newParameters) {

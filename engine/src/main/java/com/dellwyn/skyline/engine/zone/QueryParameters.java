@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckRecord;
 
 /**
  * What a query asks for.
@@ -25,13 +26,22 @@ public record QueryParameters(
         return !includesDetails && !hasLimits();
     }
 
+    boolean admitsCriteria(byte[] truck) {
+        return Criteria.isNoWorse(TruckRecord.getCriteria(truck), worstCriteria);
+    }
+
     boolean hasLimits() {
         return worstCriteria != Criteria.WORST || maxSquaredChord != Long.MAX_VALUE;
     }
 
     /** Returns a ball, with a chord as its radius, around the fixes that count. */
     Ball encloseFixes() {
-        float chord = (float) (Math.sqrt((double) maxSquaredChord) / Point.EARTH_RADIUS_CM);
+        return encloseChord(maxSquaredChord);
+    }
+
+    /** Returns a ball, with a chord as its radius, around the points within {@code squaredChord} of the pickup. */
+    Ball encloseChord(long squaredChord) {
+        float chord = (float) (Math.sqrt((double) squaredChord) / Point.EARTH_RADIUS_CM);
         return Ball.encloseDirection(pickup.toDirection()).withRadius(chord + Ball.MARGIN);
     }
 }

@@ -18,6 +18,7 @@ final class TileTree {
     private static final int QUERIES_PER_MOVE = 16;
 
     final Query[] queries;
+    final Query[] detailedQueries;
 
     /** The blocks, in the layout of {@link TileBlock}. */
     float[] balls = new float[FLOAT_COUNT];
@@ -65,9 +66,12 @@ final class TileTree {
         nextSpecialQueries = new int[queryCount];
         for (int index = queryCount - 1, nextSpecial = queryCount; index >= 0; index--) {
             queries[index] = unordered.get((int) keys[index]);
+            queries[index].treeIndex = index;
             nextSpecial = isPlainUnordered[(int) keys[index]] ? nextSpecial : index;
             nextSpecialQueries[index] = nextSpecial;
         }
+        detailedQueries =
+                Arrays.stream(queries).filter(query -> query.includesDetails).toArray(Query[]::new);
         for (int tile = 0; tile < blockCount * WIDTH; tile++) {
             for (int index = firstQueries[tile]; index < endQueries[tile] && childBlocks[tile] == 0; index++) {
                 queries[index].leafTile = tile;
@@ -84,6 +88,9 @@ final class TileTree {
         int index = firstQueries[leaf];
         if (endQueries[leaf] > index + 1
                 || query.isPlain == (nextSpecialQueries[index] == index)
+                || (!query.isPlain
+                        && query.includesDetails
+                                != Arrays.asList(detailedQueries).contains(query))
                 || ++moveCount > queries.length / QUERIES_PER_MOVE + 1) {
             return false;
         }

@@ -87,7 +87,7 @@ final class VerdictMap {
                 int verdicts = reached == 0 || isLocal(certificate)
                         ? 0
                         : certificate.classifyTiles(scratch, certificate.getRivalCount(), reached);
-                int certainLanes = reached & ~verdicts & verdicts >>> WIDTH;
+                int certainLanes = certificate.isSufficient() ? reached & ~verdicts & verdicts >>> WIDTH : 0;
                 certain |= (certainLanes & BLOCK_MASK) << (block * WIDTH);
                 undecided |= (reached & ~verdicts & ~certainLanes & BLOCK_MASK) << (block * WIDTH);
             }
@@ -165,9 +165,9 @@ final class VerdictMap {
         return 2 * (~(int) (slotSets[FixedTiles.COUNT + tile][slot >>> 6] >>> slot) & 1);
     }
 
-    /** A truck whose reach is smaller than any tile is undecided wherever it reaches, which no event changes. */
+    /** A partial certificate, and one whose reach is smaller than any tile, is undecided wherever it reaches. No event changes that. */
     private boolean isLocal(Certificate certificate) {
-        return certificate.getReach() < 2 * tiles.getMinRadius();
+        return certificate.isPartial() || certificate.getReach() < 2 * tiles.getMinRadius();
     }
 
     private static void addSlots(long[] selection, IntArrayList result) {

@@ -1,14 +1,17 @@
 package com.dellwyn.skyline.engine.zone;
 
+import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.Scope;
+import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.index.RowKind;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
-import com.dellwyn.skyline.engine.storage.Prefetcher;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,54 +21,75 @@ import org.jspecify.annotations.Nullable;
  * is any number of calls of {@link #putTruck} and then {@link #updateAnswers}. Queries open and move between batches.
  * Not thread-safe.
  */
-final class ZoneEvaluator {
+public final class ZoneEvaluator {
     private static final int OPENINGS_PER_WORKER = 4;
 
+    /** Later openings reuse the proofs of the rounds before. */
+    private static final int OPENINGS_PER_ROUND = 64;
+
+    /** The candidates by slot, for the filters. It is never recertified. */
     final CertifiedFleet fleet;
+
     final ZoneTrucks trucks = new ZoneTrucks();
 
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final TruckOwners owners = new TruckOwners(trucks);
+    private final CertifiedFleet partFleet;
+    private final PartTable parts;
     private final QuerySet queries = new QuerySet();
-    private final Evaluator evaluator = new Evaluator(trucks);
     private final VerdictMap verdictMap;
+    private final StoredAnswers stored;
     private final List<PickupScanner> scanners;
     private final List<BatchObserver> observers;
+    private final AnswerWriter writer = new AnswerWriter(trucks);
+    private final Certificate view = new Certificate();
     private final Parallelism parallelism;
     private boolean usesEvents = true;
 
-    ZoneEvaluator(Tile tile, Parallelism parallelism) {
+    public ZoneEvaluator(Tile tile, Parallelism parallelism) {
+        this(tile, parallelism, WorkLimits.DEFAULT);
+    }
+
+    public ZoneEvaluator(Tile tile, Parallelism parallelism, WorkLimits limits) {
         this.parallelism = parallelism;
-        fleet = new CertifiedFleet(new Scope.Inside(new Area(tile)), parallelism);
-        verdictMap = new VerdictMap(tile, fleet.getTrucks());
-        observers = Stream.generate(() -> new BatchObserver(trucks, queries, verdictMap))
+        fleet = new CertifiedFleet(new Scope.Everywhere(false), parallelism);
+        partFleet = new CertifiedFleet(new Scope.Inside(new Area(tile), limits), parallelism);
+        parts = new PartTable(partFleet, owners, limits);
+        verdictMap = new VerdictMap(tile, partFleet.getTrucks());
+        stored = new StoredAnswers(partFleet, owners, parts, limits, parallelism);
+        observers = Stream.generate(() -> new BatchObserver(owners, parts, queries, verdictMap, stored))
                 .limit(CertifiedFleet.MAX_WORKER_COUNT)
                 .toList();
-        scanners = Stream.generate(() -> new PickupScanner(fleet, trucks, verdictMap, new Evaluator(trucks)))
-                .limit(CertifiedFleet.MAX_WORKER_COUNT)
+        scanners = stored.evaluators.stream()
+                .map(proofs -> new PickupScanner(partFleet, owners, parts, verdictMap, proofs))
                 .toList();
     }
 
     /** Sets the candidate in {@code slot}, or removes it if {@code truck} is null. Within a batch, a slot has one id. */
-    void putTruck(int slot, byte @Nullable [] truck) {
+    public void putTruck(int slot, byte @Nullable [] truck) {
         trucks.put(slot, truck);
         if (truck == null) {
             fleet.remove(slot);
         } else {
-            fleet.put(slot, TruckRecord.getCriteria(truck), Candidate.getBall(truck));
+            fleet.put(slot, TruckRecord.getCriteria(truck), Candidate.getBall(truck), RowKind.TRUCK);
         }
     }
 
     /** Ends a batch, and sends the changes of the answers to their sinks. */
-    void updateAnswers(IntConsumer onPruned) {
+    public void updateAnswers(IntConsumer onPruned) {
         TileTree tree = queries.getTree();
-        fleet.recertify(observers, verdictMap.startBatch() || !usesEvents);
+        ChangeLog log = observers.getFirst().changes;
+        owners.regroupTrucks();
+        owners.departures.forEach(member -> reportDeparture(member, tree));
+        parts.updateParts();
+        partFleet.recertify(observers, verdictMap.startBatch() || !usesEvents);
         observers.forEach(observer -> observer.flush(onPruned));
+        stored.updateValues(tree.queries, log);
+        owners.arrivals.forEach(member -> reportMemberships(member, tree, false));
+        resendDetails(tree);
         ChangeLog.sendChanges(
-                observers.stream().map(observer -> observer.changes).toList(),
-                trucks,
-                prefetcher,
-                tree.queries,
-                evaluator);
+                observers.stream().map(observer -> observer.changes).toList(), owners, tree.queries, writer);
+        parts.freeVacatedParts();
+        owners.publishOwners();
         trucks.publishTrucks();
     }
 
@@ -73,26 +97,88 @@ final class ZoneEvaluator {
         usesEvents = false;
     }
 
-    void openQueries(List<Query> newQueries) {
+    public void openQueries(List<Query> newQueries) {
+        addQueries(newQueries, (scanner, query) -> scanner.sendDifference(null, query));
+    }
+
+    /** Adds queries whose clients hold their current answers, and sends again only the members with stored values. */
+    public void resumeQueries(List<Query> newQueries) {
+        addQueries(newQueries, PickupScanner::sendStoredAnswer);
+    }
+
+    private void addQueries(List<Query> newQueries, BiConsumer<PickupScanner, Query> firstAnswer) {
         newQueries.forEach(queries::addQuery);
-        int workerCount = Math.min(Math.ceilDiv(newQueries.size(), OPENINGS_PER_WORKER), scanners.size());
-        parallelism.runAll(workerCount, worker -> {
-            for (int index = worker; index < newQueries.size(); index += workerCount) {
-                Query query = newQueries.get(index);
-                scanners.get(worker).sendDifference(null, query.parameters, query.sink);
+        for (int first = 0; first < newQueries.size(); first += OPENINGS_PER_ROUND) {
+            List<Query> round = newQueries.subList(first, Math.min(newQueries.size(), first + OPENINGS_PER_ROUND));
+            int workerCount = Math.min(Math.ceilDiv(round.size(), OPENINGS_PER_WORKER), scanners.size());
+            parallelism.runAll(workerCount, worker -> {
+                for (int index = worker; index < round.size(); index += workerCount) {
+                    firstAnswer.accept(scanners.get(worker), round.get(index));
+                }
+            });
+            stored.flushProofs();
+        }
+    }
+
+    public void moveQuery(Query query, QueryParameters parameters) {
+        QueryParameters previous = query.parameters;
+        closeQuery(query);
+        query.setParameters(parameters);
+        queries.addQuery(query);
+        scanners.getFirst().sendDifference(previous, query);
+        stored.flushProofs();
+    }
+
+    public void closeQuery(Query query) {
+        queries.removeQuery(query);
+        stored.watches.removeQuery(query);
+    }
+
+    /** Must precede the changes of the parts. */
+    private void reportDeparture(TruckOwners.Member member, TileTree tree) {
+        if (tryViewSufficient(member.owner())) {
+            observers.getFirst().tracker.reportDeparture(member, view);
+        } else {
+            reportStored(member, tree.queries, true);
+        }
+    }
+
+    private void reportMemberships(TruckOwners.Member member, TileTree tree, boolean isForDetails) {
+        if (tryViewSufficient(member.owner())) {
+            observers.getFirst().tracker.reportMemberships(member, view, isForDetails);
+        } else {
+            reportStored(member, isForDetails ? tree.detailedQueries : tree.queries, false);
+        }
+    }
+
+    /** Covers the changed records that the tracker does not resend: those with stored values or the same certificates. */
+    private void resendDetails(TileTree tree) {
+        if (tree.detailedQueries.length == 0) {
+            return;
+        }
+        owners.relabelledSlots.forEach(
+                slot -> reportMemberships(new TruckOwners.Member(slot, owners.getOwner(slot)), tree, true));
+        owners.changedOwners.forEach(owner -> {
+            int part = parts.getFirstPart(owner);
+            if (!TruckOwners.isGroup(owner) && part != PartTable.NONE && !partFleet.isSufficient(part)) {
+                reportStored(new TruckOwners.Member(owner, owner), tree.detailedQueries, false);
             }
         });
     }
 
-    void moveQuery(Query query, QueryParameters parameters) {
-        scanners.getFirst().sendDifference(query.parameters, parameters, query.sink);
-        queries.removeQuery(query);
-        query.setParameters(parameters);
-        queries.addQuery(query);
+    private void reportStored(TruckOwners.Member member, Query[] selectedQueries, boolean isRemoval) {
+        for (Query query : selectedQueries) {
+            double value = query.storedValues.get(member.owner());
+            if (value > 0) {
+                observers.getFirst().changes.addChange(query.treeIndex, member.slot(), isRemoval ? 0 : value);
+            }
+        }
     }
 
-    void closeQuery(Query query) {
-        queries.removeQuery(query);
+    private boolean tryViewSufficient(int owner) {
+        int part = parts.getFirstPart(owner);
+        partFleet.getCertificates().view(part, view);
+        return view.isSufficient();
     }
 
     Explanation explainTruck(byte[] truck, QueryParameters parameters) {
@@ -104,6 +190,6 @@ final class ZoneEvaluator {
     }
 
     long countEvents() {
-        return fleet.countEvents();
+        return partFleet.countEvents();
     }
 }

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,12 @@ final class ZoneTrucks {
 
     static final int TRUCK_PREFETCH_BYTES = 256;
 
-    private static final int MAX_RETAINED_COUNT = 1 << 12;
+    static final int MAX_RETAINED_COUNT = 1 << 12;
 
     final TruckStore current = new TruckStore();
+    /** The slots that were put since the published cut, each once. */
+    final IntArrayList changedSlots = new IntArrayList();
+
     private final BitSet isChanged = new BitSet();
 
     /** Of the changed slots, those that held a truck. */
@@ -24,6 +28,10 @@ final class ZoneTrucks {
     /** Returns whether the truck in {@code slot} differs from the published one. */
     boolean isChanged(int slot) {
         return isChanged.get(slot) && !current.holdsEqual(slot, publishedTrucks.get(slot));
+    }
+
+    boolean contains(int slot, boolean isPublished) {
+        return (isPublished && isChanged.get(slot)) ? publishedTrucks.containsKey(slot) : current.contains(slot);
     }
 
     /** Returns a record that is valid up to the end of its id, of the truck that {@code slot} holds or held. */
@@ -37,16 +45,21 @@ final class ZoneTrucks {
     }
 
     void put(int slot, byte @Nullable [] truck) {
-        if (!isChanged.get(slot) && current.contains(slot)) {
-            publishedTrucks.put(slot, current.copyTruck(slot));
+        if (!isChanged.get(slot)) {
+            isChanged.set(slot);
+            changedSlots.add(slot);
+            if (current.contains(slot)) {
+                publishedTrucks.put(slot, current.copyTruck(slot));
+            }
         }
-        isChanged.set(slot);
         current.put(slot, truck);
     }
 
     /** Makes the current trucks the published ones. */
     void publishTrucks() {
         isChanged.clear();
+        changedSlots.clear();
+        changedSlots.trim(MAX_RETAINED_COUNT);
         // A new map is young like its values, so the collector need not track its references.
         publishedTrucks = new Int2ObjectOpenHashMap<>(Math.min(publishedTrucks.size(), MAX_RETAINED_COUNT));
         current.compactIfSparse();

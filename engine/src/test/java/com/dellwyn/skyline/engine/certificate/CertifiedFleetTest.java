@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.index.RowKind;
 import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Criteria;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -30,7 +31,8 @@ final class CertifiedFleetTest {
         random = new SplittableRandom(seed);
         extent = newExtent;
         Area area = new Area(new Tile(0, -extent, extent, -extent, extent));
-        fleet = new CertifiedFleet(new Scope.Inside(area), Parallelism.NONE);
+        fleet = new CertifiedFleet(
+                new Scope.Inside(area, new WorkLimits(TRUCK_COUNT, TRUCK_COUNT, 0, 0)), Parallelism.NONE);
         for (int round = 0; round < 6; round++) {
             for (int slot = 0; slot < TRUCK_COUNT; slot += round == 0 ? 1 : random.nextInt(1, 30)) {
                 long criteria = Criteria.packCosts(random.nextInt(50), random.nextInt(50), random.nextInt(50));
@@ -38,7 +40,8 @@ final class CertifiedFleetTest {
                 fleet.put(
                         slot,
                         criteria,
-                        Ball.encloseDirection(drawDirection(2 * extent)).withRadius(radius));
+                        Ball.encloseDirection(drawDirection(2 * extent)).withRadius(radius),
+                        RowKind.TRUCK);
             }
             fleet.recertify(List.of(CertifiedFleet.Listener.NONE), false);
             verifyPickup(drawDirection(extent));

@@ -74,7 +74,7 @@ final class TruckIndexTest {
             } else {
                 Truck truck = drawTruck();
                 trucks.put(slot, truck);
-                index.put(slot, truck.criteria(), truck.cloud());
+                index.put(slot, truck.criteria(), truck.cloud(), RowKind.TRUCK);
             }
         }
         index.refresh();

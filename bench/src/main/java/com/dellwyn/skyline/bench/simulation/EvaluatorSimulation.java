@@ -1,0 +1,147 @@
+package com.dellwyn.skyline.bench.simulation;
+
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.api.Truck;
+import com.dellwyn.skyline.bench.oracle.Oracle;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.certificate.WorkLimits;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.zone.Query;
+import com.dellwyn.skyline.engine.zone.ZoneEvaluator;
+import com.dellwyn.skyline.server.model.Messages;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives one {@link ZoneEvaluator} through a seeded order of batches, openings, moves, resumptions and closings over a
+ * {@link CrowdedScenario}, and compares every answer with the oracle after each. Its work limits are mostly so low that a
+ * small fleet takes the paths of a large one.
+ */
+public final class EvaluatorSimulation {
+    private static final int STEP_COUNT = 60;
+
+    private final SplittableRandom random;
+    private final CrowdedScenario scenario;
+    private final Tile tile;
+    private final ZoneEvaluator evaluator;
+    private final @Nullable Truck[] trucks;
+    private final Oracle oracle = new Oracle();
+    private final List<SimulatedQuery> queries = new ArrayList<>();
+    private final int maxQueryCount;
+    private long verifiedCount;
+
+    private EvaluatorSimulation(long seed) {
+        random = new SplittableRandom(seed).split();
+        scenario = new CrowdedScenario(random);
+        tile = scenario.drawTile();
+        trucks = new Truck[random.nextInt(20) == 0 ? 600 : random.nextInt(3, 120)];
+        maxQueryCount = random.nextInt(8) == 0 ? 40 : 8;
+        WorkLimits limits = random.nextInt(5) == 0
+                ? WorkLimits.DEFAULT
+                : new WorkLimits(pick(0, 1, 4, 1_000), pick(0, 4, 16, 1_000), pick(0, 8, 16, 1_000), pick(0, 1, 1_000));
+        Parallelism parallelism = new Parallelism() {
+            /** The reverse order shows a task that depends on an earlier one. */
+            @Override
+            public void runAll(int taskCount, IntConsumer task) {
+                IntStream.range(0, taskCount).forEach(index -> task.accept(taskCount - 1 - index));
+            }
+
+            @Override
+            public boolean sharesSmallBatches() {
+                return true;
+            }
+        };
+        evaluator = new ZoneEvaluator(tile, parallelism, limits);
+    }
+
+    /** Runs the seeds from the first argument to before the second, on all cores. */
+    public static void main(String[] arguments) {
+        System.out.println(runSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
+    }
+
+    /** Runs each seed in [firstSeed, endSeed), and returns the number of verified answers. An AssertionError names a seed. */
+    public static long runSeeds(long firstSeed, long endSeed) {
+        return LongStream.range(firstSeed, endSeed)
+                .parallel()
+                .map(seed -> Simulation.nameFailingSeed(seed, () -> new EvaluatorSimulation(seed).run()))
+                .sum();
+    }
+
+    private long run() {
+        applyBatch(2 * trucks.length);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            int choice = random.nextInt(20);
+            if (queries.isEmpty() || (choice < 3 && queries.size() < maxQueryCount)) {
+                openQueries(random.nextInt(1, maxQueryCount));
+            } else if (choice < 4) {
+                queries.remove(random.nextInt(queries.size())).close();
+            } else if (choice < 5) {
+                SimulatedQuery query = queries.get(random.nextInt(queries.size()));
+                query.resume(resumed -> evaluator.resumeQueries(List.of(resumed)));
+                verifyAnswer(query);
+            } else if (choice < 8) {
+                moveQuery(queries.get(random.nextInt(queries.size())));
+            } else {
+                applyBatch(1 + random.nextInt(choice == 8 ? trucks.length : 2 + trucks.length / 20));
+            }
+        }
+        return verifiedCount;
+    }
+
+    private void applyBatch(int changeCount) {
+        for (int count = 0; count < changeCount; count++) {
+            int slot = random.nextInt(trucks.length);
+            Truck previous = trucks[slot];
+            if (previous != null && random.nextInt(6) == 0) {
+                trucks[slot] = null;
+                oracle.removeTruck(previous.getTruckId());
+                evaluator.putTruck(slot, null);
+            } else {
+                Truck truck = previous == null ? scenario.drawTruck("T" + slot) : scenario.drawChange(previous);
+                trucks[slot] = truck;
+                oracle.putTruck(truck);
+                evaluator.putTruck(slot, Candidate.fromRecord(Messages.toRecord(truck)));
+            }
+        }
+        evaluator.updateAnswers(_ -> {});
+        queries.forEach(this::verifyAnswer);
+    }
+
+    private void openQueries(int queryCount) {
+        List<Query> openings = new ArrayList<>();
+        for (int count = 0; count < queryCount; count++) {
+            Subscribe.Builder request = scenario.drawQuery(tile, random.nextInt(5) == 0).toBuilder();
+            if (!queries.isEmpty() && random.nextInt(4) == 0) {
+                request.setPickup(queries.getLast().getRequest().getPickup());
+            }
+            queries.add(
+                    new SimulatedQuery(request.build(), openings::add, evaluator::moveQuery, evaluator::closeQuery));
+        }
+        evaluator.openQueries(openings);
+        queries.subList(queries.size() - queryCount, queries.size()).forEach(this::verifyAnswer);
+    }
+
+    private void moveQuery(SimulatedQuery query) {
+        Subscribe.Builder request = scenario.drawQuery(tile, query.getRequest().getIncludeDetails()).toBuilder();
+        if (random.nextInt(4) == 0) {
+            request.setPickup(query.getRequest().getPickup());
+        }
+        query.move(request.build());
+        verifyAnswer(query);
+    }
+
+    private void verifyAnswer(SimulatedQuery query) {
+        query.verifyAnswer(oracle);
+        verifiedCount++;
+    }
+
+    private int pick(int... values) {
+        return values[random.nextInt(values.length)];
+    }
+}

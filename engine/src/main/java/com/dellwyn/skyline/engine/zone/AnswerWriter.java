@@ -1,0 +1,56 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.model.Candidate;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Sends the changes of one answer at a time to its sink. A truck that passes from one owner or method of evaluation to
+ * another is removed by one and upserted by the other, so an upsert cancels a removal. Mutable and reused.
+ */
+final class AnswerWriter {
+    private final ZoneTrucks trucks;
+    private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
+    private final IntArrayList removedSlots = new IntArrayList();
+    private final IntArrayList upsertedSlots = new IntArrayList();
+    private final List<byte[]> removedIds = new ArrayList<>();
+    private long[] isUpserted = {};
+
+    AnswerWriter(ZoneTrucks trucks) {
+        this.trucks = trucks;
+    }
+
+    /** Adds a truck's new entry, which is a removal if {@code value} is 0. {@code id} is from {@link ZoneTrucks#copyId}. */
+    void addChange(AnswerSink sink, boolean includesDetails, int slot, byte[] id, double value) {
+        if (value == 0) {
+            removedSlots.add(slot);
+            removedIds.add(id);
+        } else if (!isUpserted(slot)) {
+            isUpserted = LongArrays.grow(isUpserted, (slot >>> 6) + 1);
+            isUpserted[slot >>> 6] |= 1L << slot;
+            upsertedSlots.add(slot);
+            sink.onUpsert(includesDetails ? trucks.readTruck(slot, false, buffer) : id, value);
+        }
+    }
+
+    void completeChanges(AnswerSink sink) {
+        for (int position = 0; position < removedSlots.size(); position++) {
+            if (!isUpserted(removedSlots.getInt(position))) {
+                sink.onRemoval(removedIds.get(position));
+            }
+        }
+        for (int position = 0; position < upsertedSlots.size(); position++) {
+            isUpserted[upsertedSlots.getInt(position) >>> 6] = 0;
+        }
+        removedSlots.clear();
+        removedIds.clear();
+        upsertedSlots.clear();
+        sink.onChangesComplete();
+    }
+
+    private boolean isUpserted(int slot) {
+        return slot >>> 6 < isUpserted.length && (isUpserted[slot >>> 6] & 1L << slot) != 0;
+    }
+}

@@ -1,0 +1,142 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.certificate.Certificate;
+import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.certificate.WorkLimits;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the probabilities of one owner whose certificates are not sufficient, as the sum of its parts' shares. Several
+ * may work at once: each holds back the rivals and the watches that its proofs need until {@link #flush}.
+ */
+final class ProofEvaluator {
+    private record Extension(int part, IntList rivals) {}
+
+    private record Watch(int part, Query query, long squaredChord) {}
+
+    private final CertifiedFleet fleet;
+    private final TruckOwners owners;
+    private final PartTable parts;
+    private final PartProver prover;
+    private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
+    private final List<Extension> extensions = new ArrayList<>();
+    private final List<Watch> watches = new ArrayList<>();
+
+    // The loaded owner, by part.
+    private final IntArrayList ownParts = new IntArrayList();
+    private final List<Certificate> copies = new ArrayList<>();
+    private final double[] bounds = new double[TruckRecord.MAX_FIX_COUNT];
+    private final long[] unlistedSquaredChords = new long[TruckRecord.MAX_FIX_COUNT];
+    private final long[] liveSquaredChords = new long[TruckRecord.MAX_FIX_COUNT];
+    private byte[] truck = buffer;
+
+    /** The last evaluation of the loaded owner, whose total is exact unless it is below the cutoff of those parameters. */
+    private @Nullable QueryParameters lastParameters;
+
+    private double total;
+
+    ProofEvaluator(CertifiedFleet fleet, TruckOwners owners, PartTable parts, WorkLimits limits) {
+        this.fleet = fleet;
+        this.owners = owners;
+        this.parts = parts;
+        prover = new PartProver(fleet, owners, parts, limits.maxProofCount());
+    }
+
+    /** Selects the owner to evaluate. One that is absent or has a sufficient certificate is in no answer here. */
+    void loadOwner(int owner) {
+        ownParts.clear();
+        lastParameters = null;
+        int firstPart = parts.getFirstPart(owner);
+        if (firstPart == PartTable.NONE || fleet.isSufficient(firstPart)) {
+            return;
+        }
+        truck = owners.readTruck(owner, false, buffer);
+        for (int part = firstPart; part != PartTable.NONE; part = parts.getNextPart(part)) {
+            if (copies.size() == ownParts.size()) {
+                copies.add(new Certificate());
+            }
+            fleet.getCertificates().load(part, copies.get(ownParts.size()));
+            ownParts.add(part);
+        }
+    }
+
+    /** Returns the probability of the loaded owner if it is a member of {@code query}, and otherwise 0. */
+    double evaluate(Query query) {
+        QueryParameters parameters = query.parameters;
+        if (ownParts.isEmpty() || !parameters.admitsCriteria(truck)) {
+            return 0;
+        }
+        if (!canReuseTotal(parameters)) {
+            computeTotal(parameters, new Direction(query.x, query.y, query.z));
+            lastParameters = parameters;
+        }
+        boolean isMember = total >= query.cutoff;
+        for (int rank = 0; rank < ownParts.size(); rank++) {
+            long squaredChord =
+                    Math.max(unlistedSquaredChords[rank], isMember ? liveSquaredChords[rank] : WatchTable.NONE);
+            if (squaredChord != WatchTable.NONE || query.watchingParts.contains(ownParts.getInt(rank))) {
+                watches.add(new Watch(ownParts.getInt(rank), query, squaredChord));
+            }
+        }
+        return isMember ? total : 0;
+    }
+
+    /** Call it when no worker runs. */
+    void flush(WatchTable table) {
+        extensions.forEach(extension -> fleet.extendCertificate(extension.part(), extension.rivals()));
+        watches.forEach(watch -> table.setWatch(watch.part(), watch.query(), watch.squaredChord()));
+        extensions.clear();
+        watches.clear();
+    }
+
+    private boolean canReuseTotal(QueryParameters parameters) {
+        return lastParameters != null
+                && lastParameters.pickup().equals(parameters.pickup())
+                && lastParameters.maxSquaredChord() == parameters.maxSquaredChord()
+                && (total >= lastParameters.getCutoff() || total < parameters.getCutoff());
+    }
+
+    private void computeTotal(QueryParameters parameters, Direction pickup) {
+        double cutoff = parameters.getCutoff();
+        boolean isSplit = ownParts.size() > 1;
+        total = 0;
+        for (int rank = 0; rank < ownParts.size(); rank++) {
+            bounds[rank] = applyListedRivals(rank, parameters, pickup, isSplit ? 0 : cutoff);
+            total += bounds[rank];
+            unlistedSquaredChords[rank] = WatchTable.NONE;
+            liveSquaredChords[rank] = WatchTable.NONE;
+        }
+        for (int rank = 0; rank < ownParts.size() && total >= cutoff; rank++) {
+            if (bounds[rank] > 0 && copies.get(rank).isPartial()) {
+                if (isSplit) {
+                    applyListedRivals(rank, parameters, pickup, 0);
+                }
+                double others = isSplit ? Math.max(0, total - bounds[rank]) : 0;
+                // The search stops just below the cutoff, so that the rounding of the sum cannot pass a bound off as
+                // exact.
+                total = others + prover.applyUnlistedRivals(parameters, cutoff - others - Math.ulp(1.0));
+                recordSearch(rank);
+            }
+        }
+    }
+
+    private double applyListedRivals(int rank, QueryParameters parameters, Direction pickup, double target) {
+        return prover.applyListedRivals(ownParts.getInt(rank), copies.get(rank), truck, parameters, pickup, target);
+    }
+
+    private void recordSearch(int rank) {
+        unlistedSquaredChords[rank] = prover.getUnlistedSquaredChord();
+        liveSquaredChords[rank] = prover.getLiveSquaredChord();
+        if (!prover.addedRivals.isEmpty()) {
+            extensions.add(new Extension(ownParts.getInt(rank), new IntArrayList(prover.addedRivals)));
+            prover.addedRivals.clear();
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.certificate.WorkLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the entries of the owners whose certificates are not sufficient: split clouds, and trucks with too many rivals to
+ * list. Their earlier values cannot be computed again, so each query stores them.
+ */
+final class StoredAnswers {
+    /** Above the error of a proof, and far below the tolerance of an answer. */
+    private static final double MIN_SENT_CHANGE = 2e-11;
+
+    private static final int MIN_PAIRS_PER_WORKER = 2_048;
+    private static final int OWNERS_PER_TURN = 16;
+
+    /** Bounds what workers hold back until they are flushed. */
+    private static final int MAX_WAVE_SIZE = 4_096;
+
+    private record Change(Query query, int owner, double value) {}
+
+    final WatchTable watches;
+
+    /** By worker. */
+    final List<ProofEvaluator> evaluators;
+
+    private final Parallelism parallelism;
+    private final DirtyPairs dirty = new DirtyPairs();
+
+    StoredAnswers(
+            CertifiedFleet fleet, TruckOwners owners, PartTable parts, WorkLimits limits, Parallelism parallelism) {
+        this.parallelism = parallelism;
+        watches = new WatchTable(fleet);
+        evaluators = Stream.generate(() -> new ProofEvaluator(fleet, owners, parts, limits))
+                .limit(CertifiedFleet.MAX_WORKER_COUNT)
+                .toList();
+    }
+
+    static boolean isChange(double valueBefore, double valueAfter) {
+        return Math.abs(valueAfter - valueBefore) > MIN_SENT_CHANGE;
+    }
+
+    /** Takes over the pairs that {@link #updateValues} must evaluate. */
+    void takePairs(DirtyPairs pairs) {
+        pairs.moveTo(dirty);
+    }
+
+    /** Evaluates the dirty pairs, after the fleet's batch. */
+    void updateValues(Query[] queries, ChangeLog log) {
+        int[] starts = dirty.groupByOwner();
+        int share = parallelism.sharesSmallBatches() ? MIN_PAIRS_PER_WORKER / 8 : MIN_PAIRS_PER_WORKER;
+        int workerCount = Math.clamp(dirty.getPairCount() / share, 1, evaluators.size());
+        List<List<Change>> changes =
+                Stream.<List<Change>>generate(ArrayList::new).limit(workerCount).toList();
+        for (int waveStart = 0; waveStart < starts.length - 1; waveStart += MAX_WAVE_SIZE) {
+            int first = waveStart;
+            int end = Math.min(starts.length - 1, first + MAX_WAVE_SIZE);
+            parallelism.runAll(workerCount, worker -> {
+                for (int turn = first + worker * OWNERS_PER_TURN; turn < end; turn += workerCount * OWNERS_PER_TURN) {
+                    for (int rank = turn; rank < Math.min(end, turn + OWNERS_PER_TURN); rank++) {
+                        evaluateOwner(
+                                starts[rank], starts[rank + 1], queries, evaluators.get(worker), changes.get(worker));
+                    }
+                }
+            });
+            flushProofs();
+            changes.forEach(workerChanges -> applyChanges(workerChanges, log));
+        }
+        dirty.clear();
+    }
+
+    /** Call it when no worker runs. */
+    void flushProofs() {
+        evaluators.forEach(evaluator -> evaluator.flush(watches));
+    }
+
+    private void evaluateOwner(int from, int to, Query[] queries, ProofEvaluator evaluator, List<Change> changes) {
+        int owner = dirty.getOwner(from);
+        evaluator.loadOwner(owner);
+        for (int position = from, index = 0; position < to; position++) {
+            for (index = Math.max(index, dirty.getFirstQuery(position)); index < dirty.getEndQuery(position); index++) {
+                double value = evaluator.evaluate(queries[index]);
+                if (isChange(queries[index].storedValues.get(owner), value)) {
+                    changes.add(new Change(queries[index], owner, value));
+                }
+            }
+        }
+    }
+
+    private static void applyChanges(List<Change> changes, ChangeLog log) {
+        for (Change change : changes) {
+            change.query().storeValue(change.owner(), change.value());
+            log.addChange(change.query().treeIndex, change.owner(), change.value());
+        }
+        changes.clear();
+    }
+}
