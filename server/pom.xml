@@ -76,6 +76,12 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.github.marschall</groupId>
+      <artifactId>memoryfilesystem</artifactId>
+      <version>2.8.2</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.peer;
 
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -21,9 +23,13 @@ public final class Ticks {
     private Ticks() {}
 
     /** Returns the time until {@code phase} after a multiple of {@code period}, in (0, period]. */
-    public static long computeDelayNanos(Duration period, Duration phase) {
-        long nowNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
+    public static long computeDelayNanos(NodeRuntime runtime, Duration period, Duration phase) {
+        long nowNanos = ChronoUnit.NANOS.between(Instant.EPOCH, runtime.getWallTime());
         return period.toNanos() - Math.floorMod(nowNanos - phase.toNanos(), period.toNanos());
+    }
+
+    public static long computeDelayNanos(Duration period, Duration phase) {
+        return computeDelayNanos(SystemRuntime.INSTANCE, period, phase);
     }
 
     public static long computeDelayNanos(Duration period) {

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.replication;
 
 import com.dellwyn.skyline.server.peer.Ticks;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Comparator;
@@ -38,6 +39,7 @@ final class EventLoop implements Executor {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Queue<ScheduledTask> timers =
             new PriorityQueue<>(Comparator.comparingLong(ScheduledTask::deadlineMs));
+    private final NodeRuntime runtime;
     private final Thread thread;
     private Runnable endOfCycleAction = () -> {};
     private volatile boolean idle;
@@ -47,12 +49,9 @@ final class EventLoop implements Executor {
     /** The time of one tick on this loop's clock. */
     private long tickTimeMs;
 
-    EventLoop(String threadName) {
-        thread = Thread.ofPlatform()
-                .name(threadName)
-                .daemon()
-                .priority(Thread.MAX_PRIORITY)
-                .unstarted(this::runCycles);
+    EventLoop(NodeRuntime runtime, String threadName) {
+        this.runtime = runtime;
+        thread = runtime.createThreadFactory(threadName, Thread.MAX_PRIORITY).newThread(this::runCycles);
     }
 
     void start(Runnable endOfCycleAction) {
@@ -105,9 +104,9 @@ final class EventLoop implements Executor {
     }
 
     private void runCycles() {
-        long previousStartNanos = System.nanoTime();
+        long previousStartNanos = runtime.getMonotonicNs();
         while (!stopped) {
-            long startNanos = System.nanoTime();
+            long startNanos = runtime.getMonotonicNs();
             clockNanos += Math.min(startNanos - previousStartNanos, MAX_CLOCK_STEP_NANOS);
             previousStartNanos = startNanos;
             alignTicks();
@@ -117,19 +116,20 @@ final class EventLoop implements Executor {
             }
             runLogged(endOfCycleAction);
             if (ranTask) {
-                LockSupport.parkNanos(startNanos + BATCH_INTERVAL_NANOS - System.nanoTime());
+                runtime.parkThread(startNanos + BATCH_INTERVAL_NANOS - runtime.getMonotonicNs());
             } else {
                 parkUntilWork();
             }
         }
         while (!tasks.isEmpty()) {
-            runTasks(System.nanoTime() + MAX_TASK_PHASE_NANOS);
+            runTasks(runtime.getMonotonicNs() + MAX_TASK_PHASE_NANOS);
         }
     }
 
     /** Ignores a difference of 1 ms, which is rounding, so that timers for the same tick have equal deadlines. */
     private void alignTicks() {
-        long nextTickMs = TimeUnit.NANOSECONDS.toMillis(clockNanos + Ticks.computeDelayNanos(TICK_CYCLE));
+        long nextTickMs =
+                TimeUnit.NANOSECONDS.toMillis(clockNanos + Ticks.computeDelayNanos(runtime, TICK_CYCLE, Duration.ZERO));
         if (Math.floorMod(nextTickMs - tickTimeMs + 1, TICK_CYCLE.toMillis()) > 2) {
             tickTimeMs = nextTickMs;
         }
@@ -140,7 +140,7 @@ final class EventLoop implements Executor {
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             runLogged(task);
             ranTask = true;
-            if (System.nanoTime() - deadlineNanos > 0) {
+            if (runtime.getMonotonicNs() - deadlineNanos > 0) {
                 break;
             }
         }
@@ -151,7 +151,7 @@ final class EventLoop implements Executor {
         idle = true;
         if (tasks.isEmpty()) {
             ScheduledTask next = timers.peek();
-            LockSupport.parkNanos(
+            runtime.parkThread(
                     next == null
                             ? MAX_CLOCK_STEP_NANOS
                             : TimeUnit.MILLISECONDS.toNanos(next.deadlineMs()) - clockNanos);

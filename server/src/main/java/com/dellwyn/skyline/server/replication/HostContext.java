@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.replication;
 
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -9,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 record HostContext(
         int nodeId,
+        NodeRuntime runtime,
         StorageOptions options,
         EventLoop loop,
         LogStore logs,

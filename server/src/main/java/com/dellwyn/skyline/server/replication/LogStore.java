@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.replication;
 
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.proto.RaftPosition;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -33,7 +34,8 @@ final class LogStore {
             int nodeId,
             Map<Integer, RaftPosition> snapshotPositions,
             StorageOptions options,
-            ReplicationMetrics metrics)
+            ReplicationMetrics metrics,
+            NodeRuntime runtime)
             throws IOException {
         this.options = options;
         this.metrics = metrics;
@@ -41,7 +43,10 @@ final class LogStore {
         LogRecords records = new LogRecords(snapshotPositions);
         NavigableMap<Long, Integer> segmentSizes = SegmentScanner.scanSegments(directory, nodeId, records);
         log = new WriteAheadLog(
-                directory, segmentSizes, new SegmentWriter(directory, nodeId, options.disk(), metrics), options);
+                directory,
+                segmentSizes,
+                new SegmentWriter(directory, nodeId, options.disk(), metrics, runtime),
+                options);
         corrupt = records.isCorrupt();
         records.finishReplay()
                 .forEach((groupId, state) -> groups.put(groupId, new GroupLog(groupId, state, log, metrics.entries())));

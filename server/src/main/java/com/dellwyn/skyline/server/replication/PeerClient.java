@@ -8,28 +8,31 @@ import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
 import com.dellwyn.skyline.server.proto.RaftSnapshotPart;
 import com.dellwyn.skyline.server.proto.RaftSnapshotRequest;
 import com.dellwyn.skyline.server.proto.ReplicationGrpc;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** The calls that a host makes to the hosts of other nodes. For the event loop only, where its futures complete. */
 final class PeerClient {
     private static final int MAX_CONCURRENT_DOWNLOADS = 3;
-    private static final long DOWNLOAD_TIMEOUT_SECONDS = 300;
+    private static final Duration DOWNLOAD_TIMEOUT = Duration.ofMinutes(5);
 
     private final int localNodeId;
     private final PeerChannels channels;
     private final EventLoop loop;
     private final PeerTimeouts timeouts;
+    private final NodeRuntime runtime;
     private final Map<Integer, PeerStream> streams = new HashMap<>();
     private int downloadCount;
 
-    PeerClient(int localNodeId, PeerChannels channels, EventLoop loop, PeerTimeouts timeouts) {
+    PeerClient(int localNodeId, PeerChannels channels, EventLoop loop, PeerTimeouts timeouts, NodeRuntime runtime) {
+        this.runtime = runtime;
         this.localNodeId = localNodeId;
         this.channels = channels;
         this.loop = loop;
@@ -59,7 +62,7 @@ final class PeerClient {
         CompletableFuture<List<RaftSnapshotPart>> parts = new CompletableFuture<>();
         Context.CancellableContext context = Context.ROOT.withCancellation();
         context.run(() -> ReplicationGrpc.newStub(channels.getChannel(nodeId, PeerChannels.Lane.BULK))
-                .withDeadlineAfter(DOWNLOAD_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .withDeadline(runtime.createDeadline(DOWNLOAD_TIMEOUT))
                 .fetchSnapshot(
                         RaftSnapshotRequest.newBuilder().setGroupId(groupId).build(), collectResponses(parts)));
         downloadCount++;
@@ -74,7 +77,7 @@ final class PeerClient {
     CompletableFuture<?> changeMembers(int nodeId, int groupId, List<Integer> nodeIds, long timeoutMs) {
         CompletableFuture<List<RaftEmpty>> result = new CompletableFuture<>();
         ReplicationGrpc.newStub(channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS))
-                .withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS)
+                .withDeadline(runtime.createDeadline(Duration.ofMillis(timeoutMs)))
                 .changeMembers(
                         RaftMembersRequest.newBuilder()
                                 .setGroupId(groupId)

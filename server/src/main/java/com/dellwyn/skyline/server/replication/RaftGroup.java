@@ -14,6 +14,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.HeartbeatTask;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,7 +61,7 @@ final class RaftGroup {
         rejoin = new RejoinProtocol(this, host);
         link = new ReplicaLink(this, host);
         snapshotter = new Snapshotter(this, host, stateMachine, snapshot.orElse(null));
-        timing = new RaftTiming(host.loop(), host.getWriteAheadLog(), this::runTimer, link::hasLiveLeader);
+        timing = new RaftTiming(host, this::runTimer, link::hasLiveLeader);
         // The limit also sizes MicroRaft's ring buffer, which must hold every restored entry.
         int maxPendingEntries =
                 2 * MAX_UNCOMMITTED_ENTRIES + log.getState().getEntries().size();
@@ -71,6 +72,7 @@ final class RaftGroup {
                 .setConfig(RaftTiming.createConfig(host.options().maxSnapshotIntervalEntries(), maxPendingEntries))
                 .setExecutor(timing)
                 .setClock(timing)
+                .setRandom(Random.from(host.runtime().getRandom()))
                 .setTransport(link)
                 .setStore(log)
                 .setStateMachine(new StateMachineAdapter(this, host.getWriteAheadLog(), stateMachine))

@@ -2,6 +2,8 @@ package com.dellwyn.skyline.server.replication;
 
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -38,15 +40,22 @@ public final class RaftHost implements ReplicaHost {
 
     /** Recovers the state under {@code dataDirectory}, which only one host may use at a time. */
     public RaftHost(int nodeId, Path dataDirectory, PeerChannels channels, MeterRegistry registry) {
-        this(nodeId, dataDirectory, channels, registry, StorageOptions.DEFAULT);
+        this(nodeId, dataDirectory, channels, registry, StorageOptions.DEFAULT, SystemRuntime.INSTANCE);
     }
 
-    RaftHost(int nodeId, Path dataDirectory, PeerChannels channels, MeterRegistry registry, StorageOptions options) {
+    public RaftHost(
+            int nodeId,
+            Path dataDirectory,
+            PeerChannels channels,
+            MeterRegistry registry,
+            StorageOptions options,
+            NodeRuntime runtime) {
         Path directory = dataDirectory.resolve("raft");
         try {
             lockFile = lockDirectory(directory);
             try {
-                context = createContext(nodeId, directory, channels, ReplicationMetrics.register(registry), options);
+                context = createContext(
+                        nodeId, directory, channels, ReplicationMetrics.register(registry), options, runtime);
             } catch (IOException | RuntimeException e) {
                 lockFile.close();
                 throw e;
@@ -169,19 +178,26 @@ public final class RaftHost implements ReplicaHost {
     }
 
     private static HostContext createContext(
-            int nodeId, Path directory, PeerChannels channels, ReplicationMetrics metrics, StorageOptions options)
+            int nodeId,
+            Path directory,
+            PeerChannels channels,
+            ReplicationMetrics metrics,
+            StorageOptions options,
+            NodeRuntime runtime)
             throws IOException {
-        EventLoop loop = new EventLoop("raft-" + nodeId);
+        EventLoop loop = new EventLoop(runtime, "raft-" + nodeId);
         PeerTimeouts timeouts = new PeerTimeouts();
         SnapshotFiles snapshotFiles = new SnapshotFiles(directory.resolve("snapshots"), options.disk());
-        LogStore logs = new LogStore(directory.resolve("log"), nodeId, snapshotFiles.getPositions(), options, metrics);
+        LogStore logs =
+                new LogStore(directory.resolve("log"), nodeId, snapshotFiles.getPositions(), options, metrics, runtime);
         return new HostContext(
                 nodeId,
+                runtime,
                 options,
                 loop,
                 logs,
-                new SnapshotStore(nodeId, snapshotFiles, loop, metrics),
-                new PeerClient(nodeId, channels, loop, timeouts),
+                new SnapshotStore(nodeId, snapshotFiles, loop, metrics, runtime),
+                new PeerClient(nodeId, channels, loop, timeouts, runtime),
                 timeouts,
                 metrics,
                 new RejoinSettings(),

@@ -11,10 +11,10 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /**
  * MicroRaft's executor and clock for one group. Its timeouts are whole seconds, so both run {@link #TIME_SCALE} times
@@ -33,6 +33,7 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
 
     private final EventLoop loop;
     private final WriteAheadLog log;
+    private final RandomGenerator random;
     private final Consumer<Runnable> timerRunner;
     private final BooleanSupplier hasLiveLeader;
 
@@ -46,10 +47,11 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
     private long baseClockMs = LEADER_TIMEOUT_MS * TIME_SCALE;
 
     /** {@code timerRunner} runs each expired timer. {@code hasLiveLeader} is true while no election is near. */
-    RaftTiming(EventLoop loop, WriteAheadLog log, Consumer<Runnable> timerRunner, BooleanSupplier hasLiveLeader) {
+    RaftTiming(HostContext host, Consumer<Runnable> timerRunner, BooleanSupplier hasLiveLeader) {
         this.hasLiveLeader = hasLiveLeader;
-        this.loop = loop;
-        this.log = log;
+        loop = host.loop();
+        log = host.getWriteAheadLog();
+        random = host.runtime().getRandom();
         this.timerRunner = timerRunner;
     }
 
@@ -106,7 +108,7 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
             return;
         }
         // MicroRaft's own jitter shrinks with the scale, and would be too small to prevent split votes.
-        double jitter = ThreadLocalRandom.current().nextDouble();
+        double jitter = random.nextDouble();
         if (task instanceof LeaderElectionTimeoutTask) {
             // A vote takes a round trip, and a sync at each end that may wait for another.
             double factor = Math.max(slowdownFactor, 1 << Math.clamp(electionRoundCount++ - 1, 0, MAX_DOUBLING_COUNT));

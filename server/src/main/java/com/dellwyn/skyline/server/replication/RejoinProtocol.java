@@ -4,7 +4,6 @@ import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
-import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -16,14 +15,13 @@ import org.slf4j.LoggerFactory;
 /** Exchanges the reports on which the {@link RejoinGate} of one replica decides. */
 final class RejoinProtocol {
     private static final Logger LOG = LoggerFactory.getLogger(RejoinProtocol.class);
-    private static final SecureRandom NONCES = new SecureRandom();
     private static final long REQUEST_INTERVAL_MS = 100;
     private static final long WARNING_DELAY_MS = 10_000;
 
     private final RaftGroup group;
     private final HostContext host;
     private final RejoinGate gate;
-    private final long nonce = NONCES.nextLong();
+    private final long nonce;
     /** Nodes that have addressed this replica. They may be members that an old disk does not know. */
     private final Set<Integer> senderNodeIds = new TreeSet<>();
 
@@ -36,6 +34,7 @@ final class RejoinProtocol {
     RejoinProtocol(RaftGroup group, HostContext host) {
         this.group = group;
         this.host = host;
+        nonce = host.runtime().createUniqueId();
         gate = new RejoinGate(host.nodeId());
         startTimeMs = host.loop().getTimeMs();
         warningTimeMs = startTimeMs + WARNING_DELAY_MS;

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.replication;
 
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -9,7 +10,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +23,7 @@ final class SegmentWriter {
     private final int nodeId;
     private final Disk disk;
     private final ReplicationMetrics metrics;
+    private final NodeRuntime runtime;
     private final ExecutorService thread;
     private @Nullable FileChannel file;
     private long fileSegmentNumber;
@@ -30,16 +31,14 @@ final class SegmentWriter {
     private volatile long recentSyncNanos;
     private volatile boolean closing;
 
-    SegmentWriter(Path directory, int nodeId, Disk disk, ReplicationMetrics metrics) {
+    SegmentWriter(Path directory, int nodeId, Disk disk, ReplicationMetrics metrics, NodeRuntime runtime) {
         this.directory = directory;
         this.nodeId = nodeId;
         this.disk = disk;
         this.metrics = metrics;
-        thread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
-                .name("raft-log-" + nodeId)
-                .daemon()
-                .priority(Thread.MAX_PRIORITY)
-                .factory());
+        this.runtime = runtime;
+        thread = Executors.newSingleThreadExecutor(
+                runtime.createThreadFactory("raft-log-" + nodeId, Thread.MAX_PRIORITY));
     }
 
     /** Stores {@code frame}, then runs {@code onSynced} on the writer's thread. Retries until the disk accepts it. */
@@ -52,7 +51,7 @@ final class SegmentWriter {
                     onSynced.run();
                     return;
                 }
-                LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
+                runtime.parkThread(RETRY_INTERVAL_NANOS);
             }
         });
     }
@@ -76,7 +75,7 @@ final class SegmentWriter {
 
     /** A failed sync may mark pages clean, so each attempt writes the whole frame again. */
     private boolean tryWriteFrame(ByteBuffer frame, long address) {
-        long startNanos = System.nanoTime();
+        long startNanos = runtime.getMonotonicNs();
         try {
             FileChannel segment = openSegment(SegmentFormat.getSegmentNumber(address));
             int offset = SegmentFormat.getOffset(address);
@@ -102,7 +101,7 @@ final class SegmentWriter {
             LOG.info("The log in {} is writable again", directory);
             failure = null;
         }
-        long elapsedNanos = System.nanoTime() - startNanos;
+        long elapsedNanos = runtime.getMonotonicNs() - startNanos;
         long decayedNanos = recentSyncNanos / 2;
         recentSyncNanos = Math.max(elapsedNanos, decayedNanos);
         metrics.syncTime().record(elapsedNanos, TimeUnit.NANOSECONDS);

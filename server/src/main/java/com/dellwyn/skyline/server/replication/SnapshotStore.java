@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.replication;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,18 +28,17 @@ final class SnapshotStore {
     private final SnapshotFiles files;
     private final EventLoop loop;
     private final ReplicationMetrics metrics;
+    private final NodeRuntime runtime;
     private final ExecutorService thread;
     private final AtomicInteger pendingTaskCount = new AtomicInteger();
 
-    SnapshotStore(int nodeId, SnapshotFiles files, EventLoop loop, ReplicationMetrics metrics) {
+    SnapshotStore(int nodeId, SnapshotFiles files, EventLoop loop, ReplicationMetrics metrics, NodeRuntime runtime) {
         this.files = files;
         this.loop = loop;
         this.metrics = metrics;
-        thread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
-                .name("raft-snapshot-" + nodeId)
-                .daemon()
-                .priority(Thread.NORM_PRIORITY)
-                .factory());
+        this.runtime = runtime;
+        thread = Executors.newSingleThreadExecutor(
+                runtime.createThreadFactory("raft-snapshot-" + nodeId, Thread.NORM_PRIORITY));
     }
 
     boolean isIdle() {
@@ -52,10 +52,10 @@ final class SnapshotStore {
     /** Calls {@code encoder} on the background thread, and stores its result. */
     CompletableFuture<Snapshot> writeSnapshot(Supplier<Snapshot> encoder) {
         return submitTask(() -> {
-            long startNanos = System.nanoTime();
+            long startNanos = runtime.getMonotonicNs();
             Snapshot snapshot = encoder.get();
             files.writeSnapshot(snapshot);
-            metrics.snapshotTime().record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            metrics.snapshotTime().record(runtime.getMonotonicNs() - startNanos, TimeUnit.NANOSECONDS);
             return snapshot;
         });
     }

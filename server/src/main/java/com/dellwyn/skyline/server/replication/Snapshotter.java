@@ -11,7 +11,6 @@ import io.microraft.report.RaftGroupMembers;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +28,7 @@ final class Snapshotter {
     private final HostContext host;
     private final StateMachine<?> stateMachine;
     /** Spreads the snapshots of groups with equal load over time. */
-    private final double intervalFactor = ThreadLocalRandom.current().nextDouble(1, 1.5);
+    private final double intervalFactor;
     /** The snapshot that MicroRaft is about to ask for through {@link #installStagedSnapshot}. */
     private @Nullable Snapshot stagedSnapshot;
 
@@ -46,6 +45,7 @@ final class Snapshotter {
         this.group = group;
         this.host = host;
         this.stateMachine = stateMachine;
+        intervalFactor = host.runtime().getRandom().nextDouble(1, 1.5);
         stagedSnapshot = restoredSnapshot;
         // Replaces a corrupt file, which would otherwise be found again at the next start.
         snapshotRequested = group.getLog().getState().damaged;

@@ -8,7 +8,7 @@ package com.dellwyn.skyline.server.replication;
  * @param maxSnapshotIntervalEntries a group also takes a snapshot at each multiple of this index
  * @param cacheBytes the size of the recent commands of all groups that stay on the heap
  */
-record StorageOptions(
+public record StorageOptions(
         int segmentBytes, int minSnapshotIntervalBytes, int maxSnapshotIntervalEntries, int cacheBytes, Disk disk) {
-    static final StorageOptions DEFAULT = new StorageOptions(32 << 20, 4 << 20, 16_384, 4 << 20, Disk.SYSTEM);
+    public static final StorageOptions DEFAULT = new StorageOptions(32 << 20, 4 << 20, 16_384, 4 << 20, Disk.SYSTEM);
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * synced. Recent payloads stay on the heap, and older ones are read back from their segment. For the event loop only.
  */
 final class WriteAheadLog {
-    private static final int FRAME_BUFFER_BYTES = 1 << 20;
+    private static final int MAX_FRAME_BUFFER_BYTES = 1 << 20;
     private static final long MAX_UNSYNCED_BYTES = 64 << 20;
     /** Bounds the number of cached payloads when they are tiny. */
     private static final int CACHE_OVERHEAD_BYTES = 64;
@@ -28,9 +28,10 @@ final class WriteAheadLog {
 
     private final Queue<Payload> cache = new ArrayDeque<>();
     private long cacheBytes;
-    private ByteBuffer openFrame = allocateFrame(FRAME_BUFFER_BYTES);
+    private final int frameBufferBytes;
+    private ByteBuffer openFrame;
     /** Null while the writer has it. */
-    private @Nullable ByteBuffer spareFrame = allocateFrame(FRAME_BUFFER_BYTES);
+    private @Nullable ByteBuffer spareFrame;
 
     private long openFrameAddress;
     private long syncedAddress;
@@ -40,6 +41,9 @@ final class WriteAheadLog {
         this.directory = directory;
         this.options = options;
         this.writer = writer;
+        frameBufferBytes = Math.min(MAX_FRAME_BUFFER_BYTES, options.segmentBytes());
+        openFrame = allocateFrame(frameBufferBytes);
+        spareFrame = allocateFrame(frameBufferBytes);
         closedSegmentSizes = segmentSizes;
         long segmentNumber = segmentSizes.isEmpty() ? 1 : segmentSizes.lastKey() + 1;
         openFrameAddress = SegmentFormat.toAddress(segmentNumber, SegmentFormat.FILE_HEADER_BYTES);
@@ -167,8 +171,8 @@ final class WriteAheadLog {
 
     private void onFrameSynced(ByteBuffer frame, long endAddress) {
         syncedAddress = endAddress;
-        spareFrame = frame.capacity() > FRAME_BUFFER_BYTES
-                ? allocateFrame(FRAME_BUFFER_BYTES)
+        spareFrame = frame.capacity() > frameBufferBytes
+                ? allocateFrame(frameBufferBytes)
                 : frame.clear().position(SegmentFormat.FRAME_HEADER_BYTES);
         while (cacheBytes > options.cacheBytes() && isSynced(cache.element().address + cache.element().length)) {
             Payload payload = cache.remove();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.server.fuzz.Fuzz;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -145,6 +146,7 @@ class LogRecoveryTest {
                 nodeId,
                 Map.of(),
                 OPTIONS,
-                ReplicationMetrics.register(new SimpleMeterRegistry()));
+                ReplicationMetrics.register(new SimpleMeterRegistry()),
+                SystemRuntime.INSTANCE);
     }
 }

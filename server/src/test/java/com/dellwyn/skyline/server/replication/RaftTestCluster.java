@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.replication;
 
 import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -60,8 +61,13 @@ public final class RaftTestCluster implements AutoCloseable {
     /** Starts or restarts a node whose peer port also serves what {@code createServices} returns. */
     public RaftHost startNode(int nodeId, Function<RaftHost, List<BindableService>> createServices) {
         MeterRegistry registry = new SimpleMeterRegistry();
-        RaftHost host =
-                new RaftHost(nodeId, getDataDirectory(nodeId), getChannels(nodeId), registry, options.apply(nodeId));
+        RaftHost host = new RaftHost(
+                nodeId,
+                getDataDirectory(nodeId),
+                getChannels(nodeId),
+                registry,
+                options.apply(nodeId),
+                SystemRuntime.INSTANCE);
         seedNodeIds.add(nodeId);
         host.setSeedNodeIds(List.copyOf(seedNodeIds));
         NettyServerBuilder builder = NettyServerBuilder.forAddress(

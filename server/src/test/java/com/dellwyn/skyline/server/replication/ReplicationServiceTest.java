@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.peer.WindowedCall;
 import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.proto.RaftEmpty;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class ReplicationServiceTest {
     private static final int SENDER_NODE_ID = 2;
 
-    private final EventLoop loop = new EventLoop("test-loop");
+    private final EventLoop loop = new EventLoop(SystemRuntime.INSTANCE, "test-loop");
     private final PeerTimeouts timeouts = new PeerTimeouts();
     private final ReplicationService service =
             new ReplicationService(loop, timeouts, Map.of(), (senderNodeId, envelope) -> {});

@@ -1,0 +1,62 @@
+package com.dellwyn.skyline.server.runtime;
+
+import io.grpc.Deadline;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.random.RandomGenerator;
+
+/**
+ * The clocks, randomness and threads of one node. A component that takes all of them from here, calls peers over
+ * injected channels and opens files under an injected path runs unchanged in the seeded simulation. Thread-safe.
+ *
+ * <p>Such a component may block without a timeout in any way, but waits with a timeout only through this interface. It
+ * must not iterate over a hash table whose keys have identity hash codes, or over {@code Set.of} and {@code Map.of}.
+ */
+public interface NodeRuntime {
+    long getMonotonicNs();
+
+    default long getMonotonicMs() {
+        return TimeUnit.NANOSECONDS.toMillis(getMonotonicNs());
+    }
+
+    Instant getWallTime();
+
+    /** Returns a fast generator for the calling thread. */
+    RandomGenerator getRandom();
+
+    /** Returns a random number that no other process draws, even one restored from the same machine image. */
+    long createUniqueId();
+
+    /** Returns a factory of daemon threads. {@code priority} is that of {@link Thread#setPriority}. */
+    ThreadFactory createThreadFactory(String threadName, int priority);
+
+    /** Returns a factory of cheap threads for tasks that mostly block. */
+    ThreadFactory getVirtualThreadFactory();
+
+    /**
+     * Returns an executor with one daemon thread, which discards delayed and new tasks after its shutdown. Schedule on it
+     * through {@link TaskGuard}.
+     */
+    ScheduledExecutorService createScheduler(String threadName);
+
+    /** See {@link java.util.concurrent.locks.LockSupport#parkNanos}. */
+    void parkThread(long durationNs);
+
+    void sleepFor(Duration duration) throws InterruptedException;
+
+    /** See {@link CompletableFuture#get(long, TimeUnit)}. */
+    <T> T awaitResult(CompletableFuture<T> future, Duration timeout)
+            throws ExecutionException, InterruptedException, TimeoutException;
+
+    /** See {@link CompletableFuture#completeOnTimeout}. */
+    <T> CompletableFuture<T> completeOnTimeout(CompletableFuture<T> future, T value, Duration timeout);
+
+    /** Returns the deadline of a gRPC call that starts now. */
+    Deadline createDeadline(Duration timeout);
+}

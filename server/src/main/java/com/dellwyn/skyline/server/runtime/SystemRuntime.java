@@ -1,0 +1,92 @@
+package com.dellwyn.skyline.server.runtime;
+
+import io.grpc.Deadline;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+
+/** The clocks, randomness and threads of the JVM. */
+public final class SystemRuntime implements NodeRuntime {
+    public static final NodeRuntime INSTANCE = new SystemRuntime();
+
+    private final SecureRandom uniqueIds = new SecureRandom();
+    private final ThreadFactory virtualThreads = Thread.ofVirtual().factory();
+
+    private SystemRuntime() {}
+
+    @Override
+    public long getMonotonicNs() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public Instant getWallTime() {
+        return Instant.now();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return ThreadLocalRandom.current();
+    }
+
+    @Override
+    public long createUniqueId() {
+        return uniqueIds.nextLong();
+    }
+
+    @Override
+    public ThreadFactory createThreadFactory(String threadName, int priority) {
+        return Thread.ofPlatform().name(threadName).daemon().priority(priority).factory();
+    }
+
+    @Override
+    public ThreadFactory getVirtualThreadFactory() {
+        return virtualThreads;
+    }
+
+    @Override
+    public ScheduledExecutorService createScheduler(String threadName) {
+        ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
+                1, createThreadFactory(threadName, Thread.NORM_PRIORITY), new ThreadPoolExecutor.DiscardPolicy());
+        executor.setRemoveOnCancelPolicy(true);
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        return executor;
+    }
+
+    @Override
+    public void parkThread(long durationNs) {
+        LockSupport.parkNanos(durationNs);
+    }
+
+    @Override
+    public void sleepFor(Duration duration) throws InterruptedException {
+        Thread.sleep(duration);
+    }
+
+    @Override
+    public <T> T awaitResult(CompletableFuture<T> future, Duration timeout)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        return future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> completeOnTimeout(CompletableFuture<T> future, T value, Duration timeout) {
+        return future.completeOnTimeout(value, timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public Deadline createDeadline(Duration timeout) {
+        return Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+}
