@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.bench.engine;
 
+import com.dellwyn.skyline.engine.feedback.FilterSet;
+import com.dellwyn.skyline.engine.feedback.ZoneFeedback;
 import com.dellwyn.skyline.bench.workload.Variant;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.bench.workload.WorkloadKind;
@@ -77,8 +79,8 @@ public final class EngineBenchmark {
     @Option(names = "--zones", description = "The number of zones.")
     int zoneCount = 25;
 
-    @Option(names = "--reserve-depth", description = "The supporters of each filter; 0 turns feedback off.")
-    int reserveDepth = Zone.DEFAULT_RESERVE_DEPTH;
+    @Option(names = "--reserve-depth", description = "The filters that must cover a hidden truck; 0 turns feedback off.")
+    int reserveDepth = ZoneFeedback.DEFAULT_DEPTH;
 
     @Option(names = "--partition-tick-ms", description = "The virtual time between a partition's batches.")
     int partitionTickMs = 25;
@@ -149,7 +151,7 @@ public final class EngineBenchmark {
     }
 
     private void runMode() throws IOException, InterruptedException, ExecutionException {
-        requireRange("--reserve-depth", reserveDepth, 0, 8);
+        requireRange("--reserve-depth", reserveDepth, 0, FilterSet.MAX_DEPTH);
         requireRange("--partition-tick-ms", partitionTickMs, 1, 1_000);
         requireRange("--zone-tick-ms", zoneTickMs, 1, 1_000);
         requireRange("--verify-interval-ms", verifyIntervalMs, 1, 3_600_000);

@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.bench.engine;
 
+import com.dellwyn.skyline.engine.feedback.FilterSet;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Point;
@@ -19,14 +22,17 @@ import org.jspecify.annotations.Nullable;
  * The engines of all partitions and zones in one process. A batch or a feedback message arrives at its receiver's next
  * tick. The subscription of a stream is the index of its zone, and the sequence of an entry is its virtual time in ms.
  */
-final class EngineCluster implements Zone.Upstream {
+final class EngineCluster implements Upstream {
     private final TileMap zoneMap;
     private final List<CandidateSource<Integer>> sources = new ArrayList<>();
     private final List<Zone> zones = new ArrayList<>();
     private final List<Queue<CandidateBatch>> pendingBatches = new ArrayList<>();
-    private final List<Queue<Runnable>> pendingFeedback = new ArrayList<>();
+    private final List<Queue<Runnable>> pendingInventories = new ArrayList<>();
 
-    /** By partition, the sequence of its last entry. */
+    /** By zone, the filters that all partitions share, as those of one node do. */
+private final FilterSet[] filters;
+
+/** By partition, the sequence of its last entry. */
     private final long[] sequences;
 
     /** By zone, the last cut that it published. */
@@ -37,27 +43,32 @@ final class EngineCluster implements Zone.Upstream {
         sequences = new long[fleet.getPartitionCount()];
         zoneMap = new TileMap(fleet.getPositionSample(), zoneCount);
         publishedCuts = new long[zoneCount][];
+filters = new FilterSet[zoneCount];
+Arrays.fill(filters, FilterSet.EMPTY);
         List<Tile> tiles = zoneMap.getTiles();
-        tiles.forEach(tile -> zones.add(new Zone(tile, fleet.getPartitionCount(), reserveDepth, this)));
+        tiles.forEach(tile -> zones.add(new Zone(tile, fleet.getPartitionCount(), ZoneAssembler.Settings.DEFAULT.withFilterDepth(reserveDepth), this)));
         tiles.forEach(_ -> pendingBatches.add(new ConcurrentLinkedQueue<>()));
         for (int partition = 0; partition < fleet.getPartitionCount(); partition++) {
             byte[] @Nullable [] records = fleet.copyRecords(partition);
             sources.add(new CandidateSource<>(0, records, Map.of(), new BatchSink(partition)));
-            pendingFeedback.add(new ConcurrentLinkedQueue<>());
+            pendingInventories.add(new ConcurrentLinkedQueue<>());
         }
         loadTimer.timeTasks(sources.size(), partition -> {
             CandidateSource<Integer> source = sources.get(partition);
             for (int zone = 0; zone < zoneCount; zone++) {
-                source.subscribe(zone, tiles.get(zone), "");
+                int index = zone;
+source.subscribe(zone, tiles.get(zone), "", () -> filters[index]);
             }
             source.sealBatches();
         });
         tickZones(loadTimer);
-        loadTimer.timeTasks(sources.size(), partition -> {
-            applyFeedback(partition);
-            sources.get(partition).sealBatches();
-        });
-        tickZones(loadTimer);
+        while (!zones.stream().allMatch(Zone::isConsistent)) {
+            loadTimer.timeTasks(sources.size(), partition -> {
+                applyInventories(partition);
+                sources.get(partition).sealBatches();
+            });
+            tickZones(loadTimer);
+        }
     }
 
     List<Zone> getZones() {
@@ -90,13 +101,13 @@ final class EngineCluster implements Zone.Upstream {
     }
 
     long countRefetches() {
-        return zones.stream().mapToLong(Zone::getRefetchCount).sum();
+        return zones.stream().mapToLong(zone -> zone.getAssembler().getRefetchCount()).sum();
     }
 
     /** Applies the pending feedback and {@code entries}, one for each partition, and seals the batches. */
     void tickPartitions(long sequence, List<PartitionedFleet.Entry> entries, CpuTimer timer) {
         timer.timeTasks(sources.size(), partition -> {
-            applyFeedback(partition);
+            applyInventories(partition);
             CandidateSource<Integer> source = sources.get(partition);
             PartitionedFleet.Entry entry = entries.get(partition);
             if (!entry.slots().isEmpty()) {
@@ -109,20 +120,19 @@ final class EngineCluster implements Zone.Upstream {
     }
 
     /**
-     * Advances each zone's cut once. The cut may lag only during a refetch, or at the tick that ends one, which may
-     * advance only the partitions that blocked the zone. Throws an AssertionError if it lags otherwise.
+     * Advances each zone's cut once. Throws an AssertionError if it lags without a refetch.
      */
     void tickZones(CpuTimer timer) {
         timer.timeTasks(zones.size(), index -> {
             Zone zone = zones.get(index);
-            boolean wasConsistent = zone.isConsistent();
-            pendingBatches.get(index).forEach(zone::receiveBatch);
+            
+            pendingBatches.get(index).forEach(zone.getAssembler()::receiveBatch);
             pendingBatches.get(index).clear();
             long[] cut = zone.advanceCut();
             if (cut != null) {
                 publishedCuts[index] = cut;
             }
-            if (wasConsistent && zone.isConsistent() && !isCutCurrent(zone)) {
+            if (zone.isConsistent() && !zone.getAssembler().isRefetching() && !isCutCurrent(zone)) {
                 throw new AssertionError("zone %d has no refetch, but its cut is %s instead of %s"
                         .formatted(index, Arrays.toString(publishedCuts[index]), Arrays.toString(sequences)));
             }
@@ -130,10 +140,15 @@ final class EngineCluster implements Zone.Upstream {
     }
 
     @Override
-    public void sendFeedback(StreamId stream, byte[] feedback) {
-        pendingFeedback
+    public void sendFilters(long subscription, byte[] difference) {
+        filters[(int) subscription] = filters[(int) subscription].applyDifference(difference);
+    }
+
+    @Override
+    public void sendInventory(StreamId stream, byte[] inventory) {
+        pendingInventories
                 .get(stream.partition())
-                .add(() -> sources.get(stream.partition()).applyFeedback((int) stream.subscription(), feedback));
+                .add(() -> sources.get(stream.partition()).applyInventory((int) stream.subscription(), inventory));
     }
 
     @Override
@@ -141,9 +156,9 @@ final class EngineCluster implements Zone.Upstream {
         throw new IllegalStateException("stream " + stream + " exceeded the zone's queue limit; use more partitions");
     }
 
-    private void applyFeedback(int partition) {
-        pendingFeedback.get(partition).forEach(Runnable::run);
-        pendingFeedback.get(partition).clear();
+    private void applyInventories(int partition) {
+        pendingInventories.get(partition).forEach(Runnable::run);
+        pendingInventories.get(partition).clear();
     }
 
     private final class BatchSink implements CandidateSource.Sink<Integer> {
@@ -157,13 +172,13 @@ final class EngineCluster implements Zone.Upstream {
         public void onBatch(
                 Integer zone,
                 CandidateBatch.Kind kind,
-                long batchSequence,
+                long batchSequence, long generation,
                 Map<Integer, Long> dependencies,
                 byte[] changes) {
             pendingBatches
                     .get(zone)
                     .add(new CandidateBatch(
-                            new StreamId(partition, 1, zone), kind, batchSequence, dependencies, changes));
+                            new StreamId(partition, 1, zone), kind, batchSequence, generation, dependencies, changes));
         }
 
         @Override

@@ -41,7 +41,7 @@ final class SteadyRun {
             double shippedPerUpdate,
             double entriesPerSecond,
             double meanCandidateCount,
-            int maxCandidateCount,
+            int maxCandidateCount, double meanFilterCount,
             long refetchCount,
             long maxHoldMs,
             int verifiedCount,
@@ -114,7 +114,7 @@ final class SteadyRun {
         }
         double seconds = tickCount * (settings.zoneTickMs() / 1e3);
         var candidateCounts =
-                cluster.getZones().stream().mapToInt(Zone::getCandidateCount).summaryStatistics();
+                cluster.getZones().stream().mapToInt(zone -> zone.getAssembler().getCandidateCount()).summaryStatistics();
         SortedMap<String, Long> workCounts = WorkCounters.readCounts(cluster);
         workCounts.replaceAll((name, count) -> count - firstWorkCounts.getOrDefault(name, 0L));
         return new Result(
@@ -126,7 +126,7 @@ final class SteadyRun {
                         / (fleet.getUpdateCount() - firstUpdateCount),
                 (countEntries() - firstEntryCount) / seconds,
                 candidateCounts.getAverage(),
-                candidateCounts.getMax(),
+                candidateCounts.getMax(), cluster.getZones().stream().mapToInt(zone -> zone.getAssembler().getFilterCount()).average().orElseThrow(),
                 cluster.countRefetches() - firstRefetchCount,
                 maxHoldMs,
                 verifiedCount,
@@ -176,7 +176,7 @@ final class SteadyRun {
     private long measureHoldMs() {
         Arrays.setAll(
                 holdsMs,
-                zone -> cluster.getZones().get(zone).isConsistent() ? 0 : holdsMs[zone] + settings.zoneTickMs());
+                zone -> !cluster.getZones().get(zone).getAssembler().isRefetching() ? 0 : holdsMs[zone] + settings.zoneTickMs());
         return Arrays.stream(holdsMs).max().orElseThrow();
     }
 }

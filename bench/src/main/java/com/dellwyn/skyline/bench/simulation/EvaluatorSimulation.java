@@ -109,7 +109,7 @@ public final class EvaluatorSimulation {
                 evaluator.putTruck(slot, Candidate.fromRecord(Messages.toRecord(truck)));
             }
         }
-        evaluator.updateAnswers(_ -> {});
+        evaluator.updateAnswers();
         queries.forEach(this::verifyAnswer);
     }
 

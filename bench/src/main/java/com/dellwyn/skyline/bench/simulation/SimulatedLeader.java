@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.bench.simulation;
 
+import java.util.concurrent.atomic.AtomicReference;
+import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
@@ -18,13 +20,21 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link> {
     /** One subscription: an ordered channel each way. */
     record Link(
-            SimulatedLeader leader, Zone zone, StreamId stream, Deque<CandidateBatch> batches, Deque<byte[]> feedback) {
+            SimulatedLeader leader, Zone zone, StreamId stream, Deque<CandidateBatch> batches, Deque<Runnable> feedback, AtomicReference<FilterSet> filters) {
+        void sendFilters(byte[] difference) {
+            feedback.add(() -> filters.set(filters.get().applyDifference(difference)));
+        }
+
+        void sendInventory(byte[] inventory) {
+            feedback.add(() -> leader.source.applyInventory(this, inventory));
+        }
+
         void deliverMessages(int batchCount, int feedbackCount) {
             for (int count = 0; count < batchCount && !batches.isEmpty(); count++) {
-                zone.receiveBatch(batches.remove());
+                zone.getAssembler().receiveBatch(batches.remove());
             }
             for (int count = 0; count < feedbackCount && !feedback.isEmpty(); count++) {
-                leader.source.applyFeedback(this, feedback.remove());
+                feedback.remove().run();
             }
         }
 
@@ -60,8 +70,8 @@ final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link
 
     Link openLink(Zone zone, Tile tile, String equipment, long subscription) {
         Link link = new Link(
-                this, zone, new StreamId(partition, term, subscription), new ArrayDeque<>(), new ArrayDeque<>());
-        source.subscribe(link, tile, equipment);
+                this, zone, new StreamId(partition, term, subscription), new ArrayDeque<>(), new ArrayDeque<>(), new AtomicReference<>(FilterSet.EMPTY));
+        source.subscribe(link, tile, equipment, link.filters()::get);
         return link;
     }
 
@@ -92,8 +102,8 @@ final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link
 
     @Override
     public void onBatch(
-            Link link, CandidateBatch.Kind kind, long sequence, Map<Integer, Long> dependencies, byte[] changes) {
-        link.batches().add(new CandidateBatch(link.stream(), kind, sequence, dependencies, changes));
+            Link link, CandidateBatch.Kind kind, long sequence, long generation, Map<Integer, Long> dependencies, byte[] changes) {
+        link.batches().add(new CandidateBatch(link.stream(), kind, sequence, generation, dependencies, changes));
     }
 
     @Override

@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.bench.simulation;
 
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.bench.oracle.Oracle;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.zone.Zone;
@@ -19,19 +22,42 @@ final class SimulatedZone {
     private final Scenario scenario;
     private final SimulatedLogs logs;
     private final List<SimulatedQuery> queries = new ArrayList<>();
-    private long[] cut;
+    
+/** A checkpoint or the first entry, and the entries after it. */
+private final List<ZoneLogEntry> zoneLog = new ArrayList<>();
+
+private long[] cut;
     private Oracle oracle = new Oracle();
     private int verifiedCount;
 
-    SimulatedZone(SplittableRandom random, Scenario scenario, SimulatedLogs logs, Zone.Upstream upstream) {
+    SimulatedZone(SplittableRandom random, Scenario scenario, SimulatedLogs logs, Upstream upstream) {
+        this(random, scenario, logs, upstream, scenario.drawTile(), random.nextInt(6) == 0 ? "reefer" : "");
+    }
+
+    private SimulatedZone(
+            SplittableRandom random, Scenario scenario, SimulatedLogs logs, Upstream upstream, Tile tile, String equipment) {
         this.random = random;
         this.scenario = scenario;
         this.logs = logs;
-        tile = scenario.drawTile();
-        equipment = random.nextInt(6) == 0 ? "reefer" : "";
-        engine = new Zone(
-                tile, logs.getPartitionCount(), random.nextInt(4) == 0 ? 1 : Zone.DEFAULT_RESERVE_DEPTH, upstream);
+        this.tile = tile;
+        this.equipment = equipment;
+        var settings = new ZoneAssembler.Settings(random.nextBoolean() ? 2 : random.nextInt(1, 4), random.nextInt(1, 200));
+        engine = new Zone(tile, logs.getPartitionCount(), settings, upstream);
         cut = new long[logs.getPartitionCount()];
+    }
+
+    /** Returns a zone, for this tile or its lower half, that has replayed a prefix of this one's log. */
+    SimulatedZone createSuccessor(Upstream upstream) {
+        double maxU = random.nextBoolean() || tile.maxU() - tile.minU() < 1e-7
+                ? tile.maxU()
+                : (tile.minU() + tile.maxU()) / 2;
+        Tile part = new Tile(tile.face(), tile.minU(), maxU, tile.minV(), tile.maxV());
+        SimulatedZone successor = new SimulatedZone(random, scenario, logs, upstream, part, equipment);
+        for (ZoneLogEntry entry : zoneLog.subList(0, Math.max(0, zoneLog.size() - random.nextInt(3)))) {
+            successor.engine.replayEntry(entry);
+            successor.verifyEntry(entry);
+        }
+        return successor;
     }
 
     int getVerifiedCount() {
@@ -48,10 +74,21 @@ final class SimulatedZone {
     }
 
     void advanceCut() {
-        long[] newCut = engine.advanceCut();
-        if (newCut == null) {
-            return;
+        ZoneLogEntry entry = engine.getAssembler().assembleCut();
+        if (entry != null) {
+            engine.applyEntry(entry);
+            verifyEntry(entry);
         }
+        ZoneLogEntry checkpoint = random.nextInt(8) == 0 ? engine.getAssembler().createCheckpoint() : null;
+        if (checkpoint != null) {
+            zoneLog.clear();
+            zoneLog.add(checkpoint);
+        }
+    }
+
+    private void verifyEntry(ZoneLogEntry entry) {
+        zoneLog.add(entry);
+        long[] newCut = entry.cut();
         for (int partition = 0; partition < cut.length; partition++) {
             if (newCut[partition] < cut[partition]) {
                 throw new AssertionError("cut went from " + Arrays.toString(cut) + " to " + Arrays.toString(newCut));

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.simulation;
 
+import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.bench.simulation.SimulatedLeader.Link;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.Zone;
@@ -11,10 +12,10 @@ import java.util.stream.LongStream;
 
 /**
  * Drives the engines of partitions and zones through a seeded order of updates, handoffs, deliveries, leader changes,
- * broken streams and zone replacements. Invariants: every answer is exact at its cut, cuts never decrease, and once
+ * broken streams, zone replacements and takeovers. Invariants: every answer is exact at its cut, cuts never decrease, and once
  * the updates stop every zone reaches the end of every log.
  */
-public final class Simulation implements Zone.Upstream {
+public final class Simulation implements Upstream {
     private static final int STEP_COUNT = 500;
     private static final int MAX_DRAIN_ROUND_COUNT = 10;
 
@@ -41,9 +42,10 @@ public final class Simulation implements Zone.Upstream {
 
     private Simulation(long seed) {
         random = new SplittableRandom(seed).split();
-        scenario = new Scenario(random);
+        boolean favoursFeedback = random.nextInt(3) == 0;
+scenario = new Scenario(random, favoursFeedback);
         idCount = random.nextInt(25) == 0 ? 1_500 : random.nextInt(4, 160);
-        logs = new SimulatedLogs(random, scenario, random.nextInt(1, 6), idCount);
+        logs = new SimulatedLogs(random, scenario, random.nextInt(1, favoursFeedback ? 10 : 6), idCount);
     }
 
     /** Runs the seeds from the first argument to before the second, on all cores. */
@@ -68,10 +70,15 @@ public final class Simulation implements Zone.Upstream {
     }
 
     @Override
-    public void sendFeedback(StreamId stream, byte[] feedback) {
+    public void sendFilters(long subscription, byte[] difference) {
         links.stream()
-                .filter(link -> link.stream().equals(stream))
-                .forEach(link -> link.feedback().add(feedback));
+                .filter(link -> link.stream().subscription() == subscription)
+                .forEach(link -> link.sendFilters(difference));
+    }
+
+    @Override
+    public void sendInventory(StreamId stream, byte[] inventory) {
+        links.stream().filter(link -> link.stream().equals(stream)).forEach(link -> link.sendInventory(inventory));
     }
 
     @Override
@@ -117,7 +124,7 @@ public final class Simulation implements Zone.Upstream {
         } else if (choice < 150) {
             pick(links).deliverMessages(random.nextInt(4), random.nextInt(3));
         } else if (choice == 150) {
-            pick(zones).engine.tryPreloadBatches();
+            takeOverZone(pick(zones));
         } else if (choice < 172) {
             pick(zones).advanceCut();
         } else if (choice < 188) {
@@ -164,14 +171,22 @@ public final class Simulation implements Zone.Upstream {
     }
 
     private void startZone() {
-        SimulatedZone zone = new SimulatedZone(random, scenario, logs, this);
+        addZone(new SimulatedZone(random, scenario, logs, this));
+    }
+
+    private void takeOverZone(SimulatedZone zone) {
+        stopZone(zone);
+        addZone(zone.createSuccessor(this));
+    }
+
+    private void addZone(SimulatedZone zone) {
         zones.add(zone);
         allLeaders.forEach(leader -> openLink(leader, zone));
     }
 
     private void stopZone(SimulatedZone zone) {
         coverage = coverage.add(
-                new Coverage(zone.getVerifiedCount(), zone.engine.getFilterCount(), zone.engine.getRefetchCount()));
+                new Coverage(zone.getVerifiedCount(), zone.engine.getAssembler().getFilterCount(), zone.engine.getAssembler().getRefetchCount()));
         zones.remove(zone);
         links.stream()
                 .filter(link -> link.zone().equals(zone.engine))

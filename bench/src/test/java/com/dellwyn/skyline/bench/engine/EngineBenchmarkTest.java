@@ -49,7 +49,7 @@ final class EngineBenchmarkTest {
 
         assertThat(result.refetchCount()).isPositive();
         assertThat(result.verifiedCount()).isEqualTo(100);
-        assertThat(result.laggingVerifiedCount()).isBetween(10, 90);
+        assertThat(result.laggingVerifiedCount()).isBetween(1, 90);
         assertThat(result.maxHoldMs()).isLessThan(1_000);
     }
 

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.bench.simulation;
 
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.StreamId;
@@ -11,7 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A zone with one leader per partition, over links without faults. */
-final class LinkedZone implements Zone.Upstream {
+final class LinkedZone implements Upstream {
     private static final int MAX_EXCHANGE_COUNT = 10;
 
     final Zone zone;
@@ -42,14 +44,14 @@ final class LinkedZone implements Zone.Upstream {
     private LinkedZone(Tile tile, List<List<SimulatedLogs.Entry>> logs, Parallelism parallelism) {
         this.tile = tile;
         this.logs = logs;
-        zone = new Zone(tile, logs.size(), Zone.DEFAULT_RESERVE_DEPTH, this, parallelism);
+        zone = new Zone(tile, logs.size(), ZoneAssembler.Settings.DEFAULT, this, parallelism);
         replaceLeaders(1);
     }
 
     void replaceLeaders(long term) {
         links.clear();
         for (int partition = 0; partition < logs.size(); partition++) {
-            links.add(new SimulatedLeader(partition, term, logs.get(partition)).openLink(zone, tile, "", partition));
+            links.add(new SimulatedLeader(partition, term, logs.get(partition)).openLink(zone, tile, "", term * logs.size() + partition));
         }
     }
 
@@ -80,8 +82,15 @@ final class LinkedZone implements Zone.Upstream {
     }
 
     @Override
-    public void sendFeedback(StreamId stream, byte[] feedback) {
-        links.get(stream.partition()).feedback().add(feedback);
+    public void sendFilters(long subscription, byte[] difference) {
+        links.stream()
+                .filter(link -> link.stream().subscription() == subscription)
+                .forEach(link -> link.sendFilters(difference));
+    }
+
+    @Override
+    public void sendInventory(StreamId stream, byte[] inventory) {
+        links.get(stream.partition()).sendInventory(inventory);
     }
 
     @Override

@@ -28,10 +28,15 @@ class PlantedFaultTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = ';', textBlock = """
         dropped sub-threshold rival ; zone/Evaluator ; probability.addRivals( ; if (!isBelowThreshold(rival, parameters)) probability.addRivals(
-        skipped support check ; zone/Zone ; isConsistent = filters.checkSupport() && hideCandidates() ; isConsistent = (filters.checkSupport() && hideCandidates()) | true
+        skipped support check ; feedback/ZoneFeedback ; return !isRefetching() ; return isRefetching() | true
+        forgotten retraction ; feedback/Retractions ; lastGeneration() < oldestGeneration ; lastGeneration() <= oldestGeneration
+        forgotten change of reference ; feedback/Retractions ; oldestGeneration <= untrackedGeneration ; oldestGeneration < 0
+        filter beyond its supporter ; feedback/FilterPool ; return Keys.covers(supportKey, filterKey) ; return supportKey != Keys.NONE
+        distance of a farther fix ; feedback/DistanceScale ; Math.min(lowest, squaredChord) ; squaredChord
+        unretracted cell ; feedback/HiddenTrucks ; |= 1L << cell ; |= 0
         inward-rounded bound ; geometry/Ball ; Math.nextUp( ; 0.95f * Math.nextDown(
-        accepted outdated offer ; candidate/CandidateStream ; states.get(slot) - receivedCount < 0 ; receivedCount >= 0
-        ignored handoff dependency ; zone/CutAssembler ; reached < dependency.getValue() ; reached < -1
+        ignored digest ; candidate/CandidateStream ; digest == Inventory.computeDigest(readTruck(slot)) ; digest != 0
+        ignored handoff dependency ; assembly/BatchQueues ; reached < dependency.getValue() ; reached < -1
         """)
     void simulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
             throws Exception {

@@ -14,6 +14,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import com.dellwyn.skyline.engine.feedback.FilterSet;
+import com.dellwyn.skyline.engine.stream.PartitionSummary;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.geometry.Point;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +34,12 @@ public final class CandidateSource<S> {
     /** The cube face opposite the continental US, whose zones are near the antipode of most trucks. */
     private static final int ANTIPODAL_FACE = FacePoint.FACE_COUNT / 2;
 
+    private static final int SUMMARY_SAMPLE_COUNT = 32;
+
     /** Receives sealed batches. */
     public interface Sink<S> {
         /** Called for each subscription that awaits no inventory, also without changes. {@link #onSealed} follows. */
-        void onBatch(S subscription, Kind kind, long sequence, Map<Integer, Long> dependencies, byte[] changes);
+        void onBatch(S subscription, Kind kind, long sequence, long generation, Map<Integer, Long> dependencies, byte[] changes);
 
         void onSealed();
     }
@@ -38,22 +47,25 @@ public final class CandidateSource<S> {
     private static final class Subscription {
         final LocalPruner.Key key;
         final CandidateStream stream;
+        final Supplier<FilterSet> filters;
         /** The kind of the next batch, or null between the announcement and the inventory. */
         @Nullable
         Kind nextKind = Kind.ANNOUNCEMENT;
 
-        Subscription(LocalPruner.Key key, CandidateStream stream) {
+long sentGeneration;
+
+        Subscription(LocalPruner.Key key, CandidateStream stream, Supplier<FilterSet> filters) {
+            this.filters = filters;
             this.key = key;
             this.stream = stream;
         }
     }
 
-    @SuppressWarnings("ArrayRecordComponent") // Feedback is never compared or modified.
-    private record Feedback(Subscription subscription, byte[] changes) {}
+    @SuppressWarnings("ArrayRecordComponent") // Inventories are never compared or modified.
+    private record PendingInventory(Subscription subscription, byte[] entries) {}
 
     private final Sink<S> sink;
-    private final List<Feedback> pendingFeedback = new ArrayList<>();
-    private final List<Feedback> pendingInventories = new ArrayList<>();
+    private final List<PendingInventory> pendingInventories = new ArrayList<>();
     private final Parallelism parallelism;
     private final ShippingCounters counters = new ShippingCounters();
     private final Map<LocalPruner.Key, LocalPruner> pruners = new LinkedHashMap<>();
@@ -117,21 +129,23 @@ public final class CandidateSource<S> {
         hasUnsealedProgress = true;
     }
 
-    /** Starts a stream, which the next sealed batches announce. An empty {@code equipment} selects all trucks. */
-    public void subscribe(S name, Tile tile, String equipment) {
+    /**
+     * Starts a stream, which the next sealed batches announce. An empty {@code equipment} selects all trucks.
+     * {@code filters} gives the zone's latest filters, which must be no older than those sent before the inventory.
+     */
+    public void subscribe(S name, Tile tile, String equipment, Supplier<FilterSet> filters) {
         subscriptions.put(
                 name,
                 new Subscription(
                         new LocalPruner.Key(equipment, tile.face() == ANTIPODAL_FACE),
-                        new CandidateStream(new Area(tile), trucks, counters)));
+                        new CandidateStream(new Area(tile), trucks, counters), filters));
         hasUnsealedProgress = true;
     }
 
     public void unsubscribe(S name) {
         Subscription subscription = subscriptions.remove(name);
         if (subscription != null) {
-            pendingInventories.removeIf(feedback -> feedback.subscription().equals(subscription));
-            pendingFeedback.removeIf(feedback -> feedback.subscription().equals(subscription));
+            pendingInventories.removeIf(inventory -> inventory.subscription().equals(subscription));
             pruners.values().forEach(pruner -> pruner.streams.removeStream(subscription.stream));
             if (subscriptions.values().stream().noneMatch(other -> other.key.equals(subscription.key))) {
                 pruners.remove(subscription.key);
@@ -139,18 +153,13 @@ public final class CandidateSource<S> {
         }
     }
 
-    /**
-     * Queues a zone's encoded inventory, which is its first feedback, or its offers and retractions of filters. The next
-     * sealed batches show the result.
-     */
-    public void applyFeedback(S name, byte[] feedback) {
+    /** Queues a zone's answer to an announcement. The next sealed batches have its snapshot. */
+    public void applyInventory(S name, byte[] inventory) {
         Subscription subscription = subscriptions.get(name);
         if (subscription != null && subscription.nextKind == null) {
             subscription.nextKind = Kind.SNAPSHOT;
-            pendingInventories.add(new Feedback(subscription, feedback));
+            pendingInventories.add(new PendingInventory(subscription, inventory));
             hasUnsealedProgress = true;
-        } else if (subscription != null) {
-            pendingFeedback.add(new Feedback(subscription, feedback));
         }
     }
 
@@ -159,13 +168,12 @@ public final class CandidateSource<S> {
         if (hasUnsealedProgress) {
             pruners.values().forEach(LocalPruner::recertify);
         }
-        writeSnapshots();
-        for (Feedback feedback : pendingFeedback) {
-            CandidateStream stream = feedback.subscription().stream;
-            stream.applyFeedback(feedback.changes());
-            hasUnsealedProgress |= !stream.changes.isEmpty();
+        for (Subscription subscription : subscriptions.values()) {
+            if (subscription.nextKind == Kind.SNAPSHOT || subscription.nextKind == Kind.DELTA) {
+                hasUnsealedProgress |= subscription.stream.applyFilters(subscription.filters.get());
+            }
         }
-        pendingFeedback.clear();
+        writeSnapshots();
         if (!hasUnsealedProgress) {
             return;
         }
@@ -193,7 +201,7 @@ public final class CandidateSource<S> {
                                 inventories.stream()
                                         .map(inventory -> inventory.subscription().stream)
                                         .toList(),
-                                inventories.stream().map(Feedback::changes).toList()));
+                                inventories.stream().map(PendingInventory::entries).toList()));
         pendingInventories.clear();
     }
 
@@ -201,16 +209,35 @@ public final class CandidateSource<S> {
         Kind kind = subscription.nextKind;
         if (kind == Kind.ANNOUNCEMENT) {
             subscription.nextKind = null;
-            sink.onBatch(name, kind, sequence, Map.of(), SlotChanges.NONE);
+            sink.onBatch(name, kind, sequence, 0, Map.of(), summarizeTrucks(subscription.stream.area).encode());
         } else if (kind != null) {
             subscription.nextKind = Kind.DELTA;
+long generation = subscription.stream.getGeneration();
             sink.onBatch(
                     name,
                     kind,
                     sequence,
+ generation == subscription.sentGeneration ? 0 : generation,
                     kind == Kind.SNAPSHOT ? Map.copyOf(allDependencies) : batchDependencies,
                     subscription.stream.changes.drain());
+subscription.sentGeneration = generation;
         }
+    }
+
+    private PartitionSummary summarizeTrucks(Area area) {
+        int slotLimit = holdsCandidates ? trucks.getSlotLimit() : pendingRecords.length;
+        int step = slotLimit / SUMMARY_SAMPLE_COUNT + 1;
+        var chords = IntStream.range(0, slotLimit / step)
+                .map(index -> index * step)
+                .filter(slot -> holdsCandidates ? trucks.contains(slot) : pendingRecords[slot] != null)
+                .mapToObj(slot -> holdsCandidates ? trucks.copyTruck(slot) : pendingRecords[slot])
+                .mapToDouble(record -> {
+                    Direction fix = Point.fromE7(TruckRecord.getLatE7(record, 0), TruckRecord.getLonE7(record, 0))
+                            .toDirection();
+                    return area.getCentre().computeChord(fix.x(), fix.y(), fix.z());
+                })
+                .summaryStatistics();
+        return new PartitionSummary((int) chords.getCount() * step, (float) chords.getAverage());
     }
 
     private LocalPruner obtainPruner(LocalPruner.Key key) {

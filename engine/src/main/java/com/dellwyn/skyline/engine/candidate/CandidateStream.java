@@ -1,161 +1,132 @@
 package com.dellwyn.skyline.engine.candidate;
 
+import com.dellwyn.skyline.engine.feedback.FilterSet;
+import com.dellwyn.skyline.engine.feedback.HiddenTrucks;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.model.Candidate;
-import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.storage.TruckStore;
-import com.dellwyn.skyline.engine.stream.Filter;
-import com.dellwyn.skyline.engine.stream.FilterStore;
+import com.dellwyn.skyline.engine.stream.Inventory;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 
-/**
- * What one zone holds of one partition. Each truck that reaches the zone is either shipped or hidden by the filter of
- * its slot.
- *
- * <p>A zone keeps a filter from its offer until the next change of the slot arrives. So an offer needs no answer: it is
- * accepted only if no change of its slot was on the way, and ignoring it merely ships more.
- */
+/** What one zone holds of one partition. Each truck that reaches the zone is either shipped or hidden by its filters. */
 final class CandidateStream {
+    /**
+     * A shipped truck is tested against the filters when it changes. So that idle ones are too, each generation tests
+     * those among this share of the slots.
+     */
+    private static final int SWEEP_DIVISOR = 1_024;
+
     final Area area;
     final SlotChanges changes = new SlotChanges();
+
     private final ShippingCounters counters;
-    private final BitSet reaching = new BitSet();
     private final TruckStore trucks;
-    private final BitSet isHidden = new BitSet();
-
-    /** By reaching slot, the index of its filter if it is hidden, and otherwise the number of its last change. */
-    private final Int2IntOpenHashMap states = new Int2IntOpenHashMap();
-
-    private final FilterStore filters = new FilterStore();
+    private final BitSet isShipped = new BitSet();
+    private final HiddenTrucks hidden;
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
-    private int changeCount;
+    private int sweepSlot;
 
     CandidateStream(Area area, TruckStore trucks, ShippingCounters counters) {
         this.trucks = trucks;
         this.area = area;
         this.counters = counters;
+        hidden = new HiddenTrucks(area);
+    }
+
+    long getGeneration() {
+        return hidden.getGeneration();
     }
 
     /**
-     * Starts the stream with the trucks in {@code reachingSlots}, and ships those that no filter of the zone's encoded
-     * {@code inventory} hides. Each filter is tested against the truck that is in its slot now, so the result does not
-     * depend on where the inventory came from. Calls for different streams may be concurrent.
+     * Starts the stream with the trucks in {@code reachingSlots}, and sends the slots in which those that are not hidden
+     * differ from the zone's encoded {@code inventory}. Calls for different streams may be concurrent.
      */
     void writeSnapshot(BitSet reachingSlots, byte[] inventory) {
-        reaching.or(reachingSlots);
-        states.ensureCapacity(reaching.cardinality());
-        SlotChanges.decode(inventory, new FeedbackVisitor() {
-            @Override
-            public void onFilter(int slot, Filter filter, int receivedCount) {
-                if (!(reaching.get(slot) && tryHide(slot, filter))) {
-                    onEmpty(slot);
-                }
-            }
-
-            @Override
-            public void onEmpty(int slot) {
-                if (!reaching.get(slot)) {
-                    changes.addEmpty(slot);
-                    changeCount++;
-                }
+        reachingSlots.stream().forEach(slot -> isShipped.set(slot, !hidden.tryHide(slot, readTruck(slot))));
+        BitSet isMissing = (BitSet) isShipped.clone();
+        Inventory.decode(inventory, (slot, digest) -> {
+            if (!isShipped.get(slot)) {
+                changes.addEmpty(slot);
+            } else if (digest == Inventory.computeDigest(readTruck(slot))) {
+                isMissing.clear(slot);
             }
         });
-        for (int slot = reaching.nextSetBit(0); slot >= 0; slot = reaching.nextSetBit(slot + 1)) {
-            if (!isHidden.get(slot)) {
-                writeCandidate(slot);
-            }
-        }
+        isMissing.stream().forEach(slot -> changes.addCandidate(slot, trucks.copyTruck(slot)));
     }
 
     /** Records that {@code slot} is empty, or that its truck does not reach the zone. */
     void dropSlot(int slot) {
-        if (reaching.get(slot)) {
-            reaching.clear(slot);
-            removeFilter(slot);
-            states.remove(slot);
-            changes.addEmpty(slot);
-            changeCount++;
-            counters.shippedCount++;
+        if (!hidden.removeSlot(slot)) {
+            withdrawSlot(slot);
         }
     }
 
     /** Brings up to date a truck that reaches the zone. */
     void updateSlot(int slot, boolean isTruckChanged) {
-        if (!reaching.get(slot)) {
-            reaching.set(slot);
-            shipCandidate(slot);
-        } else if (isTruckChanged) {
-            updateIfReaching(slot);
+        if (isTruckChanged || !isReaching(slot)) {
+            counters.filteredCount += shipOrHide(slot) ? 0 : 1;
         }
     }
 
     /** Brings up to date a changed truck whose reach is the same. */
     void updateIfReaching(int slot) {
-        if (isHidden.get(slot) && hides(filters.getFilter(states.get(slot)), slot)) {
-            counters.filteredCount++;
-        } else if (reaching.get(slot)) {
-            shipCandidate(slot);
+        if (isReaching(slot)) {
+            updateSlot(slot, true);
         }
     }
 
-    /** Applies encoded feedback. The stream must be up to date with its trucks. */
-    void applyFeedback(byte[] feedback) {
-        SlotChanges.decode(feedback, new FeedbackVisitor() {
-            @Override
-            public void onFilter(int slot, Filter filter, int receivedCount) {
-                // The difference tolerates overflow.
-                if (reaching.get(slot) && !isHidden.get(slot) && states.get(slot) - receivedCount < 0) {
-                    tryHide(slot, filter);
-                }
+    /** Returns whether {@code filters} are a new generation. The stream must be up to date with its trucks. */
+    boolean applyFilters(FilterSet filters) {
+        if (filters.getGeneration() == getGeneration()) {
+            return false;
+        }
+        IntArrayList exposedSlots = new IntArrayList();
+        boolean isLargeChange = hidden.replaceFilters(filters, exposedSlots);
+        int slotLimit = isShipped.length();
+        int firstSlot = isLargeChange || sweepSlot >= slotLimit ? 0 : sweepSlot;
+        sweepSlot = isLargeChange ? slotLimit : firstSlot + slotLimit / SWEEP_DIVISOR + 1;
+        for (int slot = isShipped.nextSetBit(firstSlot);
+                slot >= 0 && slot < sweepSlot;
+                slot = isShipped.nextSetBit(slot + 1)) {
+            if (hidden.tryHide(slot, readTruck(slot))) {
+                withdrawSlot(slot);
             }
-
-            @Override
-            public void onEmpty(int slot) {
-                if (reaching.get(slot)) {
-                    shipCandidate(slot);
-                }
+        }
+        exposedSlots.forEach(slot -> {
+            if (hidden.contains(slot)) {
+                shipOrHide(slot);
             }
         });
+        return true;
     }
 
-    private boolean tryHide(int slot, Filter filter) {
-        boolean isAccepted = hides(filter, slot);
-        if (isAccepted) {
-            isHidden.set(slot);
-            states.put(slot, filters.addFilter(filter));
+    private boolean isReaching(int slot) {
+        return isShipped.get(slot) || hidden.contains(slot);
+    }
+
+    /** Returns whether the truck was shipped. */
+    private boolean shipOrHide(int slot) {
+        if (hidden.tryHide(slot, readTruck(slot))) {
+            withdrawSlot(slot);
+            return false;
         }
-        return isAccepted;
-    }
-
-    private boolean hides(Filter filter, int slot) {
-        byte[] truck = trucks.readTruck(slot, buffer);
-        return filter.hides(area, TruckRecord.getCriteria(truck), Candidate.getBall(truck));
-    }
-
-    private void shipCandidate(int slot) {
-        removeFilter(slot);
-        writeCandidate(slot);
-        counters.shippedCount++;
-    }
-
-    private void writeCandidate(int slot) {
-        states.put(slot, changeCount++);
+        isShipped.set(slot);
         changes.addCandidate(slot, trucks.copyTruck(slot));
+        counters.shippedCount++;
+        return true;
     }
 
-    private void removeFilter(int slot) {
-        if (isHidden.get(slot)) {
-            isHidden.clear(slot);
-            filters.removeFilter(states.get(slot));
+    private void withdrawSlot(int slot) {
+        if (isShipped.get(slot)) {
+            isShipped.clear(slot);
+            changes.addEmpty(slot);
+            counters.shippedCount++;
         }
     }
 
-    private interface FeedbackVisitor extends SlotChanges.Visitor {
-        @Override
-        default void onCandidate(int slot, byte[] truck) {
-            throw new IllegalArgumentException("feedback holds a candidate for slot " + slot);
-        }
+    private byte[] readTruck(int slot) {
+        return trucks.readTruck(slot, buffer);
     }
 }

@@ -5,20 +5,19 @@ import java.util.Map;
 /**
  * One step of a candidate stream.
  *
+ * @param generation that of the zone's filters by which the stream hides trucks, or 0 if it is that of the last batch
  * @param dependencies by partition, the sequence that a cut with this batch must reach
  * @param changes encoded {@link SlotChanges}, after which the stream reflects {@code sequence}
  */
 @SuppressWarnings("ArrayRecordComponent") // Batches are never compared or modified.
 public record CandidateBatch(
-        StreamId stream, Kind kind, long sequence, Map<Integer, Long> dependencies, byte[] changes) {
+        StreamId stream, Kind kind, long sequence, long generation, Map<Integer, Long> dependencies, byte[] changes) {
+
     /** A stream is one announcement, one snapshot and then deltas. */
     public enum Kind {
-        /**
-         * Has no changes. The zone answers with its <em>inventory</em>: feedback that names each slot which it holds
-         * from earlier streams, with the slot's filter or with a retraction.
-         */
+        /** Has a {@link PartitionSummary} instead of changes. The zone answers with its {@link Inventory}. */
         ANNOUNCEMENT,
-        /** Changes every slot of the inventory or with a candidate, except where the inventory's filter still holds. */
+        /** Changes the slots in which the inventory differs from the partition's candidates. */
         SNAPSHOT,
         DELTA
     }

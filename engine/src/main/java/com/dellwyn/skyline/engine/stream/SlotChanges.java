@@ -5,27 +5,20 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * A growable buffer of changes to the slots of one candidate stream. From a partition, a change
- * gives a slot a candidate or empties it, and ends the slot's filter. From a coordinator, changes are feedback: a filter
- * is an offer, and an empty slot is the retraction of that slot's filter.
+ * A growable buffer of changes to the slots of one candidate stream. A change gives a slot a candidate or empties it.
  *
  * <p>Little-endian encoding of a change: the slot (4 bytes), a length (2), then that many bytes of candidate. The
- * length is 0 for an empty slot, and -1 before the 24 bytes of a filter and the 4 of its change count.
+ * length is 0 for an empty slot.
  */
 public final class SlotChanges {
     public static final byte[] NONE = {};
 
     private static final int HEADER_BYTES = Integer.BYTES + Short.BYTES;
-    private static final int FILTER_BYTES = Long.BYTES + 4 * Float.BYTES + Integer.BYTES;
-    private static final short FILTER_TAG = -1;
     private static final int RETAINED_CAPACITY = 1 << 14;
 
     /** Receives decoded changes. */
     public interface Visitor {
         void onCandidate(int slot, byte[] truck);
-
-        /** The zone had received {@code changeCount} changes of the stream, modulo 2^32, when it made the offer. */
-        void onFilter(int slot, Filter filter, int changeCount);
 
         void onEmpty(int slot);
     }
@@ -33,21 +26,11 @@ public final class SlotChanges {
     private ByteBuffer buffer = wrap(NONE);
 
     public void addCandidate(int slot, byte[] truck) {
-        addHeader(slot, (short) truck.length, truck.length).put(truck);
-    }
-
-    public void addFilter(int slot, Filter filter, int changeCount) {
-        addHeader(slot, FILTER_TAG, FILTER_BYTES)
-                .putLong(filter.criteria())
-                .putFloat(filter.chord0())
-                .putFloat(filter.chord1())
-                .putFloat(filter.chord2())
-                .putFloat(filter.chord3())
-                .putInt(changeCount);
+        addHeader(slot, truck.length).put(truck);
     }
 
     public void addEmpty(int slot) {
-        addHeader(slot, (short) 0, 0);
+        addHeader(slot, 0);
     }
 
     public boolean isEmpty() {
@@ -68,18 +51,8 @@ public final class SlotChanges {
             requireBytes(input, HEADER_BYTES);
             int slot = input.getInt();
             short length = input.getShort();
-            requireBytes(input, length == FILTER_TAG ? FILTER_BYTES : length);
-            if (length == FILTER_TAG) {
-                visitor.onFilter(
-                        slot,
-                        new Filter(
-                                input.getLong(),
-                                input.getFloat(),
-                                input.getFloat(),
-                                input.getFloat(),
-                                input.getFloat()),
-                        input.getInt());
-            } else if (length == 0) {
+            requireBytes(input, length);
+            if (length == 0) {
                 visitor.onEmpty(slot);
             } else {
                 byte[] truck = new byte[length];
@@ -96,12 +69,12 @@ public final class SlotChanges {
         }
     }
 
-    private ByteBuffer addHeader(int slot, short tag, int bodyLength) {
+    private ByteBuffer addHeader(int slot, int bodyLength) {
         if (buffer.remaining() < HEADER_BYTES + bodyLength) {
             buffer = wrap(new byte[2 * buffer.position() + HEADER_BYTES + bodyLength])
                     .put(buffer.flip());
         }
-        return buffer.putInt(slot).putShort(tag);
+        return buffer.putInt(slot).putShort((short) bodyLength);
     }
 
     private static ByteBuffer wrap(byte[] bytes) {

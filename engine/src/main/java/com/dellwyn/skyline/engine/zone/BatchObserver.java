@@ -28,7 +28,6 @@ final class BatchObserver implements CertifiedFleet.Listener {
     /** The parts whose partial certificates were replaced, so that their watches have ended. */
     private final IntArrayList unwatchedParts = new IntArrayList();
 
-    private final IntArrayList prunedSlots = new IntArrayList();
 
     /** The tree of {@code queries} must be built before each batch. */
     BatchObserver(TruckOwners owners, PartTable parts, QuerySet queries, VerdictMap verdictMap, StoredAnswers stored) {
@@ -45,11 +44,6 @@ final class BatchObserver implements CertifiedFleet.Listener {
         int owner = parts.getOwner(part);
         tracker.compareCertificates(owner, !TruckOwners.isGroup(owner) && trucks.isChanged(owner), before, after, null);
         onRebuilt(part, before, after);
-        if (after != null && after.isClosed() && after.isSufficient()) {
-            prunedSlots.addElements(
-                    prunedSlots.size(),
-                    TruckOwners.isGroup(owner) ? owners.listSlots(owner, false) : new int[] {owner});
-        }
     }
 
     @Override
@@ -69,14 +63,12 @@ final class BatchObserver implements CertifiedFleet.Listener {
     }
 
     /** Hands over the verdicts and the dirty pairs. Call it when no worker runs. */
-    void flush(IntConsumer onPruned) {
+    void flush() {
         verdictMap.applyRecords(verdictRecords);
         verdictRecords.clear();
         unwatchedParts.forEach(stored.watches::removePart);
         unwatchedParts.clear();
         stored.takePairs(dirty);
-        prunedSlots.forEach(onPruned);
-        prunedSlots.clear();
     }
 
     private void onRebuilt(int part, @Nullable Certificate before, @Nullable Certificate after) {

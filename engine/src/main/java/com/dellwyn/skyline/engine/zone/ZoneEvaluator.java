@@ -27,8 +27,7 @@ public final class ZoneEvaluator {
     /** Later openings reuse the proofs of the rounds before. */
     private static final int OPENINGS_PER_ROUND = 64;
 
-    /** The candidates by slot, for the filters. It is never recertified. */
-    final CertifiedFleet fleet;
+    
 
     final ZoneTrucks trucks = new ZoneTrucks();
 
@@ -51,7 +50,7 @@ public final class ZoneEvaluator {
 
     public ZoneEvaluator(Tile tile, Parallelism parallelism, WorkLimits limits) {
         this.parallelism = parallelism;
-        fleet = new CertifiedFleet(new Scope.Everywhere(false), parallelism);
+        
         partFleet = new CertifiedFleet(new Scope.Inside(new Area(tile), limits), parallelism);
         parts = new PartTable(partFleet, owners, limits);
         verdictMap = new VerdictMap(tile, partFleet.getTrucks());
@@ -67,22 +66,18 @@ public final class ZoneEvaluator {
     /** Sets the candidate in {@code slot}, or removes it if {@code truck} is null. Within a batch, a slot has one id. */
     public void putTruck(int slot, byte @Nullable [] truck) {
         trucks.put(slot, truck);
-        if (truck == null) {
-            fleet.remove(slot);
-        } else {
-            fleet.put(slot, TruckRecord.getCriteria(truck), Candidate.getBall(truck), RowKind.TRUCK);
-        }
+        
     }
 
     /** Ends a batch, and sends the changes of the answers to their sinks. */
-    public void updateAnswers(IntConsumer onPruned) {
+    public void updateAnswers() {
         TileTree tree = queries.getTree();
         ChangeLog log = observers.getFirst().changes;
         owners.regroupTrucks();
         owners.departures.forEach(member -> reportDeparture(member, tree));
         parts.updateParts();
         partFleet.recertify(observers, verdictMap.startBatch() || !usesEvents);
-        observers.forEach(observer -> observer.flush(onPruned));
+        observers.forEach(BatchObserver::flush);
         stored.updateValues(tree.queries, log);
         owners.arrivals.forEach(member -> reportMemberships(member, tree, false));
         resendDetails(tree);

@@ -1,10 +1,14 @@
 package com.dellwyn.skyline.server.candidate;
 
+import java.util.concurrent.atomic.AtomicReference;
+import com.dellwyn.skyline.server.proto.StreamInventory;
+import com.dellwyn.skyline.server.proto.FilterDifference;
+import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.partition.PartitionObserver;
 import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
-import com.dellwyn.skyline.server.proto.FilterFeedback;
+
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.ZoneKey;
@@ -39,12 +43,15 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
     private final Map<Integer, Leadership> leaderships = new ConcurrentHashMap<>();
 
     /** Guarded by this, so that every leadership learns of each subscription exactly once. */
-    private final Map<Subscription, ZoneKey> subscriptions = new LinkedHashMap<>();
+    private final Map<Subscription, SubscribedZone> subscriptions = new LinkedHashMap<>();
 
     /** The latest restart of each partition after a failure. Guarded by this. */
     private final Map<Integer, Restart> restarts = new HashMap<>();
 
-    private record Restart(long timeNs, long delayNs) {}
+    /** All partitions of this node share the filters. */
+private record SubscribedZone(ZoneKey key, AtomicReference<FilterSet> filters) {}
+
+private record Restart(long timeNs, long delayNs) {}
 
     public CandidateRole(ScheduledExecutorService enginePool, MeterRegistry registry) {
         this.enginePool = enginePool;
@@ -132,11 +139,12 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         }
     }
 
-    private synchronized void subscribe(Subscription subscription, ZoneKey zone) {
+    private synchronized void subscribe(Subscription subscription, ZoneKey key) {
         if (subscription.sender().isClosed()) {
             return;
         }
-        subscriptions.put(subscription, zone);
+        SubscribedZone zone = new SubscribedZone(key, new AtomicReference<>(FilterSet.EMPTY));
+subscriptions.put(subscription, zone);
         leaderships.values().forEach(leadership -> startStream(leadership, subscription, zone));
     }
 
@@ -152,9 +160,13 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
                 .forEach(this::unsubscribe);
     }
 
-    private static void startStream(Leadership leadership, Subscription subscription, ZoneKey zone) {
-        leadership.submit(
-                source -> source.subscribe(subscription, Messages.toTile(zone.getTile()), zone.getEquipment()));
+    private synchronized @Nullable SubscribedZone findZone(Subscription subscription) {
+        return subscriptions.get(subscription);
+    }
+
+    private static void startStream(Leadership leadership, Subscription subscription, SubscribedZone zone) {
+        leadership.submit(source -> source.subscribe(
+                subscription, Messages.toTile(zone.key().getTile()), zone.key().getEquipment(), zone.filters()::get));
     }
 
     private final class CommandReceiver implements StreamObserver<SubscriptionCommands> {
@@ -170,12 +182,18 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
                     .forEach(command ->
                             subscribe(new Subscription(sender, command.getSubscription()), command.getZone()));
             commands.getUnsubscribeList().forEach(id -> unsubscribe(new Subscription(sender, id)));
-            for (FilterFeedback feedback : commands.getFeedbackList()) {
-                Leadership leadership = leaderships.get(feedback.getPartition());
-                if (leadership != null && leadership.getTerm() == feedback.getTerm()) {
-                    leadership.submit(source -> source.applyFeedback(
-                            new Subscription(sender, feedback.getSubscription()),
-                            feedback.getChanges().toByteArray()));
+            for (FilterDifference filters : commands.getFiltersList()) {
+                SubscribedZone zone = findZone(new Subscription(sender, filters.getSubscription()));
+                if (zone != null) {
+                    zone.filters().set(zone.filters().get().applyDifference(filters.getDifference().toByteArray()));
+                }
+            }
+            for (StreamInventory inventory : commands.getInventoriesList()) {
+                Leadership leadership = leaderships.get(inventory.getPartition());
+                if (leadership != null && leadership.getTerm() == inventory.getTerm()) {
+                    leadership.submit(source -> source.applyInventory(
+                            new Subscription(sender, inventory.getSubscription()),
+                            inventory.getEntries().toByteArray()));
                 }
             }
         }

@@ -92,16 +92,16 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
 
     @Override
     public void onBatch(
-            Subscription subscription, Kind kind, long sequence, Map<Integer, Long> dependencies, byte[] changes) {
+            Subscription subscription, Kind kind, long sequence, long generation, Map<Integer, Long> dependencies, byte[] changes) {
         SealedBatches.Builder message = messages.computeIfAbsent(
                 subscription.sender(),
                 sender -> SealedBatches.newBuilder()
                         .setPartition(partition)
                         .setTerm(term)
                         .setSequence(sequence));
-        if (kind != Kind.DELTA || changes.length > 0 || !dependencies.isEmpty()) {
+        if (kind != Kind.DELTA || changes.length > 0 || generation > 0 || !dependencies.isEmpty()) {
             ZoneBatch.Builder batch = ZoneBatch.newBuilder()
-                    .setSubscription(subscription.id())
+                    .setSubscription(subscription.id()).setGeneration(generation)
                     .setKind(
                             switch (kind) {
                                 case ANNOUNCEMENT -> ZoneBatch.Kind.KIND_ANNOUNCEMENT;

@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import com.dellwyn.skyline.engine.feedback.FilterSet;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
@@ -22,7 +25,7 @@ import java.util.stream.IntStream;
  * Runs the engines on a small synthetic fleet, so that the JVM has compiled them when the node gets real work. Vector
  * code that is not compiled is so slow that one such node delays all cuts by seconds. See journal/restarts.md.
  */
-public final class EngineWarmup implements Zone.Upstream {
+public final class EngineWarmup implements Upstream {
     /** The amount of work in one run. */
     public enum Size {
         /** About a second of CPU time, which gets the vector kernels to the optimizing compiler. */
@@ -56,12 +59,13 @@ public final class EngineWarmup implements Zone.Upstream {
     private static final int CLOUD_RADIUS_E7 = 20_000;
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final Zone zone = new Zone(TILE, PARTITION_COUNT, Zone.DEFAULT_RESERVE_DEPTH, this);
+    private final Zone zone = new Zone(TILE, PARTITION_COUNT, ZoneAssembler.Settings.DEFAULT, this);
     private final Size size;
     private final byte[][][] records;
     private final List<CandidateSource<StreamId>> sources = new ArrayList<>();
     private final List<Query> queries = new ArrayList<>();
-    private long deltaCount;
+    private FilterSet filters = FilterSet.EMPTY;
+private long deltaCount;
 
     private EngineWarmup(Size size) {
         this.size = size;
@@ -74,8 +78,13 @@ public final class EngineWarmup implements Zone.Upstream {
     }
 
     @Override
-    public void sendFeedback(StreamId stream, byte[] feedback) {
-        sources.get(stream.partition()).applyFeedback(stream, feedback);
+    public void sendFilters(long subscription, byte[] difference) {
+        filters = filters.applyDifference(difference);
+    }
+
+    @Override
+    public void sendInventory(StreamId stream, byte[] inventory) {
+        sources.get(stream.partition()).applyInventory(stream, inventory);
     }
 
     @Override
@@ -116,7 +125,7 @@ public final class EngineWarmup implements Zone.Upstream {
     private CandidateSource<StreamId> startLeader(int partition, int term, long sequence) {
         CandidateSource<StreamId> source =
                 new CandidateSource<>(sequence, records[partition].clone(), Map.of(), new ZoneSink());
-        source.subscribe(new StreamId(partition, term, 1), TILE, "");
+        source.subscribe(new StreamId(partition, term, 1), TILE, "", () -> filters);
         return source;
     }
 
@@ -181,10 +190,9 @@ public final class EngineWarmup implements Zone.Upstream {
         public void onBatch(
                 StreamId stream,
                 CandidateBatch.Kind kind,
-                long sequence,
-                Map<Integer, Long> dependencies,
+                long sequence, long generation, Map<Integer, Long> dependencies,
                 byte[] batch) {
-            zone.receiveBatch(new CandidateBatch(stream, kind, sequence, dependencies, batch));
+            zone.getAssembler().receiveBatch(new CandidateBatch(stream, kind, sequence, generation, dependencies, batch));
         }
 
         @Override

@@ -5,7 +5,7 @@ import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
-import com.dellwyn.skyline.server.proto.FilterFeedback;
+
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
@@ -77,14 +77,15 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
     }
 
     /** Sends the feedback that is for this link's subscriptions. */
-    void sendFeedback(List<FilterFeedback> allFeedback) {
+    void sendFeedback(SubscriptionCommands feedback) {
         SubscriptionCommands.Builder message = SubscriptionCommands.newBuilder();
-        for (FilterFeedback feedback : allFeedback) {
-            if (zones.containsKey(feedback.getSubscription())) {
-                message.addFeedback(feedback);
-            }
-        }
-        if (message.getFeedbackCount() > 0) {
+        feedback.getFiltersList().stream()
+                .filter(filters -> zones.containsKey(filters.getSubscription()))
+                .forEach(message::addFilters);
+        feedback.getInventoriesList().stream()
+                .filter(inventory -> zones.containsKey(inventory.getSubscription()))
+                .forEach(message::addInventories);
+        if (message.getFiltersCount() + message.getInventoriesCount() > 0) {
             send(message);
         }
     }
@@ -106,7 +107,7 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
             zone.receiveBatch(new CandidateBatch(
                     new StreamId(sealed.getPartition(), sealed.getTerm(), id),
                     getKind(batch),
-                    sealed.getSequence(),
+                    sealed.getSequence(), batch.getGeneration(),
                     batch.getDependenciesCount() == 0 ? Map.of() : batch.getDependenciesMap(),
                     batch.getChanges().isEmpty()
                             ? SlotChanges.NONE

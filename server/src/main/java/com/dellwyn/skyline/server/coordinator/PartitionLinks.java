@@ -2,7 +2,7 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.peer.PeerChannels;
-import com.dellwyn.skyline.server.proto.FilterFeedback;
+import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -88,7 +88,7 @@ final class PartitionLinks {
         links.values().forEach(link -> link.resubscribe(subscriptionId));
     }
 
-    void sendFeedback(List<FilterFeedback> feedback) {
+    void sendFeedback(SubscriptionCommands feedback) {
         links.values().forEach(link -> link.sendFeedback(feedback));
     }
 

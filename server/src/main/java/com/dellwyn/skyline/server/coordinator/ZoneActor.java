@@ -1,5 +1,11 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import org.jspecify.annotations.Nullable;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import com.dellwyn.skyline.server.proto.StreamInventory;
+import com.dellwyn.skyline.server.proto.FilterDifference;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
@@ -12,7 +18,7 @@ import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
-import com.dellwyn.skyline.server.proto.FilterFeedback;
+import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
@@ -34,14 +40,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs one {@link Zone} on the engine pools, one task at a time. Its methods are thread-safe and do not block. */
-final class ZoneActor implements Zone.Upstream {
+final class ZoneActor implements Upstream {
     private static final Logger LOG = LoggerFactory.getLogger(ZoneActor.class);
 
     /**
      * The property is for measurements. 0 turns feedback off, and 3 trades fewer refetches for more shipping; see
      * journal/feedback.md.
      */
-    private static final int RESERVE_DEPTH = Integer.getInteger("skyline.reserveDepth", Zone.DEFAULT_RESERVE_DEPTH);
+    private static final ZoneAssembler.Settings SETTINGS = ZoneAssembler.Settings.DEFAULT.withFilterDepth(
+            Integer.getInteger("skyline.reserveDepth", ZoneAssembler.Settings.DEFAULT.filterDepth()));
 
     private static final long MAX_TICK_LATENCY_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -63,7 +70,7 @@ final class ZoneActor implements Zone.Upstream {
     private final Queue<CandidateBatch> batches = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isTickQueued = new AtomicBoolean();
     private final ZoneQueries queries;
-    private final List<FilterFeedback> feedback = new ArrayList<>();
+    private final SubscriptionCommands.Builder feedback = SubscriptionCommands.newBuilder();
 
     private final long creationNs = System.nanoTime();
     private final ZoneMeter meter;
@@ -86,7 +93,7 @@ final class ZoneActor implements Zone.Upstream {
         tickTimer = registry.timer("skyline.zone.ticks");
         commandTimer = registry.timer("skyline.zone.commands");
         zone = new Zone(
-                Messages.toTile(key.getTile()), partitionCount, RESERVE_DEPTH, this, new ZoneParallelism(enginePool));
+                Messages.toTile(key.getTile()), partitionCount, SETTINGS, this, new ZoneParallelism(enginePool));
         queries = new ZoneQueries(zone, task -> submit(commandTimer, task));
     }
 
@@ -159,13 +166,19 @@ final class ZoneActor implements Zone.Upstream {
     }
 
     @Override
-    public void sendFeedback(StreamId stream, byte[] changes) {
-        feedback.add(FilterFeedback.newBuilder()
+    public void sendFilters(long subscription, byte[] difference) {
+        feedback.addFilters(FilterDifference.newBuilder()
+                .setSubscription(subscription)
+                .setDifference(UnsafeByteOperations.unsafeWrap(difference)));
+    }
+
+    @Override
+    public void sendInventory(StreamId stream, byte[] inventory) {
+        feedback.addInventories(StreamInventory.newBuilder()
                 .setSubscription(stream.subscription())
                 .setPartition(stream.partition())
                 .setTerm(stream.term())
-                .setChanges(UnsafeByteOperations.unsafeWrap(changes))
-                .build());
+                .setEntries(UnsafeByteOperations.unsafeWrap(inventory)));
     }
 
     @Override
@@ -192,37 +205,25 @@ final class ZoneActor implements Zone.Upstream {
         long requestNs = tickRequestNs;
         long startNs = System.nanoTime();
         isTickQueued.set(false);
-        receiveQueuedBatches();
-        if (zone.tryPreloadBatches()) {
-            receiveQueuedBatches();
-        }
-        long refetchCount = zone.getRefetchCount();
-        long eventCount = zone.countEvents();
-        long fullRetractionCount = zone.getFullRetractionCount();
-        long[] cut = zone.advanceCut();
-        if (zone.getFullRetractionCount() > fullRetractionCount) {
-            LOG.warn(
-                    "Zone {} retracts all filters, because refetches keep following each other",
-                    ZoneKeys.formatName(key));
-        }
-        eventCounter.increment((double) (zone.countEvents() - eventCount));
-        refetchCounter.increment((double) (zone.getRefetchCount() - refetchCount));
-        flushFeedback();
-        if (cut != null) {
-            queries.publishCut(cut, System.nanoTime() - startNs);
+        ZoneLogEntry entry = assembleCut();
+        if (entry != null) {
+            long eventCount = zone.countEvents();
+            zone.applyEntry(entry);
+            eventCounter.increment((double) (zone.countEvents() - eventCount));
+            queries.publishCut(entry.cut(), System.nanoTime() - startNs);
         }
         queries.runExplanations();
-        if (!hasSettled() && zone.isSettled()) {
+        if (!hasSettled() && zone.isConsistent()) {
             LOG.info(
                     "Zone {} has loaded {} candidates and {} filters, {} ms after its first use and with {} ms of CPU time",
                     ZoneKeys.formatName(key),
-                    zone.getCandidateCount(),
-                    zone.getFilterCount(),
+                    zone.getAssembler().getCandidateCount(),
+                    zone.getAssembler().getFilterCount(),
                     TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - creationNs),
                     TimeUnit.NANOSECONDS.toMillis(meter.getLoadCpuNs()));
         }
         meter.updateLoad(zone, queries::listSpecs);
-        isTickUrgent = cut == null || !hasSettled();
+        isTickUrgent = entry == null || !hasSettled();
         long endNs = System.nanoTime();
         tickLatencyNs = endNs - requestNs;
         if (hasSettled() && !isStandby) {
@@ -230,19 +231,25 @@ final class ZoneActor implements Zone.Upstream {
         }
     }
 
-    private void receiveQueuedBatches() {
+    /** Sends the feedback before the entry is evaluated, so that the partitions' next batches answer it. */
+    private @Nullable ZoneLogEntry assembleCut() {
+        ZoneAssembler assembler = zone.getAssembler();
         for (CandidateBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
-            zone.receiveBatch(batch);
+            assembler.receiveBatch(batch);
         }
-        flushFeedback();
+        long refetchCount = assembler.getRefetchCount();
+        long suspensionCount = assembler.getSuspensionCount();
+        ZoneLogEntry entry = assembler.assembleCut();
+        links.sendFeedback(feedback.build());
+        feedback.clear();
+        refetchCounter.increment((double) (assembler.getRefetchCount() - refetchCount));
+        if (assembler.getSuspensionCount() > suspensionCount) {
+            LOG.warn("Zone {} suspends its filters, because refetches keep following each other", ZoneKeys.formatName(key));
+        }
+        return entry;
     }
 
-    private void flushFeedback() {
-        if (!feedback.isEmpty()) {
-            links.sendFeedback(feedback);
-            feedback.clear();
-        }
-    }
+    
 
     private final class ZoneParallelism implements Parallelism {
         private final Parallelism pool;

@@ -65,10 +65,10 @@ final class ZoneMeter {
             }
             windowStartNs += elapsedNs;
         }
-        load = newLoad.setReady(load.getReady() || zone.isSettled())
+        load = newLoad.setReady(zone.isConsistent())
                 .setQueryCount(zone.getQueryCount())
-                .setCandidateCount(zone.getCandidateCount())
-                .setFilterCount(zone.getFilterCount())
+                .setCandidateCount(zone.getAssembler().getCandidateCount())
+                .setFilterCount(zone.getAssembler().getFilterCount())
                 .build();
     }
 }

@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import com.dellwyn.skyline.engine.stream.PartitionSummary;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.assembly.Upstream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.engine.geometry.Tile;
@@ -22,9 +25,12 @@ import org.junit.jupiter.api.Test;
 class ZoneQueriesTest {
     private static final int QUERY_COUNT = 200;
 
-    private final Zone zone = new Zone(new Tile(0, -1, 1, -1, 1), 1, 2, new Zone.Upstream() {
+    private final Zone zone = new Zone(new Tile(0, -1, 1, -1, 1), 1, ZoneAssembler.Settings.DEFAULT, new Upstream() {
         @Override
-        public void sendFeedback(StreamId stream, byte[] feedback) {}
+        public void sendFilters(long subscription, byte[] difference) {}
+
+@Override
+public void sendInventory(StreamId stream, byte[] inventory) {}
 
         @Override
         public void resubscribe(StreamId stream) {}
@@ -44,9 +50,11 @@ class ZoneQueriesTest {
                     sender,
                     OpenQuery.newBuilder().setQueryKey(key).setSpec(spec).build());
         }
-        for (CandidateBatch.Kind kind : List.of(CandidateBatch.Kind.ANNOUNCEMENT, CandidateBatch.Kind.SNAPSHOT)) {
-            zone.receiveBatch(new CandidateBatch(new StreamId(0, 1, 1), kind, 0, Map.of(), SlotChanges.NONE));
-        }
+        StreamId stream = new StreamId(0, 1, 1);
+ZoneAssembler assembler = zone.getAssembler();
+assembler.receiveBatch(new CandidateBatch(stream, CandidateBatch.Kind.ANNOUNCEMENT, 0, 0, Map.of(), new PartitionSummary(0, 0).encode()));
+assertThat(assembler.assembleCut()).isNull();
+assembler.receiveBatch(new CandidateBatch(stream, CandidateBatch.Kind.SNAPSHOT, 0, 0, Map.of(), SlotChanges.NONE));
     }
 
     @Test

@@ -8,7 +8,7 @@ import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
-import com.dellwyn.skyline.engine.stream.Filter;
+
 import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.server.model.Messages;
 import com.google.protobuf.ByteString;
@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Candidate stream batches, with the records and filters in them. */
+/** Candidate stream batches, with the records in them. */
 final class SlotChangesFuzzTest {
     /** Records the decoded changes, and encodes them again. */
     private static final class Recorder implements SlotChanges.Visitor {
@@ -31,11 +31,7 @@ final class SlotChangesFuzzTest {
             encoder.addCandidate(slot, truck);
         }
 
-        @Override
-        public void onFilter(int slot, Filter filter, int changeCount) {
-            changes.add(List.of(slot, filter, changeCount));
-            encoder.addFilter(slot, filter, changeCount);
-        }
+        
 
         @Override
         public void onEmpty(int slot) {
@@ -89,20 +85,11 @@ final class SlotChangesFuzzTest {
         var recorder = new Recorder();
         for (int count = random.nextInt(1, 12); count > 0; count--) {
             int slot = random.nextInt(Integer.MAX_VALUE);
-            switch (random.nextInt(3)) {
-                case 0 -> recorder.onEmpty(slot);
-                case 1 -> recorder.onCandidate(slot, Candidate.fromRecord(Messages.toRecord(createTruck(random))));
-                default ->
-                    recorder.onFilter(
-                            slot,
-                            new Filter(
-                                    random.nextLong(),
-                                    random.nextFloat(),
-                                    random.nextFloat(),
-                                    random.nextFloat(),
-                                    random.nextFloat()),
-                            random.nextInt());
-            }
+            if (random.nextBoolean()) {
+recorder.onEmpty(slot);
+} else {
+recorder.onCandidate(slot, Candidate.fromRecord(Messages.toRecord(createTruck(random))));
+}
         }
         return recorder;
     }

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.server.candidate.CandidateRole;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
-import com.dellwyn.skyline.server.proto.FilterFeedback;
+import com.dellwyn.skyline.server.proto.StreamInventory;
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.TileBounds;
@@ -129,7 +129,7 @@ class CandidateRestartTest {
                     .build());
             long term = awaitBatch(ZoneBatch.Kind.KIND_ANNOUNCEMENT).getTerm();
             commands.onNext(SubscriptionCommands.newBuilder()
-                    .addFeedback(FilterFeedback.newBuilder()
+                    .addInventories(StreamInventory.newBuilder()
                             .setSubscription(subscriptionId)
                             .setTerm(term))
                     .build());

@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.engine.zone;
+package com.dellwyn.skyline.engine.assembly;
 
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Queues the batches of each partition, and releases them in causally closed cuts that never decrease. */
-final class CutAssembler {
+final class BatchQueues {
     /** The queued bytes of a partition, snapshots aside, at which its stream is abandoned. */
     private static final long MAX_BLOCKED_BYTES = 32 << 20;
 
@@ -35,9 +35,14 @@ final class CutAssembler {
     private final BitSet awaitsSnapshot = new BitSet();
     private final long[] blockedBytes;
     private final long[] cut;
-    private int includedCount;
 
-    CutAssembler(int partitionCount) {
+    /** Whether no batch of the partition has been released. */
+    private final BitSet isMissing = new BitSet();
+
+    /** By partition, the sequence that the first snapshots depend on. */
+    private final long[] requiredCut;
+
+    BatchQueues(int partitionCount) {
         queues = IntStream.range(0, partitionCount)
                 .<List<CandidateBatch>>mapToObj(partition -> new ArrayList<>())
                 .toList();
@@ -45,15 +50,27 @@ final class CutAssembler {
         blockedBytes = new long[partitionCount];
         cut = new long[partitionCount];
         Arrays.fill(cut, NO_SNAPSHOT);
+        requiredCut = cut.clone();
+        isMissing.set(0, partitionCount);
+    }
+
+    /** Before any batch, sets the cut that later ones must not fall below. */
+    void restoreCut(long[] restoredCut) {
+        System.arraycopy(restoredCut, 0, cut, 0, cut.length);
+    }
+
+    boolean hasSnapshot(int partition) {
+        return !isMissing.get(partition);
     }
 
     long[] copyCut() {
         return cut.clone();
     }
 
-    /** Returns whether every partition is in the cut. */
+    /** Returns whether the released batches form a closed cut with every partition. */
     boolean isComplete() {
-        return includedCount == cut.length;
+        return isMissing.isEmpty()
+                && IntStream.range(0, cut.length).allMatch(partition -> cut[partition] >= requiredCut[partition]);
     }
 
     /** Queues a batch, unless it is from a superseded stream or precedes its stream's snapshot. */
@@ -97,14 +114,12 @@ final class CutAssembler {
     }
 
     /**
-     * Passes on, in order per partition, the batches of the highest closed cut that advances only the partitions for
-     * which {@code mayAdvance} holds. Returns whether there were any.
+     * Passes on, in order per partition, the batches of the highest closed cut, and returns whether there were any. A
+     * partition's first snapshot does not wait for its dependencies, because later snapshots may be waiting for it.
      */
-    boolean releaseBatches(IntPredicate mayAdvance, Consumer<CandidateBatch> consumer) {
+    boolean releaseBatches(Consumer<CandidateBatch> consumer) {
         int[] counts = new int[cut.length];
-        Arrays.setAll(
-                counts,
-                partition -> mayAdvance.test(partition) ? queues.get(partition).size() : 0);
+        Arrays.setAll(counts, partition -> queues.get(partition).size());
         boolean isShortened;
         do {
             isShortened = false;
@@ -115,11 +130,15 @@ final class CutAssembler {
             }
         } while (isShortened);
         boolean hasReleased = false;
-        for (int partition : orderPartitions()) {
+        for (int partition = 0; partition < counts.length; partition++) {
             List<CandidateBatch> released = queues.get(partition).subList(0, counts[partition]);
             for (CandidateBatch batch : released) {
                 consumer.accept(batch);
-                includedCount += cut[partition] == NO_SNAPSHOT ? 1 : 0;
+                if (isMissing.get(partition)) {
+                    isMissing.clear(partition);
+                    batch.dependencies()
+                            .forEach((other, sequence) -> requiredCut[other] = Math.max(requiredCut[other], sequence));
+                }
                 cut[partition] = batch.sequence();
                 blockedBytes[partition] -= batch.kind() == Kind.SNAPSHOT ? 0 : measureBatch(batch);
                 hasReleased = true;
@@ -129,22 +148,8 @@ final class CutAssembler {
         return hasReleased;
     }
 
-    /** While a zone loads, the largest snapshots go first: they are from nearby regions, which hide most of the others. */
-    private int[] orderPartitions() {
-        int[] partitions = IntStream.range(0, cut.length).toArray();
-        if (!isComplete()) {
-            IntArrays.stableSort(
-                    partitions,
-                    IntComparator.comparingInt(
-                            partition -> queues.get(partition).isEmpty()
-                                    ? 0
-                                    : -queues.get(partition).getFirst().changes().length));
-        }
-        return partitions;
-    }
-
     private int countSatisfied(int partition, int[] counts) {
-        for (int index = 0; index < counts[partition]; index++) {
+        for (int index = isMissing.get(partition) ? 1 : 0; index < counts[partition]; index++) {
             for (Map.Entry<Integer, Long> dependency :
                     queues.get(partition).get(index).dependencies().entrySet()) {
                 int other = dependency.getKey();

@@ -1,11 +1,11 @@
-package com.dellwyn.skyline.engine.zone;
+package com.dellwyn.skyline.engine.assembly;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.engine.stream.StreamId;
-import com.dellwyn.skyline.engine.zone.CutAssembler.Action;
+import com.dellwyn.skyline.engine.assembly.BatchQueues.Action;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,7 +16,7 @@ class BlockedStreamTest {
     private static final StreamId STREAM = new StreamId(0, 1, 1);
     private static final StreamId OTHER_STREAM = new StreamId(1, 1, 1);
 
-    private final CutAssembler assembler = new CutAssembler(2);
+    private final BatchQueues queues = new BatchQueues(2);
 
     @BeforeEach
     void loadSnapshots() {
@@ -57,11 +57,11 @@ class BlockedStreamTest {
     }
 
     private Action addBatch(StreamId stream, Kind kind, long sequence, Map<Integer, Long> dependencies) {
-        return assembler.addBatch(new CandidateBatch(stream, kind, sequence, dependencies, MEGABYTE));
+        return queues.addBatch(new CandidateBatch(stream, kind, sequence, 0, dependencies, MEGABYTE));
     }
 
     private long[] releaseCut() {
-        assembler.releaseBatches(_ -> true, _ -> {});
-        return assembler.copyCut();
+        queues.releaseBatches( _ -> {});
+        return queues.copyCut();
     }
 }

@@ -1,0 +1,247 @@
+package com.dellwyn.skyline.engine.assembly;
+
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.storage.TruckStore;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntHash;
+import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each truck of a zone one slot, however many partitions ship a copy of it, and collects the changes since the
+ * published cut. An <em>origin</em> names a copy by its partition and its slot there. During a handoff two origins hold a
+ * truck, and at a closed cut their copies are equal, so either may stand for it.
+ */
+final class CandidateStore {
+    private static final long NO_ORIGIN = -1;
+
+    /** The key that stands for {@code probe} in {@code slotsById}, whose other keys are slots plus one. */
+    private static final int PROBE_KEY = -1;
+
+    private static final int MAX_RETAINED_COUNT = 1 << 12;
+
+    /** Observes each change of a slot's truck, which is null if it has none. */
+    interface Listener {
+        void onTruckChanged(int slot, byte @Nullable [] truck);
+    }
+
+    private final TruckStore publishedTrucks;
+    private final Listener listener;
+    private final Int2IntOpenCustomHashMap slotsById = new Int2IntOpenCustomHashMap(new IdStrategy());
+    private final Int2ObjectOpenHashMap<Long2ObjectMap<byte[]>> extraCopies = new Int2ObjectOpenHashMap<>();
+    private final IntArrayList freeSlots = new IntArrayList();
+    private final IntArrayList idHashes = new IntArrayList();
+    private final LongArrayList origins = new LongArrayList();
+    private final LongArrayList publishedOrigins = new LongArrayList();
+    private final BitSet isChanged = new BitSet();
+
+    /** The last copy of each changed slot. A slot without an origin keeps its id until the cut is published. */
+    private Int2ObjectLinkedOpenHashMap<byte[]> changedTrucks = new Int2ObjectLinkedOpenHashMap<>();
+
+    private byte[] probe = {};
+    private int probeHash;
+
+    /** The caller applies each entry of {@link #drainChanges} to {@code publishedTrucks} before the next change. */
+    CandidateStore(TruckStore publishedTrucks, Listener listener) {
+        this.publishedTrucks = publishedTrucks;
+        this.listener = listener;
+        slotsById.defaultReturnValue(-1);
+    }
+
+    static long packOrigin(int partition, int partitionSlot) {
+        return (long) partition << 32 | partitionSlot;
+    }
+
+    static int getPartition(long origin) {
+        return (int) (origin >> 32);
+    }
+
+    int getTruckCount() {
+        return slotsById.size();
+    }
+
+    /** Returns the slots that hold a truck. */
+    IntStream streamSlots() {
+        return IntStream.range(0, origins.size()).filter(slot -> origins.getLong(slot) != NO_ORIGIN);
+    }
+
+    long getOrigin(int slot) {
+        return origins.getLong(slot);
+    }
+
+    /** Returns the truck in {@code slot}. The result may be {@code buffer}. */
+    byte[] readTruck(int slot, byte[] buffer) {
+        return isChanged.get(slot) ? changedTrucks.get(slot) : publishedTrucks.readTruck(slot, buffer);
+    }
+
+    /** The same for the copy of one origin. */
+    byte[] readCopy(int slot, long origin, byte[] buffer) {
+        return origins.getLong(slot) == origin
+                ? readTruck(slot, buffer)
+                : extraCopies.get(slot).get(origin);
+    }
+
+    /** Adds the copy of an origin that holds none, and returns the truck's slot. */
+    int addCopy(long origin, byte[] truck) {
+        probe = truck;
+        probeHash = hashId(truck);
+        int slot = slotsById.get(PROBE_KEY);
+        if (slot < 0) {
+            slot = freeSlots.isEmpty() ? appendSlot() : freeSlots.popInt();
+            indexSlot(slot, probeHash);
+        }
+        if (origins.getLong(slot) == NO_ORIGIN) {
+            origins.set(slot, origin);
+        }
+        replaceCopy(slot, origin, truck);
+        return slot;
+    }
+
+    boolean holdsId(int slot, byte[] truck) {
+        return TruckRecord.hasSameId(
+                isChanged.get(slot) ? changedTrucks.get(slot) : publishedTrucks.copyId(slot), truck);
+    }
+
+    void replaceCopy(int slot, long origin, byte[] truck) {
+        if (origins.getLong(slot) == origin) {
+            markChanged(slot, truck);
+            listener.onTruckChanged(slot, truck);
+        } else {
+            extraCopies.computeIfAbsent(slot, _ -> new Long2ObjectArrayMap<>()).put(origin, truck);
+        }
+    }
+
+    void removeCopy(int slot, long origin) {
+        Long2ObjectMap<byte[]> extras = extraCopies.get(slot);
+        if (extras == null) {
+            origins.set(slot, NO_ORIGIN);
+            if (!isChanged.get(slot)) {
+                markChanged(slot, publishedTrucks.copyId(slot));
+            }
+            listener.onTruckChanged(slot, null);
+            return;
+        }
+        if (origins.getLong(slot) == origin) {
+            long nextOrigin = extras.keySet().iterator().nextLong();
+            origins.set(slot, nextOrigin);
+            replaceCopy(slot, nextOrigin, extras.remove(nextOrigin));
+        } else {
+            extras.remove(origin);
+        }
+        if (extras.isEmpty()) {
+            extraCopies.remove(slot);
+        }
+    }
+
+    /** Returns the net changes, which lead to {@code cut}, and frees the slots of the removed trucks. */
+    ZoneLogEntry drainChanges(long[] cut) {
+        int[] slots = new int[changedTrucks.size()];
+        byte[] @Nullable [] trucks = new byte[slots.length][];
+        long[] changedOrigins = new long[slots.length];
+        int count = 0;
+        for (var iterator = changedTrucks.int2ObjectEntrySet().fastIterator(); iterator.hasNext(); ) {
+            var change = iterator.next();
+            int slot = change.getIntKey();
+            long origin = origins.getLong(slot);
+            isChanged.clear(slot);
+            if (origin == NO_ORIGIN) {
+                slotsById.remove(slot + 1);
+                freeSlots.add(slot);
+            }
+            if (publishedOrigins.set(slot, origin) != NO_ORIGIN || origin != NO_ORIGIN) {
+                slots[count] = slot;
+                trucks[count] = origin == NO_ORIGIN ? null : change.getValue();
+                changedOrigins[count++] = origin;
+            }
+        }
+        // A new map is young like its values, so the collector need not track its references.
+        changedTrucks = new Int2ObjectLinkedOpenHashMap<>(Math.min(slots.length, MAX_RETAINED_COUNT));
+        return new ZoneLogEntry(
+                cut, Arrays.copyOf(slots, count), Arrays.copyOf(trucks, count), Arrays.copyOf(changedOrigins, count));
+    }
+
+    /** Returns an entry that leads from no trucks to those of the published {@code cut}. */
+    ZoneLogEntry createCheckpoint(long[] cut) {
+        int[] slots = IntStream.range(0, origins.size())
+                .filter(slot -> publishedOrigins.getLong(slot) != NO_ORIGIN)
+                .toArray();
+        return new ZoneLogEntry(
+                cut,
+                slots,
+                Arrays.stream(slots).mapToObj(publishedTrucks::copyTruck).toArray(byte[][]::new),
+                Arrays.stream(slots).mapToLong(publishedOrigins::getLong).toArray());
+    }
+
+    /** Records the origins of another zone's entry. {@link #indexRestoredTrucks} must follow the last. */
+    void restoreOrigins(ZoneLogEntry entry) {
+        for (int index = 0; index < entry.slots().length; index++) {
+            int slot = entry.slots()[index];
+            while (origins.size() <= slot) {
+                appendSlot();
+            }
+            long origin = entry.trucks()[index] == null ? NO_ORIGIN : entry.origins()[index];
+            origins.set(slot, origin);
+            publishedOrigins.set(slot, origin);
+        }
+    }
+
+    void indexRestoredTrucks() {
+        for (int slot = origins.size() - 1; slot >= 0; slot--) {
+            if (origins.getLong(slot) == NO_ORIGIN) {
+                freeSlots.add(slot);
+            } else {
+                indexSlot(slot, hashId(publishedTrucks.copyId(slot)));
+            }
+        }
+    }
+
+    private void markChanged(int slot, byte[] truck) {
+        isChanged.set(slot);
+        changedTrucks.put(slot, truck);
+    }
+
+    private int appendSlot() {
+        idHashes.add(0);
+        origins.add(NO_ORIGIN);
+        publishedOrigins.add(NO_ORIGIN);
+        return origins.size() - 1;
+    }
+
+    private void indexSlot(int slot, int idHash) {
+        idHashes.set(slot, idHash);
+        slotsById.put(slot + 1, slot);
+    }
+
+    private static int hashId(byte[] truck) {
+        long hash = 0;
+        for (int index = 0; index < TruckRecord.getIdLength(truck); index++) {
+            hash = hash * 257 + truck[TruckRecord.ID_OFFSET + index];
+        }
+        return (int) HashCommon.murmurHash3(hash);
+    }
+
+    private final class IdStrategy implements IntHash.Strategy {
+        @Override
+        public int hashCode(int key) {
+            return key == PROBE_KEY ? probeHash : idHashes.getInt(key - 1);
+        }
+
+        @Override
+        public boolean equals(int left, int right) {
+            if (left == PROBE_KEY && right > 0) {
+                return idHashes.getInt(right - 1) == probeHash && holdsId(right - 1, probe);
+            }
+            return left == right;
+        }
+    }
+}

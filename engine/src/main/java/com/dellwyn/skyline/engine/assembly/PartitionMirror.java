@@ -1,0 +1,77 @@
+package com.dellwyn.skyline.engine.assembly;
+
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.Inventory;
+import com.dellwyn.skyline.engine.stream.SlotChanges;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+
+/**
+ * A zone's end of the candidate streams of one partition: which of the zone's slots each of the partition's slots fills.
+ * The contents outlive a stream, and the next one continues from them.
+ */
+final class PartitionMirror implements SlotChanges.Visitor {
+    private static final int EMPTY = -1;
+
+    private final int partition;
+    private final CandidateStore store;
+    private final Int2IntOpenHashMap zoneSlots = new Int2IntOpenHashMap();
+
+    /** The lowest generation of filters by which the applied batches, or any later one, hide trucks. */
+    private long oldestGeneration = Long.MAX_VALUE;
+
+    PartitionMirror(int partition, CandidateStore store) {
+        this.partition = partition;
+        this.store = store;
+        zoneSlots.defaultReturnValue(EMPTY);
+    }
+
+    long getOldestGeneration() {
+        return oldestGeneration;
+    }
+
+    void restoreSlot(int slot, int zoneSlot) {
+        zoneSlots.put(slot, zoneSlot);
+    }
+
+    /**
+     * Returns the inventory for a stream that starts with the filters of {@code generation} or later ones. No batch of an
+     * earlier stream may follow.
+     */
+    byte[] startStream(long generation) {
+        oldestGeneration = Math.min(oldestGeneration, generation);
+        Inventory inventory = new Inventory(zoneSlots.size());
+        byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
+        Int2IntMaps.fastForEach(zoneSlots, entry -> {
+            long origin = CandidateStore.packOrigin(partition, entry.getIntKey());
+            inventory.addTruck(entry.getIntKey(), store.readCopy(entry.getIntValue(), origin, buffer));
+        });
+        return inventory.encode();
+    }
+
+    void applyBatch(CandidateBatch batch) {
+        oldestGeneration = Math.max(oldestGeneration, batch.generation());
+        SlotChanges.decode(batch.changes(), this);
+    }
+
+    @Override
+    public void onCandidate(int slot, byte[] truck) {
+        long origin = CandidateStore.packOrigin(partition, slot);
+        int zoneSlot = zoneSlots.get(slot);
+        if (zoneSlot != EMPTY && store.holdsId(zoneSlot, truck)) {
+            store.replaceCopy(zoneSlot, origin, truck);
+        } else {
+            onEmpty(slot);
+            zoneSlots.put(slot, store.addCopy(origin, truck));
+        }
+    }
+
+    @Override
+    public void onEmpty(int slot) {
+        int zoneSlot = zoneSlots.remove(slot);
+        if (zoneSlot != EMPTY) {
+            store.removeCopy(zoneSlot, CandidateStore.packOrigin(partition, slot));
+        }
+    }
+}

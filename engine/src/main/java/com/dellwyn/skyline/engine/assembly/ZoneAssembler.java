@@ -1,0 +1,231 @@
+package com.dellwyn.skyline.engine.assembly;
+
+import com.dellwyn.skyline.engine.feedback.FilterSet;
+import com.dellwyn.skyline.engine.feedback.ZoneFeedback;
+import com.dellwyn.skyline.engine.geometry.Area;
+import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.storage.TruckStore;
+import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.PartitionSummary;
+import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the candidate streams of all partitions into a zone's log: cuts that are causally closed, and in which every
+ * hidden truck has a witness. Not thread-safe.
+ */
+public final class ZoneAssembler {
+    private static final int REFERENCE_SAMPLE_COUNT = 1_000;
+
+/** A new reference costs a refetch, so it must be this share of the zone's radius from the old one. */
+private static final double MIN_REFERENCE_SHIFT = 0.1;
+
+    /**
+     * @param filterDepth the filters that must cover a truck to hide it; 0 turns feedback off
+     * @param firstWaveTruckCount the size of the partitions that an empty zone loads before it has filters
+     */
+    public record Settings(int filterDepth, int firstWaveTruckCount) {
+        public static final Settings DEFAULT = new Settings(ZoneFeedback.DEFAULT_DEPTH, 200_000);
+
+        public Settings withFilterDepth(int depth) {
+            return new Settings(depth, firstWaveTruckCount);
+        }
+    }
+
+    private final Area area;
+    private final Upstream upstream;
+    private final BatchQueues queues;
+    private final ZoneFeedback feedback;
+    private final CandidateStore store;
+    private final PartitionMirror[] mirrors;
+    private final LoadOrder loadOrder;
+    private final @Nullable StreamId[] streams;
+    private final BitSet awaitsInventory = new BitSet();
+    private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
+
+    /** By subscription with a current stream, the filters that its node holds. */
+    private Map<Long, FilterSet> sentFilters = Map.of();
+
+    private long @Nullable [] publishedCut;
+    private boolean hasUnindexedTrucks;
+    
+    private int referenceTruckCount;
+    private long refetchCount;
+
+    /** The caller applies each entry, assembled or restored, to {@code publishedTrucks} before its next call. */
+    public ZoneAssembler(
+            Area area, int partitionCount, Settings settings, TruckStore publishedTrucks, Upstream upstream) {
+        this.area = area;
+        this.upstream = upstream;
+        queues = new BatchQueues(partitionCount);
+        feedback = new ZoneFeedback(area, settings.filterDepth());
+        store = new CandidateStore(publishedTrucks, feedback::putTruck);
+        loadOrder = new LoadOrder(partitionCount, settings.firstWaveTruckCount());
+        streams = new StreamId[partitionCount];
+        mirrors = new PartitionMirror[partitionCount];
+        Arrays.setAll(mirrors, partition -> new PartitionMirror(partition, store));
+    }
+
+    /**
+     * Follows the log of another zone whose tile contains this one's. It must precede the first batch. The next cut then
+     * needs a new stream from every partition, because the other zone's filters are not known.
+     */
+    public void restoreEntry(ZoneLogEntry entry) {
+        if (Arrays.stream(streams).anyMatch(Objects::nonNull) || entry.cut().length != streams.length) {
+            throw new IllegalStateException("a zone of %d partitions cannot restore a cut of %d, or after its first stream"
+                    .formatted(streams.length, entry.cut().length));
+        }
+        store.restoreOrigins(entry);
+        queues.restoreCut(entry.cut());
+        loadOrder.admitAll();
+        publishedCut = entry.cut();
+        hasUnindexedTrucks = true;
+    }
+
+    /** Queues a batch for {@link #assembleCut}. The batches of one stream must arrive in order and without gaps. */
+    public void receiveBatch(CandidateBatch batch) {
+        StreamId stream = batch.stream();
+        switch (queues.addBatch(batch)) {
+            case SEND_INVENTORY -> {
+                streams[stream.partition()] = stream;
+                awaitsInventory.set(stream.partition());
+                loadOrder.addPartition(stream.partition(), PartitionSummary.decode(batch.changes()));
+            }
+            case RESUBSCRIBE -> upstream.resubscribe(stream);
+            case NONE -> {}
+        }
+    }
+
+    /** Applies the queued batches that form a closed cut, sends feedback, and returns the next entry if there is one. */
+    public @Nullable ZoneLogEntry assembleCut() {
+        if (hasUnindexedTrucks && !awaitsInventory.isEmpty()) {
+            indexRestoredTrucks();
+        }
+        boolean hasNewBatches = queues.releaseBatches(
+                batch -> mirrors[batch.stream().partition()].applyBatch(batch));
+        if (store.getTruckCount() > 2 * referenceTruckCount) {
+            reviewReference();
+        }
+        boolean isDue = hasNewBatches && queues.isComplete();
+
+if (!isDue) {
+feedback.updateFilters();
+}
+boolean isSupported = isDue && checkSupport();
+loadOrder.advanceWave(queues::hasSnapshot);
+sendFeedback();
+if (!isSupported) {
+return null;
+}
+publishedCut = queues.copyCut();
+return store.drainChanges(publishedCut);
+    }
+
+    /** Returns an entry that leads from no trucks to the last entry's, or null before the first. */
+    public @Nullable ZoneLogEntry createCheckpoint() {
+        return publishedCut == null ? null : store.createCheckpoint(publishedCut);
+    }
+
+    public int getCandidateCount() {
+        return store.getTruckCount();
+    }
+
+    public int getFilterCount() {
+        return feedback.getFilterCount();
+    }
+
+    /** Returns whether the applied batches wait for the retraction of a filter. */
+    public boolean isRefetching() {
+        return feedback.isRefetching();
+    }
+
+    /** Returns how often a cut after the first had to wait for the retraction of a filter. */
+    public long getRefetchCount() {
+        return refetchCount;
+    }
+
+    /** Returns how often refetches followed each other for so long that all filters were suspended. */
+    public long getSuspensionCount() {
+        return feedback.getSuspensionCount();
+    }
+
+    private boolean checkSupport() {
+        boolean wasRefetching = feedback.isRefetching();
+        boolean isSupported = feedback.checkSupport(Arrays.stream(mirrors)
+                .mapToLong(PartitionMirror::getOldestGeneration)
+                .min()
+                .orElseThrow());
+        refetchCount += isSupported || wasRefetching || publishedCut == null ? 0 : 1;
+        return isSupported;
+    }
+
+    private void indexRestoredTrucks() {
+        hasUnindexedTrucks = false;
+        store.indexRestoredTrucks();
+        store.streamSlots().forEach(slot -> {
+            long origin = store.getOrigin(slot);
+            mirrors[CandidateStore.getPartition(origin)].restoreSlot((int) origin, slot);
+});
+putAllTrucks();
+    }
+
+    /** Moves the reference of the filters' distances to the median of the trucks inside the zone. */
+    private void reviewReference() {
+        referenceTruckCount = store.getTruckCount();
+        int step = referenceTruckCount / REFERENCE_SAMPLE_COUNT + 1;
+        List<Ball> sample = store.streamSlots()
+                .filter(slot -> slot % step == 0)
+                .mapToObj(slot -> Candidate.getBall(store.readTruck(slot, buffer)))
+                .filter(ball -> area.measureDepth(ball.x(), ball.y(), ball.z()) >= 0)
+                .toList();
+        if (sample.isEmpty()) {
+return;
+}
+Direction median = Direction.normalize(findMedian(sample, Ball::x), findMedian(sample, Ball::y), findMedian(sample, Ball::z));
+if (feedback.getReference().computeChord(median.x(), median.y(), median.z()) > MIN_REFERENCE_SHIFT * area.getRadius()) {
+feedback.replaceReference(median);
+putAllTrucks();
+}
+}
+
+private void putAllTrucks() {
+store.streamSlots().forEach(slot -> feedback.putTruck(slot, store.readTruck(slot, buffer)));
+    }
+
+    private static double findMedian(List<Ball> balls, ToDoubleFunction<Ball> coordinate) {
+        return balls.stream().mapToDouble(coordinate).sorted().toArray()[balls.size() / 2];
+    }
+
+    /** The filters precede the inventories, so that each snapshot uses them. */
+    private void sendFeedback() {
+        FilterSet filters = feedback.getFilters();
+        Map<Long, FilterSet> previousFilters = sentFilters;
+        Map<FilterSet, byte[]> differences = new IdentityHashMap<>();
+        sentFilters = new HashMap<>();
+        for (StreamId stream : streams) {
+            if (stream == null || !loadOrder.isAdmitted(stream.partition())) {
+                continue;
+            }
+            FilterSet base = previousFilters.getOrDefault(stream.subscription(), FilterSet.EMPTY);
+            if (sentFilters.put(stream.subscription(), filters) == null
+                    && base.getGeneration() != filters.getGeneration()) {
+                upstream.sendFilters(stream.subscription(), differences.computeIfAbsent(base, filters::encodeDifference));
+            }
+            if (awaitsInventory.get(stream.partition())) {
+                awaitsInventory.clear(stream.partition());
+                upstream.sendInventory(stream, mirrors[stream.partition()].startStream(filters.getGeneration()));
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package com.dellwyn.skyline.engine.feedback;
+
+import com.dellwyn.skyline.engine.geometry.Direction;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * One generation of the filters that a zone feeds back to all partitions. A partition hides a truck that {@code depth}
+ * of them cover. Immutable, so the partitions of a node share one.
+ *
+ * <p>Little-endian encoding of a difference: the generation (8 bytes), the base generation (8) or 0 for a whole set, the
+ * depth (1), the number of chunks (2), the reference (3 times 8), then each changed cell (2) and its key (8).
+ */
+public final class FilterSet {
+    public static final int MAX_DEPTH = 4;
+
+    /** Generation 0, which hides nothing. */
+    public static final FilterSet EMPTY = new FilterSet(0, 1, new Direction(1, 0, 0), new FilterCells(0));
+
+    private static final int HEADER_BYTES = 2 * Long.BYTES + 1 + Character.BYTES + 3 * Double.BYTES;
+    private static final int CELL_BYTES = Character.BYTES + Long.BYTES;
+
+    final FilterCells cells;
+
+    private final long generation;
+    private final int depth;
+    private final Direction reference;
+
+    /** {@code cells} must not change afterwards. */
+    FilterSet(long generation, int depth, Direction reference, FilterCells cells) {
+        this.generation = generation;
+        this.depth = depth;
+        this.reference = reference;
+        this.cells = cells;
+    }
+
+    public long getGeneration() {
+        return generation;
+    }
+
+    int getDepth() {
+        return depth;
+    }
+
+    Direction getReference() {
+        return reference;
+    }
+
+    /** Returns what turns {@code base}, which is {@link #EMPTY} or an earlier set of the same zone, into this set. */
+    public byte[] encodeDifference(FilterSet base) {
+        boolean isWhole = base.generation == 0 || base.cells.getChunkCount() != cells.getChunkCount();
+        IntArrayList changedCells = new IntArrayList();
+        cells.visitDifferences(isWhole ? new FilterCells(cells.getChunkCount()) : base.cells, changedCells::add);
+        ByteBuffer output = ByteBuffer.allocate(HEADER_BYTES + changedCells.size() * CELL_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putLong(generation)
+                .putLong(isWhole ? 0 : base.generation)
+                .put((byte) depth)
+                .putChar((char) cells.getChunkCount())
+                .putDouble(reference.x())
+                .putDouble(reference.y())
+                .putDouble(reference.z());
+        changedCells.forEach(cell -> output.putChar((char) cell).putLong(cells.getKey(cell)));
+        return output.array();
+    }
+
+    /** Returns the set after {@code difference}. Throws IllegalArgumentException if that is not for this set. */
+    public FilterSet applyDifference(byte[] difference) {
+        require(
+                difference.length >= HEADER_BYTES && (difference.length - HEADER_BYTES) % CELL_BYTES == 0,
+                "length",
+                difference.length);
+        ByteBuffer input = ByteBuffer.wrap(difference).order(ByteOrder.LITTLE_ENDIAN);
+        long newGeneration = input.getLong();
+        long baseGeneration = input.getLong();
+        int newDepth = input.get();
+        int chunkCount = input.getChar();
+        Direction newReference = new Direction(input.getDouble(), input.getDouble(), input.getDouble());
+        require(newGeneration >= generation, "generation", newGeneration);
+        require(baseGeneration == 0 || baseGeneration == generation, "base generation", baseGeneration);
+        require(newDepth >= 1 && newDepth <= MAX_DEPTH, "depth", newDepth);
+        require(
+                baseGeneration == 0 ? chunkCount <= FilterCells.MAX_CHUNK_COUNT : chunkCount == cells.getChunkCount(),
+                "chunk count",
+                chunkCount);
+        FilterCells newCells = baseGeneration == 0 ? new FilterCells(chunkCount) : new FilterCells(cells);
+        while (input.hasRemaining()) {
+            int cell = input.getChar();
+            long key = input.getLong();
+            require(cell < newCells.getCellCount(), "cell", cell);
+            require(Keys.isValid(key), "key", key);
+            newCells.setKey(cell, key);
+        }
+        return new FilterSet(newGeneration, newDepth, newReference, newCells);
+    }
+
+    private void require(boolean isValid, String field, long value) {
+        if (!isValid) {
+            throw new IllegalArgumentException(
+                    "a difference for the filters of generation %d has the invalid %s %d"
+                            .formatted(generation, field, value));
+        }
+    }
+}

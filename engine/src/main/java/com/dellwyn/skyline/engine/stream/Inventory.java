@@ -1,0 +1,65 @@
+package com.dellwyn.skyline.engine.stream;
+
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * The trucks that a zone holds of one partition, each as its slot there (4 bytes) and a digest of its record (8). A new
+ * stream sends only what differs, whichever replica, term or coordinator the trucks came from. Two different records
+ * have the same digest with a probability of 2^-64; see journal/inventories.md.
+ */
+public final class Inventory {
+    private static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES;
+
+    /** Receives decoded entries. */
+    public interface Visitor {
+        void onEntry(int slot, long digest);
+    }
+
+    private final ByteBuffer buffer;
+
+    public Inventory(int entryCount) {
+        buffer = wrap(new byte[entryCount * ENTRY_BYTES]);
+    }
+
+    public void addTruck(int slot, byte[] truck) {
+        buffer.putInt(slot).putLong(computeDigest(truck));
+    }
+
+    /** All entries must have been added. */
+    public byte[] encode() {
+        return buffer.array();
+    }
+
+    public static void decode(byte[] inventory, Visitor visitor) {
+        if (inventory.length % ENTRY_BYTES != 0) {
+            throw new IllegalArgumentException("an inventory has %d bytes, which is no multiple of %d"
+                    .formatted(inventory.length, ENTRY_BYTES));
+        }
+        for (ByteBuffer input = wrap(inventory); input.hasRemaining(); ) {
+            int slot = input.getInt();
+            if (slot < 0) {
+                throw new IllegalArgumentException("an inventory has the negative slot " + slot);
+            }
+            visitor.onEntry(slot, input.getLong());
+        }
+    }
+
+    /** Each step is a bijection, so records of one length that differ in one word never collide. */
+    public static long computeDigest(byte[] truck) {
+        int length = TruckRecord.getByteCount(truck);
+        ByteBuffer record = wrap(truck);
+        long digest = length;
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            // The last word overlaps the one before it.
+            digest = HashCommon.murmurHash3(digest + record.getLong(Math.min(offset, length - Long.BYTES)));
+        }
+        return digest;
+    }
+
+    private static ByteBuffer wrap(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+}
