@@ -1,9 +1,12 @@
 package com.dellwyn.skyline.cli;
 
 import com.dellwyn.skyline.cli.output.ProgressBar;
+import com.dellwyn.skyline.cli.output.Terminal;
+import com.dellwyn.skyline.cli.transfer.ColumnMapping;
 import com.dellwyn.skyline.cli.transfer.FileFormat;
 import com.dellwyn.skyline.cli.transfer.FleetReader;
 import com.dellwyn.skyline.cli.transfer.ImportOptions;
+import com.dellwyn.skyline.cli.transfer.ImportSummary;
 import com.dellwyn.skyline.cli.transfer.Importer;
 import com.dellwyn.skyline.client.UpdateWriter;
 import java.io.IOException;
@@ -59,6 +62,25 @@ final class ImportCommand implements Callable<Integer> {
     @Nullable
     String timeFormat;
 
+    @Option(
+            names = "--columns",
+            paramLabel = "FIELD=COLUMN",
+            split = ",",
+            description = "The columns of fields that the file names differently, such as truck_id=deviceId.")
+    List<String> columnAssignments = List.of();
+
+    @Option(
+            names = "--no-header",
+            description = "The CSV file has no header. --columns then gives positions, such as truck_id=1,lat=2,lon=3.")
+    boolean lacksHeader;
+
+    @Option(
+            names = "--truck-id",
+            paramLabel = "ID",
+            description = "The truck of all rows, for a file without an id column.")
+    @Nullable
+    String truckId;
+
     @Option(names = "--ignore-columns", paramLabel = "NAME", split = ",", description = "Columns to skip.")
     List<String> ignoredColumns = List.of();
 
@@ -67,33 +89,31 @@ final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        var reader = new FleetReader(new ImportOptions(format, encoding, timeZone, timeFormat, ignoredColumns));
+        var reader = new FleetReader(new ImportOptions(
+                format,
+                encoding,
+                timeZone,
+                timeFormat,
+                !lacksHeader,
+                new ColumnMapping(columnAssignments, ignoredColumns, truckId)));
         boolean readsStandardInput = file.toString().equals("-");
         if (Files.isDirectory(file)) {
             throw new IllegalArgumentException(file + " is a directory; expected a file");
         }
         long byteCount = !readsStandardInput && Files.isRegularFile(file) ? Files.size(file) : 0;
         long startNanos = System.nanoTime();
-        Importer.Summary summary;
+        ImportSummary summary;
         try (InputStream input = readsStandardInput ? System.in : Files.newInputStream(file);
                 var client = connection.openClient(ConnectionOptions.DEFAULT_TIMEOUT);
                 var progress = new ProgressBar(spec.commandLine().getErr());
                 UpdateWriter writer = client.openWriter()) {
-            summary = new Importer(writer, progress).importStream(reader, input, byteCount);
+            summary = new Importer(client, writer, progress).importStream(reader, input, byteCount);
         } catch (OutOfMemoryError e) {
             throw new IOException(file + " does not fit in memory; split it by truck, or use JSON Lines", e);
         }
-        String template = json
-                ? "{\"applied\":%d,\"unchanged\":%d,\"failed\":%d,\"seconds\":%.1f}%n"
-                : "%,d applied, %,d unchanged (older, or already stored, also by a retry), %,d failed, in %.1f s.%n";
-        spec.commandLine()
-                .getOut()
-                .printf(
-                        template,
-                        summary.appliedCount(),
-                        summary.unchangedCount(),
-                        summary.failedCount(),
-                        (System.nanoTime() - startNanos) / 1e9);
-        return summary.failedCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        (json ? List.of(summary.formatJson(seconds)) : summary.formatLines(seconds))
+                .forEach(line -> spec.commandLine().getOut().println(Terminal.escapeText(line)));
+        return summary.hasFailures() ? ExitCode.SOFTWARE : ExitCode.OK;
     }
 }

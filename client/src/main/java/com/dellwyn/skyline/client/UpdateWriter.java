@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 
 /**
  * Sends updates in batches and retries them. Thread-safe.
@@ -81,6 +82,17 @@ public final class UpdateWriter implements AutoCloseable {
      *     completes exceptionally.
      */
     public CompletableFuture<UpdateResult> submit(Update update) {
+        CompletableFuture<UpdateResult> future = new CompletableFuture<>();
+        submit(update, () -> {}, future::complete);
+        return future;
+    }
+
+    /**
+     * The same with listeners, which must not block or throw. The results of one truck arrive in the order of submission.
+     *
+     * @param retryListener runs before each retry of an attempt that may have applied the update
+     */
+    public void submit(Update update, Runnable retryListener, Consumer<UpdateResult> resultListener) {
         capacity.acquireUninterruptibly();
         lock.lock();
         try {
@@ -88,7 +100,11 @@ public final class UpdateWriter implements AutoCloseable {
                 capacity.release();
                 throw new IllegalStateException("the writer is closed");
             }
-            var pending = new PendingUpdate(stamper.stampUpdate(update), System.nanoTime() + options.timeout.toNanos());
+            var pending = new PendingUpdate(
+                    stamper.stampUpdate(update),
+                    System.nanoTime() + options.timeout.toNanos(),
+                    retryListener,
+                    resultListener);
             TruckQueue queue = queues.get(update.getTruckId());
             if (queue == null) {
                 queue = new TruckQueue(update.getTruckId());
@@ -99,7 +115,7 @@ public final class UpdateWriter implements AutoCloseable {
                 }
             }
             queue.updates.add(pending);
-            return pending.future;
+
         } finally {
             lock.unlock();
         }

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.Truck;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -41,7 +42,17 @@ public final class AnswerTable {
     private AnswerTable() {}
 
     public static List<String> formatMembers(List<Member> members, String probabilityHeader) {
-        var table = new Table("TRUCK", ">" + probabilityHeader, ">MILES", ">$/MILE", ">RATING", ">HOURS", "EQUIPMENT");
+        boolean hasTimes = members.stream().allMatch(Member::hasFixesObservedAtMs);
+        long nowMs = System.currentTimeMillis();
+        var table = new Table(
+                "TRUCK",
+                ">" + probabilityHeader,
+                ">MILES",
+                ">$/MILE",
+                ">RATING",
+                ">HOURS",
+                "EQUIPMENT",
+                hasTimes ? ">POSITION AGE" : "");
         for (Member member : members) {
             Truck truck = member.getTruck();
             table.addRow(
@@ -51,9 +62,22 @@ public final class AnswerTable {
                     "%.3f".formatted(truck.getPricePerMile()),
                     "%.2f".formatted(truck.getRating()),
                     "%.2f".formatted(truck.getHoursLeft()),
-                    truck.getEquipment().isEmpty() ? "-" : truck.getEquipment());
+                    truck.getEquipment().isEmpty() ? "-" : truck.getEquipment(),
+                    hasTimes ? formatAge(nowMs - member.getFixesObservedAtMs()) : "");
         }
         return table.formatLines();
+    }
+
+    /** Rounds down to the largest unit that fits twice. A time ahead of this machine's clock has the age 0. */
+    static String formatAge(long ageMs) {
+        Duration age = Duration.ofMillis(Math.max(0, ageMs));
+        if (age.toDays() >= 2) {
+            return age.toDays() + " d";
+        }
+        if (age.toHours() >= 2) {
+            return age.toHours() + " h";
+        }
+        return age.toMinutes() >= 2 ? age.toMinutes() + " min" : age.toSeconds() + " s";
     }
 
     /** Returns up to four significant digits, so that a small probability is not shown as 0. */

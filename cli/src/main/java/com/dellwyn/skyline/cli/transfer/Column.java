@@ -1,50 +1,57 @@
 package com.dellwyn.skyline.cli.transfer;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A column of a CSV file or a key of a JSON line. Names match without regard to case, spaces and punctuation. */
 enum Column {
-    TRUCK_ID("truck id"),
-    PRICE_PER_MILE("price"),
-    RATING(""),
-    HOURS_LEFT("hours"),
-    EQUIPMENT(""),
-    LAT("latitude"),
-    LON("longitude lng long"),
-    WEIGHT(""),
-    ACCURACY_METERS("accuracy"),
-    AVAILABLE(""),
-    EXPIRED(""),
-    OBSERVED_AT("time timestamp"),
-    OBSERVED_AT_MS(""),
-    REMOVE("");
+    TRUCK_ID("truck id", "device vehicle unit asset tracker imei vin"),
+    PRICE_PER_MILE("price", "rate cost"),
+    RATING("", "stars score"),
+    HOURS_LEFT("hours", "hrs hos"),
+    EQUIPMENT("", "trailer"),
+    LAT("latitude", ""),
+    LON("longitude lng long", ""),
+    WEIGHT("", "probability"),
+    ACCURACY_METERS("accuracy", "acc radius"),
+    AVAILABLE("", "availability booked"),
+    EXPIRED("", ""),
+    OBSERVED_AT("time timestamp", "date observed at ts utc epoch seen"),
+    OBSERVED_AT_MS("", ""),
+    REMOVE("", "delete");
 
     private static final Pattern IGNORED_CHARACTERS = Pattern.compile("[^\\p{L}\\p{N}]");
+    private static final Pattern WORD_BOUNDARY = Pattern.compile("[^\\p{L}]+|(?<=\\p{Ll})(?=\\p{Lu})");
     private static final Map<String, Column> COLUMNS_BY_NAME = new HashMap<>();
+
+    /** A shorter word counts only as a whole word of a name: "valid" has nothing to do with "id". */
+    private static final int MIN_AFFIX_LENGTH = 4;
 
     static {
         for (Column column : values()) {
             COLUMNS_BY_NAME.put(column.fieldName, column);
-            COLUMNS_BY_NAME.put(normalizeName(column.fieldName), column);
-            column.aliases
-                    .lines()
-                    .flatMap(line -> Arrays.stream(line.split(" ")))
-                    .forEach(alias -> COLUMNS_BY_NAME.put(alias, column));
+            column.streamNames().forEach(name -> COLUMNS_BY_NAME.put(name, column));
         }
     }
 
     final String fieldName = name().toLowerCase(Locale.ROOT);
     private final String aliases;
+    private final String relatedWords;
 
-    /** {@code aliases} are separated by spaces. */
-    Column(String aliases) {
+    /** Both are separated by spaces. A name with one of {@code relatedWords} may mean this column, but is not read as it. */
+    Column(String aliases, String relatedWords) {
         this.aliases = aliases;
+        this.relatedWords = relatedWords;
     }
 
     static @Nullable Column findByName(String name) {
@@ -62,6 +69,44 @@ enum Column {
 
     /** Returns the field that the column sets. The two time columns set the same one. */
     Column getField() {
-        return this == OBSERVED_AT ? OBSERVED_AT_MS : this;
+        return this == OBSERVED_AT_MS ? OBSERVED_AT : this;
+    }
+
+    /** Returns whether {@code name} has one of this column's names or related words, or is one edit from such a name. */
+    boolean isResembledBy(String name) {
+        String normalized = normalizeName(name);
+        return hasRelatedWord(name)
+                || streamNames()
+                        .anyMatch(known -> hasWord(name, known)
+                                || (known.length() > 2
+                                        && Math.abs(known.length() - normalized.length()) <= 1
+                                        && !Collections.disjoint(listDeletions(known), listDeletions(normalized))));
+    }
+
+    boolean hasRelatedWord(String name) {
+        return splitWords(relatedWords).anyMatch(word -> hasWord(name, word));
+    }
+
+    private Stream<String> streamNames() {
+        return Stream.concat(Stream.of(normalizeName(fieldName)), splitWords(aliases));
+    }
+
+    private static boolean hasWord(String name, String word) {
+        String normalized = normalizeName(name);
+        return splitWords(name).anyMatch(word::equalsIgnoreCase)
+                || (word.length() >= MIN_AFFIX_LENGTH && (normalized.startsWith(word) || normalized.endsWith(word)));
+    }
+
+    private static Stream<String> splitWords(String text) {
+        return WORD_BOUNDARY.splitAsStream(text).filter(word -> !word.isEmpty());
+    }
+
+    /** Returns {@code text}, and its forms without one character. Two names that are one edit apart share one. */
+    private static Set<String> listDeletions(String text) {
+        Set<String> forms = new HashSet<>(List.of(text));
+        for (int index = 0; index < text.length(); index++) {
+            forms.add(text.substring(0, index) + text.substring(index + 1));
+        }
+        return forms;
     }
 }

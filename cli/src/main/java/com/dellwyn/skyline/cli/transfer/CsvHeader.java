@@ -3,30 +3,24 @@ package com.dellwyn.skyline.cli.transfer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The header of a CSV file: the first line that names the truck id and another column, under one of the separators.
  *
- * @param columnIndexes the index of each column that is present
- * @param ignoredIndexes the columns that the user asked to skip
+ * @param lineNumber 0 for a file without a header, whose columns are named by their positions
+ * @param columns the column of each name, or null where it is not read
  * @param skippedLineCount the number of lines with text above the header
  */
 record CsvHeader(
-        CSVFormat format,
-        long lineNumber,
-        List<String> names,
-        Map<Column, Integer> columnIndexes,
-        Set<Integer> ignoredIndexes,
-        int skippedLineCount) {
+        CSVFormat format, long lineNumber, List<String> names, List<@Nullable Column> columns, int skippedLineCount) {
 
     private static final int MAX_LINE_NUMBER = 100;
     private static final List<CSVFormat> FORMATS = List.of(",", ";", "\t", "|").stream()
@@ -38,9 +32,11 @@ record CsvHeader(
             .toList();
 
     /** Consumes the lines up to and including the header. */
-    static CsvHeader readHeader(BufferedReader reader, ImportOptions options) throws IOException {
+    static CsvHeader readHeader(BufferedReader reader, ColumnMapping mapping) throws IOException {
         String firstLine = "";
         int skippedLineCount = 0;
+        // A line with known names but no truck id is a title if a header follows, and otherwise the faulty header.
+        Optional<Runnable> fallback = Optional.empty();
         for (int lineNumber = 1; lineNumber <= MAX_LINE_NUMBER; lineNumber++) {
             String line = reader.readLine();
             if (line == null) {
@@ -49,18 +45,64 @@ record CsvHeader(
             for (CSVFormat format : FORMATS) {
                 List<String> names = splitLine(line, format);
                 List<Column> columns = names.stream()
-                        .map(Column::findByName)
+                        .map(mapping::findColumn)
                         .filter(Objects::nonNull)
                         .toList();
-                if (columns.size() > 1 && columns.contains(Column.TRUCK_ID)) {
-                    return mapColumns(format, lineNumber, names, skippedLineCount, options);
+                boolean hasId = columns.contains(Column.TRUCK_ID);
+                if (hasId ? columns.size() > 1 : !columns.isEmpty() && mapping.getTruckId() != null) {
+                    return createHeader(format, lineNumber, names, skippedLineCount, mapping);
+                }
+                if (fallback.isEmpty() && !columns.isEmpty() && names.size() > 1) {
+                    int fallbackLineNumber = lineNumber;
+                    fallback = Optional.of(() -> createHeader(format, fallbackLineNumber, names, 0, mapping));
                 }
             }
             if (!Column.normalizeName(line).isEmpty()) {
                 firstLine = skippedLineCount++ == 0 ? line : firstLine;
             }
         }
+        // This throws if it can name a fault of that line.
+        fallback.ifPresent(Runnable::run);
         throw new IllegalArgumentException(describeMissingHeader(firstLine));
+    }
+
+    /** Takes the separator from the first line that has the mapped positions, and consumes nothing. */
+    static CsvHeader createPositional(BufferedReader reader, ColumnMapping mapping) throws IOException {
+        int minCellCount = mapping.countMappedPositions();
+        reader.mark(MAX_LINE_NUMBER * (LineLimitReader.MAX_LINE_LENGTH + 2));
+        List<String> lines = reader.lines().limit(MAX_LINE_NUMBER).toList();
+        reader.reset();
+        // Ends the mark, for which the reader's buffer would otherwise grow.
+        reader.mark(0);
+        for (String line : lines) {
+            // The comma is last, because it may be a decimal separator.
+            for (CSVFormat format : FORMATS.reversed()) {
+                int cellCount = splitLine(line, format).size();
+                if (cellCount >= minCellCount && !Column.normalizeName(line).isEmpty()) {
+                    List<String> names = IntStream.rangeClosed(1, cellCount)
+                            .mapToObj(Integer::toString)
+                            .toList();
+                    return createHeader(format, 0, names, 0, mapping);
+                }
+            }
+        }
+        throw new IllegalArgumentException(
+                "none of the first %d lines has the %d cells that --columns requires, separated by comma, semicolon, tab or |"
+                        .formatted(MAX_LINE_NUMBER, minCellCount));
+    }
+
+    /** Returns the names of the columns that are not read. */
+    List<String> listIgnoredNames() {
+        return IntStream.range(0, names.size())
+                .filter(this::isIgnored)
+                .mapToObj(names::get)
+                .toList();
+    }
+
+    boolean isIgnored(int index) {
+        return index < names.size()
+                && columns.get(index) == null
+                && !names.get(index).isEmpty();
     }
 
     /** Returns whether {@code row} repeats this header, as in concatenated files. */
@@ -71,7 +113,7 @@ record CsvHeader(
                 return false;
             }
         }
-        return true;
+        return lineNumber > 0;
     }
 
     private static String describeMissingHeader(String firstLine) {
@@ -83,7 +125,8 @@ record CsvHeader(
         }
         return "no header was found in the first " + MAX_LINE_NUMBER + " lines; expected truck_id and other columns of "
                 + Column.listNames() + ", separated by comma, semicolon, tab or |; the file starts with "
-                + BadValueException.quoteValue(firstLine);
+                + BadValueException.quoteValue(firstLine)
+                + "; for other names pass --columns, and for none also --no-header";
     }
 
     private static List<String> splitLine(String line, CSVFormat format) throws IOException {
@@ -98,29 +141,13 @@ record CsvHeader(
         }
     }
 
-    private static CsvHeader mapColumns(
-            CSVFormat format, long lineNumber, List<String> names, int skippedLineCount, ImportOptions options) {
-        Map<Column, Integer> columnIndexes = new EnumMap<>(Column.class);
-        Map<Column, String> namesByField = new EnumMap<>(Column.class);
-        Set<Integer> ignoredIndexes = new HashSet<>();
-        for (int index = 0; index < names.size(); index++) {
-            String name = names.get(index);
-            String prefix = "line " + lineNumber + ": column " + BadValueException.quoteValue(name);
-            Column column = Column.findByName(name);
-            if (options.isIgnored(name)) {
-                ignoredIndexes.add(index);
-            } else if (column != null) {
-                String earlierName = namesByField.put(column.getField(), name);
-                if (earlierName != null) {
-                    throw new IllegalArgumentException(prefix + " sets the same field as column \"" + earlierName
-                            + "\"; remove one, or name it in --ignore-columns");
-                }
-                columnIndexes.put(column, index);
-            } else if (!name.isEmpty()) {
-                throw new IllegalArgumentException(prefix + " is unknown; rename it to one of " + Column.listNames()
-                        + ", or name it in --ignore-columns");
-            }
+    private static CsvHeader createHeader(
+            CSVFormat format, long lineNumber, List<String> names, int skippedLineCount, ColumnMapping mapping) {
+        try {
+            return new CsvHeader(format, lineNumber, names, mapping.resolveNames(names), skippedLineCount);
+        } catch (BadValueException e) {
+            throw new IllegalArgumentException(
+                    (lineNumber == 0 ? "" : "line " + lineNumber + ": ") + e.getMessage(), e);
         }
-        return new CsvHeader(format, lineNumber, names, columnIndexes, ignoredIndexes, skippedLineCount);
     }
 }

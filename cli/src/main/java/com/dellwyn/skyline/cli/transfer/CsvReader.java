@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -31,17 +32,24 @@ final class CsvReader {
     private final List<RowGroup> groups = new ArrayList<>();
     // Trucks with a bad row whose time is unknown, so that it may belong to any of their updates.
     private final Set<String> rejectedTruckIds = new HashSet<>();
+    private long rowCount;
 
     CsvReader(CsvHeader header, RowParser rowParser, UpdateSink sink) {
         this.header = header;
         this.rowParser = rowParser;
         this.sink = sink;
-        columnsByIndex = new Column[header.names().size()];
-        header.columnIndexes().forEach((column, index) -> columnsByIndex[index] = column);
+        columnsByIndex = header.columns().toArray(new Column[0]);
     }
 
-    /** Reads the rows below the header. */
-    void readRows(BufferedReader reader) throws IOException {
+    /** Reads the rows below the header, and returns the number of those that hold data. */
+    long readRows(BufferedReader reader) throws IOException {
+        if (!header.listIgnoredNames().isEmpty()) {
+            sink.onNote("Ignored columns: "
+                    + header.listIgnoredNames().stream()
+                            .map(BadValueException::quoteValue)
+                            .collect(Collectors.joining(", "))
+                    + ".");
+        }
         if (header.skippedLineCount() > 0) {
             sink.onNote("The header is at line " + header.lineNumber() + ". The lines above it were skipped.");
         }
@@ -62,12 +70,14 @@ final class CsvReader {
             throw e;
         }
         passUpdates();
+        return rowCount;
     }
 
     private void readRow(CSVRecord row, long lineNumber) {
         if (isBlank(row) || header.isRepeatedBy(row)) {
             return;
         }
+        rowCount++;
         rowParser.startRow();
         BadValueException failure = null;
         boolean isTimeUnknown = false;
@@ -78,7 +88,7 @@ final class CsvReader {
                 readCell(column, index, row.get(index));
             } catch (BadValueException e) {
                 failure = failure == null ? e : failure;
-                isTimeUnknown |= column == null || column.getField() == Column.OBSERVED_AT_MS;
+                isTimeUnknown |= column == null || column.getField() == Column.OBSERVED_AT;
             }
         }
         Update.Builder values = rowParser.getPartialRow();
@@ -103,9 +113,12 @@ final class CsvReader {
         if (text.isEmpty()) {
             return;
         }
+        if (column == Column.TRUCK_ID && !cell.startsWith("'")) {
+            RowParser.checkIdIsExact(text);
+        }
         if (column != null) {
             rowParser.setValue(column, text);
-        } else if (!header.ignoredIndexes().contains(index)) {
+        } else if (!header.isIgnored(index)) {
             throw new BadValueException(
                     "cell " + (index + 1), text, "the header names no column for it: is a separator unquoted?");
         }
@@ -149,7 +162,7 @@ final class CsvReader {
             RowGroup group = groups.get(index);
             sink.onBufferedProgress(index, groups.size());
             if (!group.rejected && !rejectedTruckIds.contains(group.key.truckId())) {
-                sink.onUpdate(group.lineNumber, group.toUpdate());
+                sink.onUpdate(group.lineNumber, group.rowCount, group.toUpdate());
             }
         }
     }

@@ -26,13 +26,23 @@ public final class FleetReader {
         rowParser = new RowParser(options);
     }
 
-    void readUpdates(InputStream input, UpdateSink sink) throws IOException {
+    /** Returns the number of rows that hold data. */
+    long readUpdates(InputStream input, UpdateSink sink) throws IOException {
         BufferedReader reader = openText(input);
-        FileFormat format = options.format() == null ? detectFormat(reader) : options.format();
-        switch (format) {
-            case CSV -> new CsvReader(CsvHeader.readHeader(reader, options), rowParser, sink).readRows(reader);
-            case JSONL -> new JsonLinesReader(options, rowParser, sink).readLines(reader);
-        }
+        FileFormat format = options.format() != null
+                ? options.format()
+                : options.hasHeader() ? detectFormat(reader) : FileFormat.CSV;
+        return switch (format) {
+            case CSV ->
+                new CsvReader(
+                                options.hasHeader()
+                                        ? CsvHeader.readHeader(reader, options.columns())
+                                        : CsvHeader.createPositional(reader, options.columns()),
+                                rowParser,
+                                sink)
+                        .readRows(reader);
+            case JSONL -> new JsonLinesReader(options.columns(), rowParser, sink).readLines(reader);
+        };
     }
 
     private BufferedReader openText(InputStream input) throws IOException {

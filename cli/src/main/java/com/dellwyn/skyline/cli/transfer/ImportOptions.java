@@ -2,7 +2,6 @@ package com.dellwyn.skyline.cli.transfer;
 
 import java.nio.charset.Charset;
 import java.time.ZoneId;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +17,5 @@ public record ImportOptions(
         Charset encoding,
         @Nullable ZoneId timeZone,
         @Nullable String timeFormat,
-        List<String> ignoredColumns) {
-
-    boolean isIgnored(String columnName) {
-        return ignoredColumns.stream().map(Column::normalizeName).anyMatch(Column.normalizeName(columnName)::equals);
-    }
-}
+        boolean hasHeader,
+        ColumnMapping columns) {}

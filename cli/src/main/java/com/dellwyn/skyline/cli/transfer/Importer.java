@@ -1,13 +1,18 @@
 package com.dellwyn.skyline.cli.transfer;
 
 import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.cli.output.ProgressBar;
+import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.client.UpdateWriter;
 import io.grpc.Status;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -15,24 +20,25 @@ import org.jspecify.annotations.Nullable;
 /** Sends the updates of one file. It reports each bad row and continues, and stops at a failure of the cluster. */
 public final class Importer {
 
+    private final SkylineClient client;
     private final UpdateWriter writer;
     private final ProgressBar progress;
-    private final AtomicLong appliedCount = new AtomicLong();
-    private final AtomicLong unchangedCount = new AtomicLong();
-    private final AtomicLong failedCount = new AtomicLong();
+    private final ImportSummary summary = new ImportSummary();
+
+    /** By truck, the removal without a time that lost to a newer update, unless a later row brought the truck back. */
+    private final Map<String, Submission> lostRemovals = new ConcurrentHashMap<>();
+
     private volatile @Nullable Error clusterError;
     private long submittedCount;
 
-    /** Counts of updates. {@code failedCount} counts the errors that were printed. */
-    public record Summary(long appliedCount, long unchangedCount, long failedCount) {}
-
-    public Importer(UpdateWriter writer, ProgressBar progress) {
+    public Importer(SkylineClient client, UpdateWriter writer, ProgressBar progress) {
+        this.client = client;
         this.writer = writer;
         this.progress = progress;
     }
 
     /** Imports {@code input}, whose size is {@code byteCount}, or 0 if unknown. */
-    public Summary importStream(FleetReader reader, InputStream input, long byteCount) throws IOException {
+    public ImportSummary importStream(FleetReader reader, InputStream input, long byteCount) throws IOException {
         var readByteCount = new AtomicLong();
         InputStream countedInput = BoundedInputStream.builder()
                 .setInputStream(input)
@@ -41,10 +47,29 @@ public final class Importer {
                     showReadProgress(readByteCount.get(), byteCount);
                 })
                 .get();
-        reader.readUpdates(countedInput, new Sender());
+        summary.setRowCount(reader.readUpdates(countedInput, new Sender()));
         writer.flush();
+        repeatLostRemovals();
         throwClusterError();
-        return new Summary(appliedCount.get(), unchangedCount.get(), failedCount.get());
+        return summary;
+    }
+
+    /**
+     * The writer stamps a removal with this machine's clock, which may be behind the truck's. No full update is newer than
+     * the truck's fixes, and a removal wins a tie, so one with their time applies.
+     */
+    private void repeatLostRemovals() {
+        for (Submission lost : List.copyOf(lostRemovals.values())) {
+            long timeMs = client.getTruck(lost.update.getTruckId())
+                    .map(GetTruckResponse::getFixesObservedAtMs)
+                    .orElse(0L);
+            new Submission(
+                            lost.lineNumber,
+                            lost.rowCount,
+                            lost.update.toBuilder().setObservedAtMs(timeMs).build())
+                    .submitUpdate();
+        }
+        writer.flush();
     }
 
     private void showReadProgress(long readByteCount, long byteCount) {
@@ -60,26 +85,80 @@ public final class Importer {
         Error error = clusterError;
         if (error != null) {
             String message = "%s; the import stopped after %,d acknowledged updates, and can be repeated"
-                    .formatted(error.getMessage(), appliedCount.get() + unchangedCount.get());
+                    .formatted(error.getMessage(), summary.countAcknowledged());
             throw Status.fromCode(Status.Code.valueOf(error.getCode()))
                     .withDescription(message)
                     .asRuntimeException();
         }
     }
 
+    private void reportError(long lineNumber, String message) {
+        summary.addFailure();
+        progress.printMessage("line " + lineNumber + ": " + message);
+    }
+
+    /** One update on its way to the cluster. The results of one truck arrive in the order of submission. */
+    private final class Submission {
+        final long lineNumber;
+        final int rowCount;
+        final Update update;
+        private volatile boolean wasRetried;
+
+        Submission(long lineNumber, int rowCount, Update update) {
+            this.lineNumber = lineNumber;
+            this.rowCount = rowCount;
+            this.update = update;
+        }
+
+        void submitUpdate() {
+            writer.submit(update, () -> wasRetried = true, this::recordResult);
+        }
+
+        private void recordResult(UpdateResult result) {
+            if (result.hasError()) {
+                recordError(result.getError());
+                return;
+            }
+            Submission replaced = null;
+            if (update.getRemove() && !update.hasObservedAtMs() && !result.getRemoved()) {
+                replaced = lostRemovals.put(update.getTruckId(), this);
+            } else {
+                summary.addAcknowledgement(result, rowCount, wasRetried);
+                if (update.hasPricePerMile()
+                        && update.hasRating()
+                        && update.hasHoursLeft()
+                        && update.getFixesCount() > 0) {
+                    replaced = lostRemovals.remove(update.getTruckId());
+                }
+            }
+            if (replaced != null) {
+                summary.addAcknowledgement(result.toBuilder().setApplied(false).build(), replaced.rowCount, false);
+            }
+        }
+
+        private void recordError(Error error) {
+            if (error.getCode().equals("INVALID_ARGUMENT")) {
+                reportError(
+                        lineNumber,
+                        error.getMessage() + " (this update of truck "
+                                + BadValueException.quoteValue(update.getTruckId()) + " is skipped)");
+            } else if (clusterError == null) {
+                clusterError = error;
+            }
+        }
+    }
+
     private final class Sender implements UpdateSink {
         @Override
-        @SuppressWarnings("FutureReturnValueIgnored") // The future never fails, and flush waits for it.
-        public void onUpdate(long lineNumber, Update update) {
+        public void onUpdate(long lineNumber, int rowCount, Update update) {
             throwClusterError();
             submittedCount++;
-            writer.submit(update).thenAccept(result -> recordResult(lineNumber, result));
+            new Submission(lineNumber, rowCount, update).submitUpdate();
         }
 
         @Override
         public void onError(long lineNumber, String message) {
-            failedCount.incrementAndGet();
-            progress.printMessage("line " + lineNumber + ": " + message);
+            reportError(lineNumber, message);
         }
 
         @Override
@@ -90,17 +169,6 @@ public final class Importer {
         @Override
         public void onBufferedProgress(long count, long totalCount) {
             progress.showProgress((double) count / totalCount, count, "updates sent");
-        }
-
-        private void recordResult(long lineNumber, UpdateResult result) {
-            if (!result.hasError()) {
-                (result.getApplied() ? appliedCount : unchangedCount).incrementAndGet();
-            } else if (result.getError().getCode().equals("INVALID_ARGUMENT")) {
-                String truck = BadValueException.quoteValue(result.getTruckId());
-                onError(lineNumber, result.getError().getMessage() + " (truck " + truck + " is skipped)");
-            } else if (clusterError == null) {
-                clusterError = result.getError();
-            }
         }
     }
 }

@@ -11,6 +11,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
@@ -23,17 +24,19 @@ final class JsonLinesReader {
             EnumSet.of(Column.LAT, Column.LON, Column.WEIGHT, Column.ACCURACY_METERS);
     private static final Set<Column> BOOLEAN_COLUMNS = EnumSet.of(Column.REMOVE, Column.AVAILABLE, Column.EXPIRED);
 
-    private final ImportOptions options;
+    private final ColumnMapping mapping;
     private final RowParser rowParser;
     private final UpdateSink sink;
 
-    JsonLinesReader(ImportOptions options, RowParser rowParser, UpdateSink sink) {
-        this.options = options;
+    JsonLinesReader(ColumnMapping mapping, RowParser rowParser, UpdateSink sink) {
+        this.mapping = mapping;
         this.rowParser = rowParser;
         this.sink = sink;
     }
 
-    void readLines(BufferedReader reader) throws IOException {
+    /** Returns the number of lines that hold data. */
+    long readLines(BufferedReader reader) throws IOException {
+        long rowCount = 0;
         long lineNumber = 0;
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
             lineNumber++;
@@ -45,8 +48,9 @@ final class JsonLinesReader {
                 throw new IllegalArgumentException("line " + lineNumber + ": a JSON array or a multi-line object starts"
                         + " here; expected JSON Lines, with one object per line");
             }
+            rowCount++;
             try (JsonParser parser = JSON.createParser(text)) {
-                sink.onUpdate(lineNumber, parseUpdate(parser));
+                sink.onUpdate(lineNumber, 1, parseUpdate(parser));
             } catch (BadValueException e) {
                 sink.onError(lineNumber, e.getMessage());
             } catch (JsonProcessingException e) {
@@ -60,6 +64,7 @@ final class JsonLinesReader {
                                         .replaceFirst("(?s)( \\((start marker|for )|: enable `).*", ""));
             }
         }
+        return rowCount;
     }
 
     private Update parseUpdate(JsonParser parser) throws IOException, BadValueException {
@@ -140,14 +145,15 @@ final class JsonLinesReader {
 
     private void parseField(JsonParser parser, String key, Set<Column> seenFields, boolean isInFix)
             throws IOException, BadValueException {
-        if (!options.ignoredColumns().isEmpty() && options.isIgnored(key)) {
+        if (mapping.isIgnored(key)) {
             parser.skipChildren();
             return;
         }
-        Column column = Column.findByName(key);
+        Column column = mapping.findColumn(key);
         if (column == null || (isInFix ? !FIX_COLUMNS.contains(column) : column == Column.WEIGHT)) {
             throw new BadValueException("field " + BadValueException.quoteValue(key) + " is unknown "
-                    + (isInFix ? "in a fix" : "in an update") + "; correct it, or name it in --ignore-columns");
+                    + (isInFix ? "in a fix" : "in an update")
+                    + "; correct it, or name it in --columns or --ignore-columns");
         }
         if (parser.currentToken() == JsonToken.VALUE_NULL) {
             return;
@@ -160,6 +166,12 @@ final class JsonLinesReader {
         boolean isMisplacedBoolean = parser.currentToken().isBoolean() && !BOOLEAN_COLUMNS.contains(column);
         if (!parser.currentToken().isScalarValue() || isMisplacedBoolean || (text.isEmpty() && !isText)) {
             throw new BadValueException(column.fieldName, text, "expected " + (isText ? "a string" : "a single value"));
+        }
+        if (column == Column.TRUCK_ID) {
+            mapping.checkIdColumn(key, List.of());
+            if (parser.currentToken().isNumeric()) {
+                RowParser.checkIdIsExact(text);
+            }
         }
         rowParser.setValue(column, text);
     }

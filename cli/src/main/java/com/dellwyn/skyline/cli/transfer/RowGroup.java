@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class RowGroup {
     private static final int MAX_FIX_COUNT = 32;
     private static final int VALUES_PER_FIX = 4;
+    private static final double MIN_WEIGHT = 1e-12;
+    private static final double MAX_WEIGHT = 1e12;
     private static final double[] NO_FIXES = {};
 
     /** The time of rows that have none. They sort last, and are stamped when they are sent. */
@@ -30,6 +32,7 @@ final class RowGroup {
 
     final Key key;
     final long lineNumber;
+    int rowCount;
     boolean rejected;
 
     // NaN stands for an absent value.
@@ -49,6 +52,7 @@ final class RowGroup {
     }
 
     void addRow(UpdateOrBuilder row) throws BadValueException {
+        rowCount++;
         if (row.hasPricePerMile()) {
             pricePerMile = mergeNumber(Column.PRICE_PER_MILE, pricePerMile, row.getPricePerMile());
         }
@@ -114,17 +118,33 @@ final class RowGroup {
         return update.build();
     }
 
+    /** A repeated fix adds its weight to the first, which changes no probability. */
     private void addFix(Fix fix) throws BadValueException {
+        double weight = fix.hasWeight() ? fix.getWeight() : Double.NaN;
+        double accuracyMeters = fix.hasAccuracyMeters() ? fix.getAccuracyMeters() : Double.NaN;
+        for (int index = 0; index < fixValueCount; index += VALUES_PER_FIX) {
+            if (fixValues[index] == fix.getLat()
+                    && fixValues[index + 1] == fix.getLon()
+                    && Double.compare(fixValues[index + 3], accuracyMeters) == 0) {
+                double earlierWeight = Double.isNaN(fixValues[index + 2]) ? 1 : fixValues[index + 2];
+                double addedWeight = fix.hasWeight() ? weight : 1;
+                // A sum must not hide a weight that the gateway would refuse, or exceed its limit.
+                if (Math.min(earlierWeight, addedWeight) >= MIN_WEIGHT && earlierWeight + addedWeight <= MAX_WEIGHT) {
+                    fixValues[index + 2] = earlierWeight + addedWeight;
+                    return;
+                }
+            }
+        }
         if (fixValueCount == MAX_FIX_COUNT * VALUES_PER_FIX) {
-            throw new BadValueException("the truck has more than " + MAX_FIX_COUNT + " fixes at one time");
+            throw new BadValueException("the truck has more than " + MAX_FIX_COUNT + " different fixes at one time");
         }
         if (fixValueCount == fixValues.length) {
             fixValues = Arrays.copyOf(fixValues, Math.max(VALUES_PER_FIX, 2 * fixValueCount));
         }
         fixValues[fixValueCount++] = fix.getLat();
         fixValues[fixValueCount++] = fix.getLon();
-        fixValues[fixValueCount++] = fix.hasWeight() ? fix.getWeight() : Double.NaN;
-        fixValues[fixValueCount++] = fix.hasAccuracyMeters() ? fix.getAccuracyMeters() : Double.NaN;
+        fixValues[fixValueCount++] = weight;
+        fixValues[fixValueCount++] = accuracyMeters;
     }
 
     private double mergeNumber(Column column, double earlier, double value) throws BadValueException {

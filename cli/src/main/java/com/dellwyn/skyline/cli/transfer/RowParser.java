@@ -3,20 +3,26 @@ package com.dellwyn.skyline.cli.transfer;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
 
 /** Builds the update of one row or one JSON line from its values, in any order. Not thread-safe. */
 final class RowParser {
+    private static final Pattern SCIENTIFIC_NUMBER = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
+
+    private final String defaultTruckId;
     private final NumberParser numberParser = new NumberParser();
     private final TimeParser timeParser;
     private final Update.Builder update = Update.newBuilder();
     private final Fix.Builder fix = Fix.newBuilder();
 
     RowParser(ImportOptions options) {
+        defaultTruckId = Objects.requireNonNullElse(options.columns().getTruckId(), "");
         timeParser = new TimeParser(options.timeFormat(), options.timeZone());
     }
 
     void startRow() {
-        update.clear();
+        update.clear().setTruckId(defaultTruckId);
         fix.clear();
     }
 
@@ -61,6 +67,16 @@ final class RowParser {
     /** Returns the values that have been set so far, also after a failure. */
     Update.Builder getPartialRow() {
         return update;
+    }
+
+    /** Refuses an id that a spreadsheet has rounded, which would merge different trucks. */
+    static void checkIdIsExact(String text) throws BadValueException {
+        if (text.indexOf('+') > 0 && SCIENTIFIC_NUMBER.matcher(text).matches()) {
+            throw new BadValueException(
+                    Column.TRUCK_ID.fieldName,
+                    text,
+                    "a spreadsheet has rounded it to scientific notation: save the column as text");
+        }
     }
 
     private static String requireValidText(Column column, String text) throws BadValueException {

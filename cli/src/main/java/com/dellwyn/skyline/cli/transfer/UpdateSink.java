@@ -4,8 +4,8 @@ import com.dellwyn.skyline.api.Update;
 
 /** Receives what a file holds. Line numbers start at 1. */
 interface UpdateSink {
-    /** Receives an update whose first row is at {@code lineNumber}. */
-    void onUpdate(long lineNumber, Update update);
+    /** Receives an update of {@code rowCount} rows, the first of which is at {@code lineNumber}. */
+    void onUpdate(long lineNumber, int rowCount, Update update);
 
     void onError(long lineNumber, String message);
 

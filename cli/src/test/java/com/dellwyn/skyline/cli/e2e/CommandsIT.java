@@ -48,7 +48,7 @@ final class CommandsIT {
         Program.Result table = cluster.startCommand("query --sort price --rows 2" + QUERY, minCut)
                 .awaitExit();
         assertThat(table.stderr()).isEmpty();
-        assertThat(table.stdout()).matches("TRUCK .*\nT3 +1 .* 1.750 .*flatbed\nT1 .*\n2 of 3 trucks.*\n");
+        assertThat(table.stdout()).matches("TRUCK .*\nT3 +1 .* 1.750 .*flatbed +\\d+ s\nT1 .*\n2 of 3 trucks.*\n");
         assertThat(cluster.startCommand("explain T2" + PICKUP, minCut).awaitSuccess())
                 .matches("(?s).*\nT2 +0.25 .*beat it.*\nT1 +0.75 .*");
         assertThat(cluster.startCommand("explain T1 --max-distance-miles 5" + QUERY, minCut)
@@ -94,8 +94,13 @@ final class CommandsIT {
         Program.Result result = cluster.startCommand("import", file).awaitExit();
 
         assertThat(result.exitCode()).isEqualTo(1);
-        assertThat(result.stdout()).contains("1 applied", "3 failed");
-        assertThat(result.stderr()).contains("line 3: rating is 7", "line 4: rating is \"high\"", "line 5: ");
+        assertThat(result.stdout())
+                .contains(
+                        "2 applied",
+                        "2 failed",
+                        "Rows skipped: 2 of 4",
+                        "\"partial\", lacks rating, hours_left, fixes");
+        assertThat(result.stderr()).contains("line 3: rating is 7", "line 4: rating is \"high\"");
         assertThat(cluster.startCommand("query" + QUERY, cluster.formatMinCutOption())
                         .awaitSuccess())
                 .contains("good\\u001b[2J")
@@ -130,7 +135,46 @@ final class CommandsIT {
                                 .setTruckId(truck.getTruckId().replace(prefix, newPrefix))
                                 .build())
                         .toList());
-        assertThat(cluster.startCommand("import", backup).awaitSuccess()).startsWith("0 applied, 2 unchanged");
+        // JSON Lines also holds the tombstones of earlier tests.
+        int updateCount =
+                fileName.endsWith(".csv") ? 2 : Files.readAllLines(backup).size();
+        assertThat(cluster.startCommand("import", backup).awaitSuccess())
+                .startsWith("0 applied, %,d unchanged".formatted(updateCount));
+    }
+
+    @Test
+    void removalWithoutATimeAppliesToATruckWhoseClockIsAhead() throws IOException {
+        String truckId = cluster.createIdPrefix();
+        Path file = Files.writeString(directory.resolve("removal.jsonl"), """
+                {"id": "ID", "price": 2, "rating": 4, "hours": 8, "lat": 41, "lon": -88, "observed_at_ms": TIME}
+                {"id": "ID", "rating": 5}
+                {"id": "ID", "remove": true}
+                """.replace("ID", truckId)
+                .replace("TIME", Long.toString(System.currentTimeMillis() + 240_000)));
+
+        assertThat(cluster.startCommand("import --json", file).awaitSuccess())
+                .contains("\"applied\":2,\"unchanged\":1", "\"rows\":3,\"superseded_rows\":1,\"skipped_rows\":0");
+        assertThat(cluster.client.getTruck(truckId)).isEmpty();
+    }
+
+    @Test
+    void unavailableTruckIsInNoAnswerAndHidesNobody() throws IOException {
+        String prefix = cluster.createIdPrefix();
+        Path file = Files.writeString(directory.resolve("fleet.csv"), """
+                truck_id,price,rating,hours,lat,lon,accuracy,available,driver
+                PREFIXbooked,1,5,9,41.89,-87.63,25,no,Ann
+                PREFIXfree,2,4,8,41.99,-87.63,,,Bo
+                """.replace("PREFIX", prefix));
+        assertThat(cluster.startCommand("import", file).awaitExit().stderr()).contains("Ignored columns: \"driver\".");
+
+        assertThat(queryAsJson(cluster.formatMinCutOption())).isEqualTo(Map.of(prefix + "free", 1.0));
+        assertThat(cluster.startCommand("explain " + prefix + "booked" + QUERY).awaitSuccess())
+                .contains("because of: unavailable");
+        cluster.client.applyUpdates(List.of(Update.newBuilder()
+                .setTruckId(prefix + "booked")
+                .setAvailable(true)
+                .build()));
+        assertThat(queryAsJson(cluster.formatMinCutOption())).containsOnlyKeys(prefix + "booked");
     }
 
     @Test

@@ -73,7 +73,7 @@ final class FleetReaderTest {
 
     @Test
     void decodesByByteOrderMarkOrOptionAndNamesUndecodableRows() throws IOException {
-        var latinOptions = new ImportOptions(null, ISO_8859_1, null, null, List.of());
+        var latinOptions = new ImportOptions(null, ISO_8859_1, null, null, true, DEFAULT_OPTIONS.columns());
         assertThat(parseBytes(CLEAN.getBytes(UTF_16), DEFAULT_OPTIONS).updates())
                 .isEqualTo(EXPECTED);
         assertThat(parseBytes(CLEAN.getBytes(ISO_8859_1), latinOptions).updates())
@@ -194,8 +194,13 @@ final class FleetReaderTest {
 
     @Test
     void appliesTheTimeOptionsAndIgnoredColumns() throws IOException {
-        var options =
-                new ImportOptions(null, UTF_8, ZoneId.of("America/Chicago"), "M/d/yyyy H:mm:ss", List.of("Driver"));
+        var options = new ImportOptions(
+                null,
+                UTF_8,
+                ZoneId.of("America/Chicago"),
+                "M/d/yyyy H:mm:ss",
+                true,
+                new ColumnMapping(List.of(), List.of("Driver"), null));
         String text = "truck_id,time,driver\nA,11/14/2023 16:13:20,Ann\nB,11/5/2023 1:30:00,Bo";
         ParsedFile file = parseBytes(text.getBytes(UTF_8), options);
 
@@ -211,6 +216,24 @@ final class FleetReaderTest {
         assertThat(file.updates()).extracting(Update::getObservedAtMs).containsExactly(10L, 20L, 30L);
         assertThat(file.updates().getLast().getRemove()).isTrue();
         assertThat(file.errors()).singleElement().asString().startsWith("line 5: the time is missing, but line 4");
+    }
+
+    @Test
+    void addsTheWeightsOfRepeatedFixes() throws IOException {
+        ParsedFile file =
+                parseText("truck_id,lat,lon,weight\n" + "A,41,-88,\n".repeat(40) + "A,42,-88,2\nA,42,-88,-1\n");
+
+        assertThat(file.updates().getFirst().getFixesList())
+                .extracting(Fix::getWeight)
+                .containsExactly(40.0, 2.0, -1.0);
+    }
+
+    @Test
+    void refusesOnlyIdsThatASpreadsheetRounded() throws IOException {
+        ParsedFile file = parseText("truck_id;rating\n3.56938E+14;4\n3,5e+14;4\n'1E+15;4\n12E5;4\n");
+
+        assertThat(file.getTruckIds()).containsExactly("1E+15", "12E5");
+        assertThat(file.errors()).hasSize(2).allMatch(error -> error.contains("scientific notation"));
     }
 
     private static Update.Builder createTruck(String truckId, double price, double rating, double hoursLeft) {

@@ -10,7 +10,8 @@ import java.util.List;
 
 /** What the importer would send and report for a file. */
 record ParsedFile(List<Update> updates, List<String> errors) implements UpdateSink {
-    static final ImportOptions DEFAULT_OPTIONS = new ImportOptions(null, UTF_8, null, null, List.of());
+    static final ImportOptions DEFAULT_OPTIONS =
+            new ImportOptions(null, UTF_8, null, null, true, new ColumnMapping(List.of(), List.of(), null));
 
     static ParsedFile parseText(String text) throws IOException {
         return parseBytes(text.getBytes(UTF_8), DEFAULT_OPTIONS);
@@ -27,7 +28,7 @@ record ParsedFile(List<Update> updates, List<String> errors) implements UpdateSi
     }
 
     @Override
-    public void onUpdate(long lineNumber, Update update) {
+    public void onUpdate(long lineNumber, int rowCount, Update update) {
         updates.add(update);
     }
 

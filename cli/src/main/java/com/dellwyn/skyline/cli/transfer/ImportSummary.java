@@ -1,0 +1,97 @@
+package com.dellwyn.skyline.cli.transfer;
+
+import com.dellwyn.skyline.api.UpdateResult;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** What became of the updates of one file, and of their rows. Thread-safe. */
+public final class ImportSummary {
+    private long appliedCount;
+    private long unchangedCount;
+    private long retriedCount;
+    private long failedCount;
+    private long rowCount;
+    private long acknowledgedRowCount;
+    private long supersededRowCount;
+
+    /** For each truck that did not exist after its last update, the fields that it lacked. */
+    private final Map<String, List<String>> missingFieldsByTruck = new LinkedHashMap<>();
+
+    /** {@code wasRetried} says that an earlier attempt may have applied the update. */
+    synchronized void addAcknowledgement(UpdateResult result, int updateRowCount, boolean wasRetried) {
+        acknowledgedRowCount += updateRowCount;
+        if (result.getApplied()) {
+            appliedCount++;
+        } else if (wasRetried) {
+            retriedCount++;
+        } else {
+            unchangedCount++;
+            supersededRowCount += updateRowCount;
+        }
+        if (result.getMissingFieldsCount() > 0) {
+            missingFieldsByTruck.put(result.getTruckId(), result.getMissingFieldsList());
+        } else if (!missingFieldsByTruck.isEmpty()) {
+            missingFieldsByTruck.remove(result.getTruckId());
+        }
+    }
+
+    synchronized void addFailure() {
+        failedCount++;
+    }
+
+    synchronized void setRowCount(long rowCount) {
+        this.rowCount = rowCount;
+    }
+
+    synchronized long countAcknowledged() {
+        return appliedCount + unchangedCount + retriedCount;
+    }
+
+    public synchronized boolean hasFailures() {
+        return failedCount > 0;
+    }
+
+    public synchronized String formatJson(double seconds) {
+        return String.format(
+                Locale.ROOT,
+                "{\"applied\":%d,\"unchanged\":%d,\"retried\":%d,\"failed\":%d,\"rows\":%d,\"superseded_rows\":%d,"
+                        + "\"skipped_rows\":%d,\"incomplete_trucks\":%d,\"seconds\":%.1f}",
+                appliedCount,
+                unchangedCount,
+                retriedCount,
+                failedCount,
+                rowCount,
+                supersededRowCount,
+                rowCount - acknowledgedRowCount,
+                missingFieldsByTruck.size(),
+                seconds);
+    }
+
+    public synchronized List<String> formatLines(double seconds) {
+        List<String> lines = new ArrayList<>();
+        lines.add("%,d applied, %,d unchanged, %,d failed, in %.1f s."
+                .formatted(appliedCount, unchangedCount, failedCount, seconds));
+        if (retriedCount > 0) {
+            lines.add("Also acknowledged on a retry, so either applied or unchanged: %,d.".formatted(retriedCount));
+        }
+        if (supersededRowCount > 0) {
+            lines.add("Rows superseded by an update or a removal with the same or a newer time: %,d of %,d."
+                    .formatted(supersededRowCount, rowCount));
+        }
+        if (rowCount > acknowledgedRowCount) {
+            lines.add("Rows skipped: %,d of %,d.".formatted(rowCount - acknowledgedRowCount, rowCount));
+        }
+        missingFieldsByTruck.entrySet().stream()
+                .findFirst()
+                .ifPresent(first -> lines.add(
+                        "Trucks that are stored, but in no answer because they are incomplete or removed: %,d. The first, %s, lacks %s."
+                                .formatted(
+                                        missingFieldsByTruck.size(),
+                                        BadValueException.quoteValue(first.getKey()),
+                                        String.join(", ", first.getValue()))));
+        return lines;
+    }
+}
