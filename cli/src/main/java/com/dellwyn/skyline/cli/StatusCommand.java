@@ -9,12 +9,18 @@ import com.dellwyn.skyline.cli.output.Table;
 import com.dellwyn.skyline.client.SkylineClient;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Print the cluster's nodes, partitions and zones.")
+@Command(
+        name = "status",
+        description = "Print the cluster's nodes, partitions and zones.",
+        footer = "%nExits with 1 if a node is unreachable, or if a partition or control has no leader.")
 final class StatusCommand extends ClientCommand {
     @Option(names = "--json", description = "Print JSON, in the form of the HTTP API.")
     boolean json;
@@ -32,8 +38,36 @@ final class StatusCommand extends ClientCommand {
         StatusResponse status = client.getStatus();
         if (json) {
             out.println(Json.formatMessage(status));
-            return;
+        } else {
+            printStatus(out, status);
         }
+        requireHealthy(status);
+    }
+
+    private static void requireHealthy(StatusResponse status) {
+        List<Integer> nodeIds = status.getNodesList().stream()
+                .filter(node -> !node.getAlive())
+                .map(NodeStatus::getId)
+                .toList();
+        long leaderlessCount = status.getPartitionsList().stream()
+                .filter(partition -> !partition.hasLeader())
+                .count();
+        List<String> faults = new ArrayList<>();
+        if (!nodeIds.isEmpty()) {
+            faults.add("nodes " + nodeIds + " are unreachable");
+        }
+        if (leaderlessCount > 0) {
+            faults.add(leaderlessCount + " partitions have no known leader");
+        }
+        if (!status.hasControlLeader()) {
+            faults.add("control has no leader");
+        }
+        if (!faults.isEmpty()) {
+            throw new IllegalStateException("the cluster is degraded: " + String.join("; ", faults));
+        }
+    }
+
+    private void printStatus(PrintWriter out, StatusResponse status) {
         printTable(out, tabulateNodes(status));
         if (all) {
             printTable(out, tabulatePartitions(status.getPartitionsList()));
@@ -41,11 +75,9 @@ final class StatusCommand extends ClientCommand {
         }
         List<PartitionStatus> partitions = status.getPartitionsList();
         out.printf(
-                "%,d trucks, %,d queries. %d of %d partitions have a leader. Control leader: %s.%n",
-                partitions.stream().mapToLong(PartitionStatus::getTruckCount).sum(),
-                status.getZonesList().stream()
-                        .mapToLong(ZoneStatus::getQueryCount)
-                        .sum(),
+                "Trucks: %s. Queries: %s. %d of %d partitions have a leader. Control leader: %s.%n",
+                formatSum(partitions, PartitionStatus::hasTruckCount, PartitionStatus::getTruckCount),
+                formatSum(status.getZonesList(), ZoneStatus::hasQueryCount, ZoneStatus::getQueryCount),
                 partitions.stream().filter(PartitionStatus::hasLeader).count(),
                 partitions.size(),
                 status.hasControlLeader() ? "node " + status.getControlLeader() : "none");
@@ -63,20 +95,34 @@ final class StatusCommand extends ClientCommand {
                 .count();
     }
 
+    private static <T> String formatSum(List<T> items, Predicate<T> isKnown, ToLongFunction<T> getCount) {
+        long sum = items.stream().mapToLong(getCount).sum();
+        if (items.stream().allMatch(isKnown)) {
+            return "%,d".formatted(sum);
+        }
+        return sum == 0 ? "unknown" : "at least %,d".formatted(sum);
+    }
+
+    private static String formatKnown(boolean isKnown, long value) {
+        return isKnown ? Long.toString(value) : "unknown";
+    }
+
     private static void printTable(PrintWriter out, Table table) {
         table.formatLines().forEach(out::println);
         out.println();
     }
 
     private static Table tabulateNodes(StatusResponse status) {
-        var table = new Table(">NODE", "STATE", "URL", "SITE", ">REPLICAS", ">LEADERS", ">ZONES", "ROLES");
+        var table =
+                new Table(">NODE", "STATE", ">REPORT AGE", "URL", "SITE", ">REPLICAS", ">LEADERS", ">ZONES", "ROLES");
         for (NodeStatus node : status.getNodesList()) {
             long leaderCount = status.getPartitionsList().stream()
                     .filter(partition -> partition.hasLeader() && partition.getLeader() == node.getId())
                     .count();
             table.addRow(
                     node.getId(),
-                    (node.getAlive() ? "up" : "DOWN") + (node.getDraining() ? ", draining" : ""),
+                    (node.getAlive() ? "up" : "UNREACHABLE") + (node.getDraining() ? ", draining" : ""),
+                    node.hasReportAgeMs() ? "%.1f s".formatted(node.getReportAgeMs() / 1e3) : "-",
                     node.getUrl().isEmpty() ? "-" : node.getUrl(),
                     node.getSite().isEmpty() ? "-" : node.getSite(),
                     countReplicas(status, node.getId()),
@@ -94,8 +140,8 @@ final class StatusCommand extends ClientCommand {
                     partition.getPartition(),
                     partition.hasLeader() ? String.valueOf(partition.getLeader()) : "NONE",
                     partition.getReplicasList().stream().map(String::valueOf).collect(Collectors.joining(",")),
-                    partition.getSequence(),
-                    partition.getTruckCount());
+                    formatKnown(partition.hasSequence(), partition.getSequence()),
+                    formatKnown(partition.hasTruckCount(), partition.getTruckCount()));
         }
         return table;
     }
@@ -106,9 +152,9 @@ final class StatusCommand extends ClientCommand {
             table.addRow(
                     zone.getZone(),
                     zone.getCoordinator(),
-                    zone.getQueryCount(),
-                    zone.getCandidateCount(),
-                    zone.getFilterCount());
+                    formatKnown(zone.hasQueryCount(), zone.getQueryCount()),
+                    formatKnown(zone.hasCandidateCount(), zone.getCandidateCount()),
+                    formatKnown(zone.hasFilterCount(), zone.getFilterCount()));
         }
         return table;
     }

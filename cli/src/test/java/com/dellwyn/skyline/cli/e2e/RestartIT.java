@@ -118,6 +118,24 @@ final class RestartIT {
     }
 
     @Test
+    @Order(2)
+    void statusShowsTwoDeadNodesAsUnreachableAndTheirCountsAsUnknown() {
+        killNodes(cluster.getNodes().subList(1, 3));
+        try {
+            await().atMost(Program.TIMEOUT).untilAsserted(() -> {
+                Program.Result result = cluster.startCommand("status").awaitExit();
+                assertThat(result.stdout())
+                        .matches("(?s).*\n +1 +up +\\d.\\d s .*\n +2 +UNREACHABLE .*\n +3 +UNREACHABLE .*")
+                        .contains("Trucks: unknown.", " 0 of %d partitions".formatted(TestCluster.PARTITION_COUNT));
+                assertThat(result.stderr()).contains("nodes [2, 3] are unreachable");
+                assertThat(result.exitCode()).isEqualTo(1);
+            });
+        } finally {
+            cluster.startNodes();
+        }
+    }
+
+    @Test
     @Order(3)
     void drainMovesEveryReplicaToANewNode() {
         List<Update> trucks = cluster.exportTrucks();

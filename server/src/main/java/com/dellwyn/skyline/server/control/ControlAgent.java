@@ -73,7 +73,7 @@ public final class ControlAgent implements AutoCloseable {
     }
 
     public List<BindableService> getServices() {
-        return List.of(service);
+        return List.of(service, client.getReportService());
     }
 
     public ClusterAdmin getAdmin() {

@@ -5,13 +5,13 @@ import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.StateView;
-import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.ControlGrpc;
 import com.dellwyn.skyline.server.proto.LocalStateRequest;
 import com.dellwyn.skyline.server.proto.LocalStateResponse;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ReportResponse;
+import io.grpc.BindableService;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +28,7 @@ final class ControlClient implements ClusterAdmin {
     private final List<Integer> seedIds;
     private final PeerChannels channels;
     private final ViewStore views;
+    private final ReportExchange reports;
     private volatile int leaderId;
     private volatile boolean rejoined;
     private int nextCandidateIndex;
@@ -36,11 +37,17 @@ final class ControlClient implements ClusterAdmin {
         this.seedIds = seedIds;
         this.channels = channels;
         this.views = views;
+        this.reports = new ReportExchange(channels);
         this.leaderId = seedIds.getFirst();
+    }
+
+    BindableService getReportService() {
+        return reports;
     }
 
     /** Makes one attempt, and selects another node for the next unless it was accepted. One thread only. */
     ReportResponse sendReport(NodeReport report) {
+        reports.setLocalReport(report.toBuilder().clearState().build());
         ReportResponse response;
         try {
             response = createStub(leaderId, CALL_TIMEOUT_MS).sendReport(report);
@@ -69,9 +76,7 @@ final class ControlClient implements ClusterAdmin {
                         () -> createStub(leaderId, CALL_TIMEOUT_MS)
                                 .getClusterStatus(StatusRequest.getDefaultInstance()),
                         VIRTUAL_THREADS)
-                .exceptionally(
-                        _ -> StatusBuilder.buildStatus(views.get().getState(), new Observation(0, 0, 0, List.of()))
-                                .build());
+                .exceptionallyCompose(_ -> reports.surveyNodes(views.get().getState()));
     }
 
     @Override

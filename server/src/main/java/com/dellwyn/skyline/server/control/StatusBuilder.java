@@ -40,13 +40,19 @@ final class StatusBuilder {
                         load);
             }
         }
-        zones.forEach((assignment, load) -> status.addZones(ZoneStatus.newBuilder()
-                .setZone(ZoneKeys.formatName(assignment.getZone()))
-                .setCoordinator(assignment.getNodeId())
-                .setQueryCount(load.getQueryCount())
-                .setCandidateCount(load.getCandidateCount())
-                .setFilterCount(load.getFilterCount())));
+        zones.forEach((assignment, load) -> status.addZones(describeZone(assignment, load, observation)));
         return status;
+    }
+
+    private static ZoneStatus.Builder describeZone(ZoneAssignment assignment, ZoneLoad load, Observation observation) {
+        ZoneStatus.Builder zone = ZoneStatus.newBuilder()
+                .setZone(ZoneKeys.formatName(assignment.getZone()))
+                .setCoordinator(assignment.getNodeId());
+        return observation.findReport(assignment.getNodeId()).isEmpty()
+                ? zone
+                : zone.setQueryCount(load.getQueryCount())
+                        .setCandidateCount(load.getCandidateCount())
+                        .setFilterCount(load.getFilterCount());
     }
 
     private static NodeStatus.Builder describeNode(Member member, Observation observation) {
@@ -60,6 +66,7 @@ final class StatusBuilder {
         observation
                 .findReport(member.getNodeId())
                 .ifPresent(report -> node.setAlive(true).putAllMetrics(new TreeMap<>(report.getMetricsMap())));
+        observation.findReportAgeMs(member.getNodeId()).ifPresent(node::setReportAgeMs);
         return node;
     }
 

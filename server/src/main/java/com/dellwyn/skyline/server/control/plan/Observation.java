@@ -74,6 +74,10 @@ public final class Observation {
         return Optional.ofNullable(liveReports.get(nodeId)).map(ReceivedReport::report);
     }
 
+    public Optional<Long> findReportAgeMs(int nodeId) {
+        return Optional.ofNullable(liveReports.get(nodeId)).map(received -> nowMs - received.receivedAtMs());
+    }
+
     public Optional<GroupLeader> findLeader(int groupId) {
         return Optional.ofNullable(leaders.get(groupId));
     }

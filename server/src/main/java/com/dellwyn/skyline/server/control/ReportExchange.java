@@ -1,0 +1,89 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.server.control.plan.Observation;
+import com.dellwyn.skyline.server.control.plan.Observation.ReceivedReport;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.LatestReport;
+import com.dellwyn.skyline.server.proto.LatestReportRequest;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.ReportsGrpc;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.google.common.util.concurrent.Futures;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Offers this node's latest report, and builds a status from those of all nodes if no control leader answers. Thread-safe. */
+final class ReportExchange extends ReportsGrpc.ReportsImplBase {
+    private static final long CALL_TIMEOUT_MS = 1500;
+
+    private final PeerChannels channels;
+    private volatile @Nullable ReceivedReport localReport;
+    private @Nullable CompletableFuture<StatusResponse> survey;
+    private long surveyStartMs;
+
+    ReportExchange(PeerChannels channels) {
+        this.channels = channels;
+    }
+
+    void setLocalReport(NodeReport report) {
+        long nowMs = ControlLeader.getMonotonicMs();
+        localReport = new ReceivedReport(report, nowMs, nowMs);
+    }
+
+    @Override
+    public void getLatestReport(LatestReportRequest request, StreamObserver<LatestReport> observer) {
+        ReceivedReport latest = localReport;
+        if (latest == null) {
+            observer.onError(
+                    Status.UNAVAILABLE.withDescription("the node is starting").asRuntimeException());
+            return;
+        }
+        observer.onNext(LatestReport.newBuilder()
+                .setReport(latest.report())
+                .setAgeMs(ControlLeader.getMonotonicMs() - latest.receivedAtMs())
+                .build());
+        observer.onCompleted();
+    }
+
+    /** Asks every member of {@code state}. Callers share one survey per report interval, which bounds the traffic. */
+    synchronized CompletableFuture<StatusResponse> surveyNodes(ClusterState state) {
+        long nowMs = ControlLeader.getMonotonicMs();
+        if (survey == null
+                || (survey.isDone()
+                        && nowMs - surveyStartMs >= Observation.computeReportIntervalMs(state.getMembersCount()))) {
+            surveyStartMs = nowMs;
+            survey = CompletableFuture.supplyAsync(() -> collectStatus(state), Thread::startVirtualThread);
+        }
+        return survey.copy();
+    }
+
+    private StatusResponse collectStatus(ClusterState state) {
+        long startMs = ControlLeader.getMonotonicMs();
+        var calls = state.getMembersList().stream()
+                .map(member -> ReportsGrpc.newFutureStub(
+                                channels.getChannel(member.getNodeId(), PeerChannels.Lane.REQUESTS))
+                        .withDeadlineAfter(CALL_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                        .getLatestReport(LatestReportRequest.getDefaultInstance()))
+                .toList();
+        List<ReceivedReport> reports =
+                Objects.requireNonNull(Futures.getUnchecked(Futures.successfulAsList(calls))).stream()
+                        .filter(Objects::nonNull)
+                        .map(latest -> new ReceivedReport(latest.getReport(), startMs - latest.getAgeMs(), startMs))
+                        .toList();
+        var observation = new Observation(ControlLeader.getMonotonicMs(), startMs, state.getMembersCount(), reports);
+        StatusResponse.Builder status = StatusBuilder.buildStatus(state, observation);
+        // Nobody updates the state's flags without a control leader.
+        status.getNodesBuilderList().forEach(node -> node.setAlive(node.hasReportAgeMs()));
+        observation
+                .findLeader(ReplicaHost.CONTROL_GROUP_ID)
+                .ifPresent(leader -> status.setControlLeader(leader.nodeId()));
+        return status.build();
+    }
+}
