@@ -1,11 +1,10 @@
 package com.dellwyn.skyline.bench.engine;
 
-import com.dellwyn.skyline.engine.feedback.FilterSet;
-import com.dellwyn.skyline.engine.feedback.ZoneFeedback;
 import com.dellwyn.skyline.bench.workload.Variant;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.bench.workload.WorkloadKind;
-import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.engine.feedback.FilterSet;
+import com.dellwyn.skyline.engine.feedback.ZoneFeedback;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,7 +78,9 @@ public final class EngineBenchmark {
     @Option(names = "--zones", description = "The number of zones.")
     int zoneCount = 25;
 
-    @Option(names = "--reserve-depth", description = "The filters that must cover a hidden truck; 0 turns feedback off.")
+    @Option(
+            names = "--reserve-depth",
+            description = "The filters that must cover a hidden truck; 0 turns feedback off.")
     int reserveDepth = ZoneFeedback.DEFAULT_DEPTH;
 
     @Option(names = "--partition-tick-ms", description = "The virtual time between a partition's batches.")

@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.bench.engine;
 
-import com.dellwyn.skyline.engine.feedback.FilterSet;
-import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.assembly.Upstream;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
+import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
@@ -30,9 +30,9 @@ final class EngineCluster implements Upstream {
     private final List<Queue<Runnable>> pendingInventories = new ArrayList<>();
 
     /** By zone, the filters that all partitions share, as those of one node do. */
-private final FilterSet[] filters;
+    private final FilterSet[] filters;
 
-/** By partition, the sequence of its last entry. */
+    /** By partition, the sequence of its last entry. */
     private final long[] sequences;
 
     /** By zone, the last cut that it published. */
@@ -43,10 +43,11 @@ private final FilterSet[] filters;
         sequences = new long[fleet.getPartitionCount()];
         zoneMap = new TileMap(fleet.getPositionSample(), zoneCount);
         publishedCuts = new long[zoneCount][];
-filters = new FilterSet[zoneCount];
-Arrays.fill(filters, FilterSet.EMPTY);
+        filters = new FilterSet[zoneCount];
+        Arrays.fill(filters, FilterSet.EMPTY);
         List<Tile> tiles = zoneMap.getTiles();
-        tiles.forEach(tile -> zones.add(new Zone(tile, fleet.getPartitionCount(), ZoneAssembler.Settings.DEFAULT.withFilterDepth(reserveDepth), this)));
+        tiles.forEach(tile -> zones.add(new Zone(
+                tile, fleet.getPartitionCount(), ZoneAssembler.Settings.DEFAULT.withFilterDepth(reserveDepth), this)));
         tiles.forEach(_ -> pendingBatches.add(new ConcurrentLinkedQueue<>()));
         for (int partition = 0; partition < fleet.getPartitionCount(); partition++) {
             byte[] @Nullable [] records = fleet.copyRecords(partition);
@@ -57,7 +58,7 @@ Arrays.fill(filters, FilterSet.EMPTY);
             CandidateSource<Integer> source = sources.get(partition);
             for (int zone = 0; zone < zoneCount; zone++) {
                 int index = zone;
-source.subscribe(zone, tiles.get(zone), "", () -> filters[index]);
+                source.subscribe(zone, tiles.get(zone), "", () -> filters[index]);
             }
             source.sealBatches();
         });
@@ -101,7 +102,9 @@ source.subscribe(zone, tiles.get(zone), "", () -> filters[index]);
     }
 
     long countRefetches() {
-        return zones.stream().mapToLong(zone -> zone.getAssembler().getRefetchCount()).sum();
+        return zones.stream()
+                .mapToLong(zone -> zone.getAssembler().getRefetchCount())
+                .sum();
     }
 
     /** Applies the pending feedback and {@code entries}, one for each partition, and seals the batches. */
@@ -125,7 +128,7 @@ source.subscribe(zone, tiles.get(zone), "", () -> filters[index]);
     void tickZones(CpuTimer timer) {
         timer.timeTasks(zones.size(), index -> {
             Zone zone = zones.get(index);
-            
+
             pendingBatches.get(index).forEach(zone.getAssembler()::receiveBatch);
             pendingBatches.get(index).clear();
             long[] cut = zone.advanceCut();
@@ -172,7 +175,8 @@ source.subscribe(zone, tiles.get(zone), "", () -> filters[index]);
         public void onBatch(
                 Integer zone,
                 CandidateBatch.Kind kind,
-                long batchSequence, long generation,
+                long batchSequence,
+                long generation,
                 Map<Integer, Long> dependencies,
                 byte[] changes) {
             pendingBatches

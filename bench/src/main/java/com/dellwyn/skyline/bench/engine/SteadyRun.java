@@ -41,7 +41,8 @@ final class SteadyRun {
             double shippedPerUpdate,
             double entriesPerSecond,
             double meanCandidateCount,
-            int maxCandidateCount, double meanFilterCount,
+            int maxCandidateCount,
+            double meanFilterCount,
             long refetchCount,
             long maxHoldMs,
             int verifiedCount,
@@ -113,8 +114,9 @@ final class SteadyRun {
             }
         }
         double seconds = tickCount * (settings.zoneTickMs() / 1e3);
-        var candidateCounts =
-                cluster.getZones().stream().mapToInt(zone -> zone.getAssembler().getCandidateCount()).summaryStatistics();
+        var candidateCounts = cluster.getZones().stream()
+                .mapToInt(zone -> zone.getAssembler().getCandidateCount())
+                .summaryStatistics();
         SortedMap<String, Long> workCounts = WorkCounters.readCounts(cluster);
         workCounts.replaceAll((name, count) -> count - firstWorkCounts.getOrDefault(name, 0L));
         return new Result(
@@ -126,7 +128,11 @@ final class SteadyRun {
                         / (fleet.getUpdateCount() - firstUpdateCount),
                 (countEntries() - firstEntryCount) / seconds,
                 candidateCounts.getAverage(),
-                candidateCounts.getMax(), cluster.getZones().stream().mapToInt(zone -> zone.getAssembler().getFilterCount()).average().orElseThrow(),
+                candidateCounts.getMax(),
+                cluster.getZones().stream()
+                        .mapToInt(zone -> zone.getAssembler().getFilterCount())
+                        .average()
+                        .orElseThrow(),
                 cluster.countRefetches() - firstRefetchCount,
                 maxHoldMs,
                 verifiedCount,
@@ -176,7 +182,9 @@ final class SteadyRun {
     private long measureHoldMs() {
         Arrays.setAll(
                 holdsMs,
-                zone -> !cluster.getZones().get(zone).getAssembler().isRefetching() ? 0 : holdsMs[zone] + settings.zoneTickMs());
+                zone -> !cluster.getZones().get(zone).getAssembler().isRefetching()
+                        ? 0
+                        : holdsMs[zone] + settings.zoneTickMs());
         return Arrays.stream(holdsMs).max().orElseThrow();
     }
 }

@@ -27,16 +27,16 @@ final class Scenario {
     private final int valueCount;
     private final int maxFixCount;
     private final boolean isAnticorrelated;
-private final boolean favoursFeedback;
+    private final boolean favoursFeedback;
 
     Scenario(SplittableRandom random) {
-this(random, false);
-}
+        this(random, false);
+    }
 
-/** With {@code favoursFeedback}, small zones lie among distant trucks with small clouds, which filters can hide. */
-Scenario(SplittableRandom random, boolean favoursFeedback) {
-this.random = random;
-this.favoursFeedback = favoursFeedback;
+    /** With {@code favoursFeedback}, small zones lie among distant trucks with small clouds, which filters can hide. */
+    Scenario(SplittableRandom random, boolean favoursFeedback) {
+        this.random = random;
+        this.favoursFeedback = favoursFeedback;
         centreLat = pick(40, 40, 0, 90, -89.9, random.nextDouble(-90, 90));
         centreLon = pick(-96, -96, 180, random.nextDouble(-180, 180));
         extentDegrees = favoursFeedback ? pick(1, 10, 30) : pick(1e-6, 1e-4, 0.003, 0.05, 0.05, 1, 1, 10, 10, 90);
@@ -91,11 +91,13 @@ this.favoursFeedback = favoursFeedback;
     /** Returns a tile among the trucks, beside them, at their antipode, or anywhere. */
     Tile drawTile() {
         int choice = favoursFeedback ? 0 : random.nextInt(10);
-Pickup place = choice < 7
+        Pickup place = choice < 7
                 ? drawNear(centreLat, centreLon, extentDegrees * (choice < 5 ? 1 : 4))
                 : drawNear(-centreLat, centreLon + 180, choice < 9 ? extentDegrees : 180);
         FacePoint point = project(place);
-        double size = Math.max(1e-8, Math.toRadians(extentDegrees) * (favoursFeedback ? pick(0.02, 0.3) : pick(0.05, 0.3, 0.3, 1, 30)));
+        double size = Math.max(
+                1e-8,
+                Math.toRadians(extentDegrees) * (favoursFeedback ? pick(0.02, 0.3) : pick(0.05, 0.3, 0.3, 1, 30)));
         return new Tile(
                 point.face(),
                 Math.max(-1, point.u() - size * random.nextDouble(0.2, 1)),
@@ -152,9 +154,9 @@ Pickup place = choice < 7
     private Truck drawCloud(Truck.Builder truck, Pickup centre) {
         truck.clearFixes();
         double degrees = random.nextInt(200) == 0 ? 180 : cloudDegrees * random.nextDouble();
-if (favoursFeedback && random.nextInt(8) == 0) {
-degrees = extentDegrees;
-}
+        if (favoursFeedback && random.nextInt(8) == 0) {
+            degrees = extentDegrees;
+        }
         for (int count = 1 + random.nextInt(maxFixCount); count > 0; count--) {
             Pickup place = drawNear(centre.getLat(), centre.getLon(), degrees);
             truck.addFixes(Fix.newBuilder()

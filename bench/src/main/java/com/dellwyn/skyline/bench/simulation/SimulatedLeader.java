@@ -1,8 +1,7 @@
 package com.dellwyn.skyline.bench.simulation;
 
-import java.util.concurrent.atomic.AtomicReference;
-import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
+import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
@@ -13,6 +12,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link> {
     /** One subscription: an ordered channel each way. */
     record Link(
-            SimulatedLeader leader, Zone zone, StreamId stream, Deque<CandidateBatch> batches, Deque<Runnable> feedback, AtomicReference<FilterSet> filters) {
+            SimulatedLeader leader,
+            Zone zone,
+            StreamId stream,
+            Deque<CandidateBatch> batches,
+            Deque<Runnable> feedback,
+            AtomicReference<FilterSet> filters) {
         void sendFilters(byte[] difference) {
             feedback.add(() -> filters.set(filters.get().applyDifference(difference)));
         }
@@ -70,7 +75,12 @@ final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link
 
     Link openLink(Zone zone, Tile tile, String equipment, long subscription) {
         Link link = new Link(
-                this, zone, new StreamId(partition, term, subscription), new ArrayDeque<>(), new ArrayDeque<>(), new AtomicReference<>(FilterSet.EMPTY));
+                this,
+                zone,
+                new StreamId(partition, term, subscription),
+                new ArrayDeque<>(),
+                new ArrayDeque<>(),
+                new AtomicReference<>(FilterSet.EMPTY));
         source.subscribe(link, tile, equipment, link.filters()::get);
         return link;
     }
@@ -102,7 +112,12 @@ final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link
 
     @Override
     public void onBatch(
-            Link link, CandidateBatch.Kind kind, long sequence, long generation, Map<Integer, Long> dependencies, byte[] changes) {
+            Link link,
+            CandidateBatch.Kind kind,
+            long sequence,
+            long generation,
+            Map<Integer, Long> dependencies,
+            byte[] changes) {
         link.batches().add(new CandidateBatch(link.stream(), kind, sequence, generation, dependencies, changes));
     }
 

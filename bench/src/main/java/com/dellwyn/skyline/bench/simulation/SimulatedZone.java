@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.bench.simulation;
 
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
-import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
-import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.bench.oracle.Oracle;
+import com.dellwyn.skyline.engine.assembly.Upstream;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,11 +22,11 @@ final class SimulatedZone {
     private final Scenario scenario;
     private final SimulatedLogs logs;
     private final List<SimulatedQuery> queries = new ArrayList<>();
-    
-/** A checkpoint or the first entry, and the entries after it. */
-private final List<ZoneLogEntry> zoneLog = new ArrayList<>();
 
-private long[] cut;
+    /** A checkpoint or the first entry, and the entries after it. */
+    private final List<ZoneLogEntry> zoneLog = new ArrayList<>();
+
+    private long[] cut;
     private Oracle oracle = new Oracle();
     private int verifiedCount;
 
@@ -35,13 +35,19 @@ private long[] cut;
     }
 
     private SimulatedZone(
-            SplittableRandom random, Scenario scenario, SimulatedLogs logs, Upstream upstream, Tile tile, String equipment) {
+            SplittableRandom random,
+            Scenario scenario,
+            SimulatedLogs logs,
+            Upstream upstream,
+            Tile tile,
+            String equipment) {
         this.random = random;
         this.scenario = scenario;
         this.logs = logs;
         this.tile = tile;
         this.equipment = equipment;
-        var settings = new ZoneAssembler.Settings(random.nextBoolean() ? 2 : random.nextInt(1, 4), random.nextInt(1, 200));
+        var settings =
+                new ZoneAssembler.Settings(random.nextBoolean() ? 2 : random.nextInt(1, 4), random.nextInt(1, 200));
         engine = new Zone(tile, logs.getPartitionCount(), settings, upstream);
         cut = new long[logs.getPartitionCount()];
     }

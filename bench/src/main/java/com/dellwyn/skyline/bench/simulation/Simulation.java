@@ -1,9 +1,8 @@
 package com.dellwyn.skyline.bench.simulation;
 
-import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.bench.simulation.SimulatedLeader.Link;
+import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.stream.StreamId;
-import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -43,7 +42,7 @@ public final class Simulation implements Upstream {
     private Simulation(long seed) {
         random = new SplittableRandom(seed).split();
         boolean favoursFeedback = random.nextInt(3) == 0;
-scenario = new Scenario(random, favoursFeedback);
+        scenario = new Scenario(random, favoursFeedback);
         idCount = random.nextInt(25) == 0 ? 1_500 : random.nextInt(4, 160);
         logs = new SimulatedLogs(random, scenario, random.nextInt(1, favoursFeedback ? 10 : 6), idCount);
     }
@@ -185,8 +184,10 @@ scenario = new Scenario(random, favoursFeedback);
     }
 
     private void stopZone(SimulatedZone zone) {
-        coverage = coverage.add(
-                new Coverage(zone.getVerifiedCount(), zone.engine.getAssembler().getFilterCount(), zone.engine.getAssembler().getRefetchCount()));
+        coverage = coverage.add(new Coverage(
+                zone.getVerifiedCount(),
+                zone.engine.getAssembler().getFilterCount(),
+                zone.engine.getAssembler().getRefetchCount()));
         zones.remove(zone);
         links.stream()
                 .filter(link -> link.zone().equals(zone.engine))

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.bench.simulation;
 
-import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.assembly.Upstream;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.StreamId;
@@ -51,7 +51,8 @@ final class LinkedZone implements Upstream {
     void replaceLeaders(long term) {
         links.clear();
         for (int partition = 0; partition < logs.size(); partition++) {
-            links.add(new SimulatedLeader(partition, term, logs.get(partition)).openLink(zone, tile, "", term * logs.size() + partition));
+            links.add(new SimulatedLeader(partition, term, logs.get(partition))
+                    .openLink(zone, tile, "", term * logs.size() + partition));
         }
     }
 

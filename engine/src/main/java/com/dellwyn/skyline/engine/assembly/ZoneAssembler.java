@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class ZoneAssembler {
     private static final int REFERENCE_SAMPLE_COUNT = 1_000;
 
-/** A new reference costs a refetch, so it must be this share of the zone's radius from the old one. */
-private static final double MIN_REFERENCE_SHIFT = 0.1;
+    /** A new reference costs a refetch, so it must be this share of the zone's radius from the old one. */
+    private static final double MIN_REFERENCE_SHIFT = 0.1;
 
     /**
      * @param filterDepth the filters that must cover a truck to hide it; 0 turns feedback off
@@ -59,7 +59,7 @@ private static final double MIN_REFERENCE_SHIFT = 0.1;
 
     private long @Nullable [] publishedCut;
     private boolean hasUnindexedTrucks;
-    
+
     private int referenceTruckCount;
     private long refetchCount;
 
@@ -83,8 +83,9 @@ private static final double MIN_REFERENCE_SHIFT = 0.1;
      */
     public void restoreEntry(ZoneLogEntry entry) {
         if (Arrays.stream(streams).anyMatch(Objects::nonNull) || entry.cut().length != streams.length) {
-            throw new IllegalStateException("a zone of %d partitions cannot restore a cut of %d, or after its first stream"
-                    .formatted(streams.length, entry.cut().length));
+            throw new IllegalStateException(
+                    "a zone of %d partitions cannot restore a cut of %d, or after its first stream"
+                            .formatted(streams.length, entry.cut().length));
         }
         store.restoreOrigins(entry);
         queues.restoreCut(entry.cut());
@@ -112,24 +113,24 @@ private static final double MIN_REFERENCE_SHIFT = 0.1;
         if (hasUnindexedTrucks && !awaitsInventory.isEmpty()) {
             indexRestoredTrucks();
         }
-        boolean hasNewBatches = queues.releaseBatches(
-                batch -> mirrors[batch.stream().partition()].applyBatch(batch));
+        boolean hasNewBatches =
+                queues.releaseBatches(batch -> mirrors[batch.stream().partition()].applyBatch(batch));
         if (store.getTruckCount() > 2 * referenceTruckCount) {
             reviewReference();
         }
         boolean isDue = hasNewBatches && queues.isComplete();
 
-if (!isDue) {
-feedback.updateFilters();
-}
-boolean isSupported = isDue && checkSupport();
-loadOrder.advanceWave(queues::hasSnapshot);
-sendFeedback();
-if (!isSupported) {
-return null;
-}
-publishedCut = queues.copyCut();
-return store.drainChanges(publishedCut);
+        if (!isDue) {
+            feedback.updateFilters();
+        }
+        boolean isSupported = isDue && checkSupport();
+        loadOrder.advanceWave(queues::hasSnapshot);
+        sendFeedback();
+        if (!isSupported) {
+            return null;
+        }
+        publishedCut = queues.copyCut();
+        return store.drainChanges(publishedCut);
     }
 
     /** Returns an entry that leads from no trucks to the last entry's, or null before the first. */
@@ -176,8 +177,8 @@ return store.drainChanges(publishedCut);
         store.streamSlots().forEach(slot -> {
             long origin = store.getOrigin(slot);
             mirrors[CandidateStore.getPartition(origin)].restoreSlot((int) origin, slot);
-});
-putAllTrucks();
+        });
+        putAllTrucks();
     }
 
     /** Moves the reference of the filters' distances to the median of the trucks inside the zone. */
@@ -190,17 +191,19 @@ putAllTrucks();
                 .filter(ball -> area.measureDepth(ball.x(), ball.y(), ball.z()) >= 0)
                 .toList();
         if (sample.isEmpty()) {
-return;
-}
-Direction median = Direction.normalize(findMedian(sample, Ball::x), findMedian(sample, Ball::y), findMedian(sample, Ball::z));
-if (feedback.getReference().computeChord(median.x(), median.y(), median.z()) > MIN_REFERENCE_SHIFT * area.getRadius()) {
-feedback.replaceReference(median);
-putAllTrucks();
-}
-}
+            return;
+        }
+        Direction median = Direction.normalize(
+                findMedian(sample, Ball::x), findMedian(sample, Ball::y), findMedian(sample, Ball::z));
+        if (feedback.getReference().computeChord(median.x(), median.y(), median.z())
+                > MIN_REFERENCE_SHIFT * area.getRadius()) {
+            feedback.replaceReference(median);
+            putAllTrucks();
+        }
+    }
 
-private void putAllTrucks() {
-store.streamSlots().forEach(slot -> feedback.putTruck(slot, store.readTruck(slot, buffer)));
+    private void putAllTrucks() {
+        store.streamSlots().forEach(slot -> feedback.putTruck(slot, store.readTruck(slot, buffer)));
     }
 
     private static double findMedian(List<Ball> balls, ToDoubleFunction<Ball> coordinate) {
@@ -220,7 +223,8 @@ store.streamSlots().forEach(slot -> feedback.putTruck(slot, store.readTruck(slot
             FilterSet base = previousFilters.getOrDefault(stream.subscription(), FilterSet.EMPTY);
             if (sentFilters.put(stream.subscription(), filters) == null
                     && base.getGeneration() != filters.getGeneration()) {
-                upstream.sendFilters(stream.subscription(), differences.computeIfAbsent(base, filters::encodeDifference));
+                upstream.sendFilters(
+                        stream.subscription(), differences.computeIfAbsent(base, filters::encodeDifference));
             }
             if (awaitsInventory.get(stream.partition())) {
                 awaitsInventory.clear(stream.partition());

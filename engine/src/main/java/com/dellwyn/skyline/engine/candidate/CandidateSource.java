@@ -1,13 +1,17 @@
 package com.dellwyn.skyline.engine.candidate;
 
 import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.geometry.Area;
+import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
-import com.dellwyn.skyline.engine.stream.SlotChanges;
+import com.dellwyn.skyline.engine.stream.PartitionSummary;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,13 +19,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import com.dellwyn.skyline.engine.feedback.FilterSet;
-import com.dellwyn.skyline.engine.stream.PartitionSummary;
-import com.dellwyn.skyline.engine.model.TruckRecord;
-import com.dellwyn.skyline.engine.geometry.Direction;
-import com.dellwyn.skyline.engine.geometry.Point;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,13 @@ public final class CandidateSource<S> {
     /** Receives sealed batches. */
     public interface Sink<S> {
         /** Called for each subscription that awaits no inventory, also without changes. {@link #onSealed} follows. */
-        void onBatch(S subscription, Kind kind, long sequence, long generation, Map<Integer, Long> dependencies, byte[] changes);
+        void onBatch(
+                S subscription,
+                Kind kind,
+                long sequence,
+                long generation,
+                Map<Integer, Long> dependencies,
+                byte[] changes);
 
         void onSealed();
     }
@@ -52,7 +57,7 @@ public final class CandidateSource<S> {
         @Nullable
         Kind nextKind = Kind.ANNOUNCEMENT;
 
-long sentGeneration;
+        long sentGeneration;
 
         Subscription(LocalPruner.Key key, CandidateStream stream, Supplier<FilterSet> filters) {
             this.filters = filters;
@@ -138,7 +143,8 @@ long sentGeneration;
                 name,
                 new Subscription(
                         new LocalPruner.Key(equipment, tile.face() == ANTIPODAL_FACE),
-                        new CandidateStream(new Area(tile), trucks, counters), filters));
+                        new CandidateStream(new Area(tile), trucks, counters),
+                        filters));
         hasUnsealedProgress = true;
     }
 
@@ -201,7 +207,9 @@ long sentGeneration;
                                 inventories.stream()
                                         .map(inventory -> inventory.subscription().stream)
                                         .toList(),
-                                inventories.stream().map(PendingInventory::entries).toList()));
+                                inventories.stream()
+                                        .map(PendingInventory::entries)
+                                        .toList()));
         pendingInventories.clear();
     }
 
@@ -209,18 +217,24 @@ long sentGeneration;
         Kind kind = subscription.nextKind;
         if (kind == Kind.ANNOUNCEMENT) {
             subscription.nextKind = null;
-            sink.onBatch(name, kind, sequence, 0, Map.of(), summarizeTrucks(subscription.stream.area).encode());
-        } else if (kind != null) {
-            subscription.nextKind = Kind.DELTA;
-long generation = subscription.stream.getGeneration();
             sink.onBatch(
                     name,
                     kind,
                     sequence,
- generation == subscription.sentGeneration ? 0 : generation,
+                    0,
+                    Map.of(),
+                    summarizeTrucks(subscription.stream.area).encode());
+        } else if (kind != null) {
+            subscription.nextKind = Kind.DELTA;
+            long generation = subscription.stream.getGeneration();
+            sink.onBatch(
+                    name,
+                    kind,
+                    sequence,
+                    generation == subscription.sentGeneration ? 0 : generation,
                     kind == Kind.SNAPSHOT ? Map.copyOf(allDependencies) : batchDependencies,
                     subscription.stream.changes.drain());
-subscription.sentGeneration = generation;
+            subscription.sentGeneration = generation;
         }
     }
 

@@ -69,9 +69,8 @@ public final class DistanceScale {
     private double measureLowestExcess(int corner, byte[] truck) {
         Direction direction = area.getCorner(corner);
         Point point = new Point(
-                (int) (direction.x() * Point.EARTH_RADIUS_CM),
-                (int) (direction.y() * Point.EARTH_RADIUS_CM),
-                (int) (direction.z() * Point.EARTH_RADIUS_CM));
+                (int) (direction.x() * Point.EARTH_RADIUS_CM), (int) (direction.y() * Point.EARTH_RADIUS_CM), (int)
+                        (direction.z() * Point.EARTH_RADIUS_CM));
         long[] squaredChords = new long[TruckRecord.getFixCount(truck)];
         Candidate.measureFixes(truck, point, squaredChords, new double[squaredChords.length]);
         long lowest = Long.MAX_VALUE;

@@ -186,7 +186,8 @@ final class FilterPool {
         allocator = new CellAllocator(keys.clone());
         cells = new FilterCells(allocator.getChunkCount());
         for (int index = 0; index < slots.length; index++) {
-            placeFilter(slots[index], keys[index], filtersBySlot.get(slots[index]).firstGeneration());
+            placeFilter(
+                    slots[index], keys[index], filtersBySlot.get(slots[index]).firstGeneration());
         }
         hasChanges = true;
     }

@@ -97,9 +97,8 @@ public final class FilterSet {
 
     private void require(boolean isValid, String field, long value) {
         if (!isValid) {
-            throw new IllegalArgumentException(
-                    "a difference for the filters of generation %d has the invalid %s %d"
-                            .formatted(generation, field, value));
+            throw new IllegalArgumentException("a difference for the filters of generation %d has the invalid %s %d"
+                    .formatted(generation, field, value));
         }
     }
 }

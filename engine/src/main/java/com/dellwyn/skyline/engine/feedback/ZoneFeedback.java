@@ -63,10 +63,10 @@ public final class ZoneFeedback {
     }
 
     public Direction getReference() {
-return scale.getReference();
-}
+        return scale.getReference();
+    }
 
-public int getFilterCount() {
+    public int getFilterCount() {
         return pool.getFilterCount();
     }
 

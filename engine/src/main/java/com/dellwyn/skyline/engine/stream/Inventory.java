@@ -35,8 +35,8 @@ public final class Inventory {
 
     public static void decode(byte[] inventory, Visitor visitor) {
         if (inventory.length % ENTRY_BYTES != 0) {
-            throw new IllegalArgumentException("an inventory has %d bytes, which is no multiple of %d"
-                    .formatted(inventory.length, ENTRY_BYTES));
+            throw new IllegalArgumentException(
+                    "an inventory has %d bytes, which is no multiple of %d".formatted(inventory.length, ENTRY_BYTES));
         }
         for (ByteBuffer input = wrap(inventory); input.hasRemaining(); ) {
             int slot = input.getInt();

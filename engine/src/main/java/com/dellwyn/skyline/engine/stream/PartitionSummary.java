@@ -12,7 +12,10 @@ public record PartitionSummary(int truckCount, float chord) {
     private static final int BYTE_COUNT = Integer.BYTES + Float.BYTES;
 
     public byte[] encode() {
-        return ByteBuffer.allocate(BYTE_COUNT).putInt(truckCount).putFloat(chord).array();
+        return ByteBuffer.allocate(BYTE_COUNT)
+                .putInt(truckCount)
+                .putFloat(chord)
+                .array();
     }
 
     public static PartitionSummary decode(byte[] bytes) {

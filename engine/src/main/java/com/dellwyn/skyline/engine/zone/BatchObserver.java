@@ -7,7 +7,6 @@ import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.model.Candidate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Collects what one worker's share of a batch means for a zone: changed answers, dirty pairs and verdicts. */
@@ -27,7 +26,6 @@ final class BatchObserver implements CertifiedFleet.Listener {
 
     /** The parts whose partial certificates were replaced, so that their watches have ended. */
     private final IntArrayList unwatchedParts = new IntArrayList();
-
 
     /** The tree of {@code queries} must be built before each batch. */
     BatchObserver(TruckOwners owners, PartTable parts, QuerySet queries, VerdictMap verdictMap, StoredAnswers stored) {

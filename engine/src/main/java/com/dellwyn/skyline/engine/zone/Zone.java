@@ -1,15 +1,11 @@
 package com.dellwyn.skyline.engine.zone;
 
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
-import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.assembly.Upstream;
-import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
-import com.dellwyn.skyline.engine.stream.CandidateBatch;
-import com.dellwyn.skyline.engine.stream.StreamId;
-import java.util.Arrays;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +22,12 @@ public final class Zone {
         this(tile, partitionCount, settings, upstream, Parallelism.NONE);
     }
 
-    public Zone(Tile tile, int partitionCount, ZoneAssembler.Settings settings, Upstream upstream, Parallelism parallelism) {
+    public Zone(
+            Tile tile,
+            int partitionCount,
+            ZoneAssembler.Settings settings,
+            Upstream upstream,
+            Parallelism parallelism) {
         evaluator = new ZoneEvaluator(tile, parallelism);
         assembler = new ZoneAssembler(new Area(tile), partitionCount, settings, evaluator.trucks.current, upstream);
     }
@@ -108,10 +109,6 @@ public final class Zone {
     public int getQueryCount() {
         return evaluator.getQueryCount();
     }
-
-    
-
-    
 
     /** Returns how many dominance-change events have changed a certificate. */
     public long countEvents() {

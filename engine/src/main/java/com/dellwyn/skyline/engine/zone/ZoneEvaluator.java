@@ -7,12 +7,8 @@ import com.dellwyn.skyline.engine.certificate.Scope;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
-import com.dellwyn.skyline.engine.index.RowKind;
-import com.dellwyn.skyline.engine.model.Candidate;
-import com.dellwyn.skyline.engine.model.TruckRecord;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +22,6 @@ public final class ZoneEvaluator {
 
     /** Later openings reuse the proofs of the rounds before. */
     private static final int OPENINGS_PER_ROUND = 64;
-
-    
 
     final ZoneTrucks trucks = new ZoneTrucks();
 
@@ -50,7 +44,7 @@ public final class ZoneEvaluator {
 
     public ZoneEvaluator(Tile tile, Parallelism parallelism, WorkLimits limits) {
         this.parallelism = parallelism;
-        
+
         partFleet = new CertifiedFleet(new Scope.Inside(new Area(tile), limits), parallelism);
         parts = new PartTable(partFleet, owners, limits);
         verdictMap = new VerdictMap(tile, partFleet.getTrucks());
@@ -66,7 +60,6 @@ public final class ZoneEvaluator {
     /** Sets the candidate in {@code slot}, or removes it if {@code truck} is null. Within a batch, a slot has one id. */
     public void putTruck(int slot, byte @Nullable [] truck) {
         trucks.put(slot, truck);
-        
     }
 
     /** Ends a batch, and sends the changes of the answers to their sinks. */

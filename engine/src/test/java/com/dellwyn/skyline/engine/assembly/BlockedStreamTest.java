@@ -2,10 +2,10 @@ package com.dellwyn.skyline.engine.assembly;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.engine.assembly.BatchQueues.Action;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.engine.stream.StreamId;
-import com.dellwyn.skyline.engine.assembly.BatchQueues.Action;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,7 +61,7 @@ class BlockedStreamTest {
     }
 
     private long[] releaseCut() {
-        queues.releaseBatches( _ -> {});
+        queues.releaseBatches(_ -> {});
         return queues.copyCut();
     }
 }

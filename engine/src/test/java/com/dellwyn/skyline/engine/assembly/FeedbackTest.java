@@ -116,7 +116,7 @@ class FeedbackTest implements Upstream {
             for (int copy = 0; copy < 3; copy++) {
                 commitTruck(1, (2 + copy) * CLASS_COUNT + index, null);
             }
-            
+
             cutCount += runTicks(1);
         }
 

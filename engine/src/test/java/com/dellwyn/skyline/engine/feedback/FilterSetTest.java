@@ -11,8 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FilterSetTest {
-    private static final int[] MAX_FIELDS = {
-        Criteria.MAX_PRICE, Criteria.MAX_RATING, Criteria.MAX_HOURS, Keys.MAX_LEVEL
+    private static final int[] MAX_FIELDS = {Criteria.MAX_PRICE, Criteria.MAX_RATING, Criteria.MAX_HOURS, Keys.MAX_LEVEL
     };
 
     private final SplittableRandom random = new SplittableRandom(1);

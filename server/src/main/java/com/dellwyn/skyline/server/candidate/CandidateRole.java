@@ -1,15 +1,13 @@
 package com.dellwyn.skyline.server.candidate;
 
-import java.util.concurrent.atomic.AtomicReference;
-import com.dellwyn.skyline.server.proto.StreamInventory;
-import com.dellwyn.skyline.server.proto.FilterDifference;
 import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.partition.PartitionObserver;
 import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
-
+import com.dellwyn.skyline.server.proto.FilterDifference;
 import com.dellwyn.skyline.server.proto.SealedBatches;
+import com.dellwyn.skyline.server.proto.StreamInventory;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
@@ -25,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,9 +48,9 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
     private final Map<Integer, Restart> restarts = new HashMap<>();
 
     /** All partitions of this node share the filters. */
-private record SubscribedZone(ZoneKey key, AtomicReference<FilterSet> filters) {}
+    private record SubscribedZone(ZoneKey key, AtomicReference<FilterSet> filters) {}
 
-private record Restart(long timeNs, long delayNs) {}
+    private record Restart(long timeNs, long delayNs) {}
 
     public CandidateRole(ScheduledExecutorService enginePool, MeterRegistry registry) {
         this.enginePool = enginePool;
@@ -144,7 +143,7 @@ private record Restart(long timeNs, long delayNs) {}
             return;
         }
         SubscribedZone zone = new SubscribedZone(key, new AtomicReference<>(FilterSet.EMPTY));
-subscriptions.put(subscription, zone);
+        subscriptions.put(subscription, zone);
         leaderships.values().forEach(leadership -> startStream(leadership, subscription, zone));
     }
 
@@ -185,7 +184,10 @@ subscriptions.put(subscription, zone);
             for (FilterDifference filters : commands.getFiltersList()) {
                 SubscribedZone zone = findZone(new Subscription(sender, filters.getSubscription()));
                 if (zone != null) {
-                    zone.filters().set(zone.filters().get().applyDifference(filters.getDifference().toByteArray()));
+                    zone.filters()
+                            .set(zone.filters()
+                                    .get()
+                                    .applyDifference(filters.getDifference().toByteArray()));
                 }
             }
             for (StreamInventory inventory : commands.getInventoriesList()) {

@@ -92,7 +92,12 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
 
     @Override
     public void onBatch(
-            Subscription subscription, Kind kind, long sequence, long generation, Map<Integer, Long> dependencies, byte[] changes) {
+            Subscription subscription,
+            Kind kind,
+            long sequence,
+            long generation,
+            Map<Integer, Long> dependencies,
+            byte[] changes) {
         SealedBatches.Builder message = messages.computeIfAbsent(
                 subscription.sender(),
                 sender -> SealedBatches.newBuilder()
@@ -101,7 +106,8 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
                         .setSequence(sequence));
         if (kind != Kind.DELTA || changes.length > 0 || generation > 0 || !dependencies.isEmpty()) {
             ZoneBatch.Builder batch = ZoneBatch.newBuilder()
-                    .setSubscription(subscription.id()).setGeneration(generation)
+                    .setSubscription(subscription.id())
+                    .setGeneration(generation)
                     .setKind(
                             switch (kind) {
                                 case ANNOUNCEMENT -> ZoneBatch.Kind.KIND_ANNOUNCEMENT;

@@ -67,6 +67,18 @@ public final class StateView implements ClusterView {
                 .toList();
     }
 
+    /** Returns the voters that {@code group} has or is moving to. */
+    public static List<Integer> getVoterNodeIds(GroupPlacement group) {
+        return group.getTargetNodeIdsList().stream()
+                .filter(nodeId -> !group.getSuspendedNodeIdsList().contains(nodeId))
+                .toList();
+    }
+
+    /** Returns every node that may be a voter of {@code group}: all hosts, until its leader has confirmed the voters. */
+    public static List<Integer> getPossibleVoterNodeIds(GroupPlacement group) {
+        return group.getMovingSinceVersion() == 0 ? getVoterNodeIds(group) : getHostNodeIds(group);
+    }
+
     /** Returns the coordinator of each shard of each zone, for the empty equipment. */
     public static List<ZoneAssignment> listAssignments(KdTree zoneMap) {
         return zoneMap.getLeaves().stream()

@@ -131,7 +131,7 @@ public final class ControlAgent implements AutoCloseable {
             if (views.get().getVersion() > 0) {
                 replicas.openAssignedReplicas(views.get());
                 joined.complete(null);
-                if (replicas.areCaughtUp()) {
+                if (replicas.haveRejoined(views.get())) {
                     client.markRejoined();
                 }
             } else if (options.getFounderIds().contains(options.getNodeId()) && !replicas.hasControlReplica()) {
@@ -224,7 +224,9 @@ public final class ControlAgent implements AutoCloseable {
         acceptedAtMs = ControlLeader.getMonotonicMs();
         response.getTransfersList()
                 .forEach(transfer -> replicas.transferLeadership(transfer.getGroupId(), transfer.getTargetNodeId()));
-        if (report.getStateVersion() > 0 && report.getStateVersion() == response.getStateVersion() && !stopping) {
+        if (report.getStateVersion() > 0
+                && report.getStateVersion() == response.getStateVersion()
+                && (!stopping || replicas.isVoterChangeDue(views.get()))) {
             replicas.changeMemberships(views.get());
         }
     }
@@ -266,7 +268,7 @@ public final class ControlAgent implements AutoCloseable {
         do {
             pollLeader();
             Thread.sleep(HANDOVER_POLL_INTERVAL);
-        } while (isZoneHandoverPending()
+        } while ((isZoneHandoverPending() || replicas.isVoterChangeDue(views.get()))
                 && ControlLeader.getMonotonicMs() - acceptedAtMs < 2 * getReportIntervalMs()
                 && ControlLeader.getMonotonicMs() - startMs < ZONE_HANDOVER_TIMEOUT_MS);
     }

@@ -3,9 +3,12 @@ package com.dellwyn.skyline.server.control;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Observation;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.google.common.collect.Sets;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,8 +43,23 @@ final class LocalReplicas {
         return replicas.containsKey(ReplicaHost.CONTROL_GROUP_ID);
     }
 
-    boolean areCaughtUp() {
-        return replicas.values().stream().allMatch(Replica::isCaughtUp);
+    /** Returns whether each replica has caught up and is a voter, unless it is leaving its group. */
+    boolean haveRejoined(StateView view) {
+        return replicas.entrySet().stream()
+                .allMatch(entry -> entry.getValue().isCaughtUp()
+                        && (entry.getValue().getMemberNodeIds().contains(nodeId)
+                                || view.getPlacement(entry.getKey())
+                                        .getLeavingNodeIdsList()
+                                        .contains(nodeId)));
+    }
+
+    /**
+     * Returns whether a group of this node is about to remove a silent voter or to get its third one back. If this node
+     * stopped before that, the group would have to wait for the other node too.
+     */
+    boolean isVoterChangeDue(StateView view) {
+        return replicas.entrySet().stream()
+                .anyMatch(entry -> isVoterChangeDue(view, view.getPlacement(entry.getKey()), entry.getValue()));
     }
 
     void openReplica(int groupId, List<Integer> initialNodeIds) {
@@ -77,9 +95,11 @@ final class LocalReplicas {
     /** The control leader must have just confirmed {@code view}: an older one could undo a completed move. */
     void changeMemberships(StateView view) {
         replicas.forEach((groupId, replica) -> {
-            List<Integer> targetIds = view.getPlacement(groupId).getTargetNodeIdsList();
+            GroupPlacement group = view.getPlacement(groupId);
+            List<Integer> targetIds = StateView.getVoterNodeIds(group);
             if (isIdleLeader(groupId, replica)
-                    && !Set.copyOf(replica.getMemberNodeIds()).equals(Set.copyOf(targetIds))) {
+                    && !Set.copyOf(replica.getMemberNodeIds()).equals(Set.copyOf(targetIds))
+                    && !wouldLoseLiveVoter(group, replica.getMemberNodeIds(), replica.getSilentNodeIds())) {
                 trackOperation(groupId, "membership change to nodes " + targetIds, replica.changeMembers(targetIds));
             }
         });
@@ -125,9 +145,37 @@ final class LocalReplicas {
                 .setGroupId(groupId)
                 .setLeader(isLeader(replica))
                 .setCaughtUp(replica.isCaughtUp())
+                .addAllAwaitedNodeIds(replica.getAwaitedNodeIds())
+                .addAllDamagedNodeIds(replica.getDamagedNodeIds())
                 .addAllMemberNodeIds(isIdleLeader(groupId, replica) ? replica.getMemberNodeIds() : List.of())
                 .build()));
         return reports;
+    }
+
+    /**
+     * A node can be silent to control alone, and a view can predate another failure. Two voters tolerate no failure, so a
+     * leader suspends exactly the voter that it does not hear itself.
+     */
+    static boolean wouldLoseLiveVoter(GroupPlacement group, List<Integer> voterIds, List<Integer> silentIds) {
+        Set<Integer> removedIds = Sets.difference(Set.copyOf(voterIds), Set.copyOf(StateView.getVoterNodeIds(group)));
+        return group.getSuspendedNodeIdsCount() > 0
+                && !removedIds.isEmpty()
+                && !removedIds.equals(Set.copyOf(silentIds));
+    }
+
+    private boolean isVoterChangeDue(StateView view, GroupPlacement group, Replica<?> replica) {
+        List<Member> peers = group.getTargetNodeIdsList().stream()
+                .filter(id -> id != nodeId)
+                .flatMap(id -> view.findMember(id).stream())
+                .toList();
+        if (peers.size() != 2 || peers.stream().anyMatch(peer -> peer.getStopping() && !peer.getDown())) {
+            return false;
+        }
+        return (group.getMovingSinceVersion() != 0 && group.getLeavingNodeIdsCount() == 0)
+                || !replica.getSilentNodeIds().isEmpty()
+                || peers.stream()
+                        .anyMatch(peer -> peer.getDown()
+                                != group.getSuspendedNodeIdsList().contains(peer.getNodeId()));
     }
 
     private boolean isAssigned(StateView view, int groupId) {

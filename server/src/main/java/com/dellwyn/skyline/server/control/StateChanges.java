@@ -54,7 +54,7 @@ final class StateChanges {
     private static void describeMove(String name, GroupPlacement before, GroupPlacement after, List<String> changes) {
         if (before.getMovingSinceVersion() != after.getMovingSinceVersion()) {
             String verb = after.getMovingSinceVersion() == 0 ? "has moved" : "is moving";
-            changes.add("%s %s to nodes %s".formatted(name, verb, after.getTargetNodeIdsList()));
+            changes.add("%s %s to nodes %s".formatted(name, verb, StateView.getVoterNodeIds(after)));
         }
     }
 }

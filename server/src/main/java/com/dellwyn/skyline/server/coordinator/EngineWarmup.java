@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import com.dellwyn.skyline.engine.feedback.FilterSet;
-import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.assembly.Upstream;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
+import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Criteria;
@@ -65,7 +65,7 @@ public final class EngineWarmup implements Upstream {
     private final List<CandidateSource<StreamId>> sources = new ArrayList<>();
     private final List<Query> queries = new ArrayList<>();
     private FilterSet filters = FilterSet.EMPTY;
-private long deltaCount;
+    private long deltaCount;
 
     private EngineWarmup(Size size) {
         this.size = size;
@@ -190,9 +190,12 @@ private long deltaCount;
         public void onBatch(
                 StreamId stream,
                 CandidateBatch.Kind kind,
-                long sequence, long generation, Map<Integer, Long> dependencies,
+                long sequence,
+                long generation,
+                Map<Integer, Long> dependencies,
                 byte[] batch) {
-            zone.getAssembler().receiveBatch(new CandidateBatch(stream, kind, sequence, generation, dependencies, batch));
+            zone.getAssembler()
+                    .receiveBatch(new CandidateBatch(stream, kind, sequence, generation, dependencies, batch));
         }
 
         @Override

@@ -5,7 +5,6 @@ import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
-
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
@@ -107,7 +106,8 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
             zone.receiveBatch(new CandidateBatch(
                     new StreamId(sealed.getPartition(), sealed.getTerm(), id),
                     getKind(batch),
-                    sealed.getSequence(), batch.getGeneration(),
+                    sealed.getSequence(),
+                    batch.getGeneration(),
                     batch.getDependenciesCount() == 0 ? Map.of() : batch.getDependenciesMap(),
                     batch.getChanges().isEmpty()
                             ? SlotChanges.NONE

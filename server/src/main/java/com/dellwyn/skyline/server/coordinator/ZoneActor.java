@@ -1,15 +1,12 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
-import com.dellwyn.skyline.server.proto.StreamInventory;
-import com.dellwyn.skyline.server.proto.FilterDifference;
-import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
-import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.api.ExplainResponse;
+import com.dellwyn.skyline.engine.assembly.Upstream;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.model.EnginePools;
@@ -18,8 +15,10 @@ import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
-import com.dellwyn.skyline.server.proto.SubscriptionCommands;
+import com.dellwyn.skyline.server.proto.FilterDifference;
 import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.StreamInventory;
+import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
@@ -27,8 +26,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -36,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -244,12 +242,12 @@ final class ZoneActor implements Upstream {
         feedback.clear();
         refetchCounter.increment((double) (assembler.getRefetchCount() - refetchCount));
         if (assembler.getSuspensionCount() > suspensionCount) {
-            LOG.warn("Zone {} suspends its filters, because refetches keep following each other", ZoneKeys.formatName(key));
+            LOG.warn(
+                    "Zone {} suspends its filters, because refetches keep following each other",
+                    ZoneKeys.formatName(key));
         }
         return entry;
     }
-
-    
 
     private final class ZoneParallelism implements Parallelism {
         private final Parallelism pool;

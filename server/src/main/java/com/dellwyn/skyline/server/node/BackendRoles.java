@@ -60,7 +60,7 @@ final class BackendRoles implements LocalRoles {
         CandidateRole candidateRole = resources.addResource(new CandidateRole(pools.getPartitionPool(), registry));
         raftHost = new RaftHost(nodeId, config.getDataDirectory(), channels, registry);
         raftHost.setPlacementHint(
-                groupId -> StateView.getHostNodeIds(views.get().getPlacement(groupId)));
+                groupId -> StateView.getPossibleVoterNodeIds(views.get().getPlacement(groupId)));
         raftHost.setSeedNodeIds(List.copyOf(config.getSettings().getSeedsMap().keySet()));
         partitionRole = resources.addResource(new PartitionRole(
                 nodeId, config.getDataDirectory(), raftHost, channels, views, candidateRole, registry));

@@ -1,12 +1,12 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import com.dellwyn.skyline.engine.stream.PartitionSummary;
-import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
-import com.dellwyn.skyline.engine.assembly.Upstream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.engine.assembly.Upstream;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.PartitionSummary;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.Zone;
@@ -16,7 +16,6 @@ import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,8 +28,8 @@ class ZoneQueriesTest {
         @Override
         public void sendFilters(long subscription, byte[] difference) {}
 
-@Override
-public void sendInventory(StreamId stream, byte[] inventory) {}
+        @Override
+        public void sendInventory(StreamId stream, byte[] inventory) {}
 
         @Override
         public void resubscribe(StreamId stream) {}
@@ -51,10 +50,12 @@ public void sendInventory(StreamId stream, byte[] inventory) {}
                     OpenQuery.newBuilder().setQueryKey(key).setSpec(spec).build());
         }
         StreamId stream = new StreamId(0, 1, 1);
-ZoneAssembler assembler = zone.getAssembler();
-assembler.receiveBatch(new CandidateBatch(stream, CandidateBatch.Kind.ANNOUNCEMENT, 0, 0, Map.of(), new PartitionSummary(0, 0).encode()));
-assertThat(assembler.assembleCut()).isNull();
-assembler.receiveBatch(new CandidateBatch(stream, CandidateBatch.Kind.SNAPSHOT, 0, 0, Map.of(), SlotChanges.NONE));
+        ZoneAssembler assembler = zone.getAssembler();
+        assembler.receiveBatch(new CandidateBatch(
+                stream, CandidateBatch.Kind.ANNOUNCEMENT, 0, 0, Map.of(), new PartitionSummary(0, 0).encode()));
+        assertThat(assembler.assembleCut()).isNull();
+        assembler.receiveBatch(
+                new CandidateBatch(stream, CandidateBatch.Kind.SNAPSHOT, 0, 0, Map.of(), SlotChanges.NONE));
     }
 
     @Test

@@ -8,7 +8,6 @@ import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
-
 import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.server.model.Messages;
 import com.google.protobuf.ByteString;
@@ -30,8 +29,6 @@ final class SlotChangesFuzzTest {
             changes.add(List.of(slot, ByteString.copyFrom(truck)));
             encoder.addCandidate(slot, truck);
         }
-
-        
 
         @Override
         public void onEmpty(int slot) {
@@ -86,10 +83,10 @@ final class SlotChangesFuzzTest {
         for (int count = random.nextInt(1, 12); count > 0; count--) {
             int slot = random.nextInt(Integer.MAX_VALUE);
             if (random.nextBoolean()) {
-recorder.onEmpty(slot);
-} else {
-recorder.onCandidate(slot, Candidate.fromRecord(Messages.toRecord(createTruck(random))));
-}
+                recorder.onEmpty(slot);
+            } else {
+                recorder.onCandidate(slot, Candidate.fromRecord(Messages.toRecord(createTruck(random))));
+            }
         }
         return recorder;
     }

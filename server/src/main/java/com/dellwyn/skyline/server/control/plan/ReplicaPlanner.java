@@ -17,9 +17,14 @@ import java.util.function.IntPredicate;
  * One round of replica placement for the groups of one role. A move names the new targets and keeps the old node as
  * leaving, with its data, until the group's leader reports the targets as its committed membership. A group without a
  * leader is never changed.
+ *
+ * <p>A restarted replica must hear from every voter, so a dead voter would turn the restart of another into an outage.
+ * It is therefore <em>suspended</em>: it stays a target and keeps its data, but leaves the membership until it reports
+ * again. Two voters always remain, and both must store an update before it is acknowledged.
  */
 final class ReplicaPlanner {
     static final int REPLICA_COUNT = 3;
+    static final long SUSPENSION_DELAY_MS = 10_000;
     private static final int MAX_MOVES_PER_NODE = 4;
 
     private final String role;
@@ -54,6 +59,7 @@ final class ReplicaPlanner {
                 countMove(group.getTargetNodeIdsList());
             }
         }
+        groups.replaceAll(group -> hasLeader(group) ? planVoters(group) : group);
         // Repairs come first, so that they get the nodes' limited moves.
         groups.replaceAll(group -> hasLeader(group) ? repairGroup(group) : group);
         groups.replaceAll(group -> hasLeader(group) && !isMoving(group) ? rebalanceGroup(group) : group);
@@ -78,10 +84,50 @@ final class ReplicaPlanner {
                 .toList();
         GroupPlacement.Builder builder = group.toBuilder().clearTargetNodeIds().addAllTargetNodeIds(targetIds);
         if (leader.stateVersion() >= group.getMovingSinceVersion()
-                && Set.copyOf(leader.replica().getMemberNodeIdsList()).equals(Set.copyOf(targetIds))) {
+                && Set.copyOf(leader.replica().getMemberNodeIdsList())
+                        .equals(Set.copyOf(StateView.getVoterNodeIds(group)))) {
             builder.clearMovingSinceVersion().clearLeavingNodeIds();
         }
         return builder.build();
+    }
+
+    /** Changes at most one voter, and does not wait for the nodes' limited moves, since it copies no replica. */
+    private GroupPlacement planVoters(GroupPlacement group) {
+        if (group.getSuspendedNodeIdsCount() > 0) {
+            return group.getSuspendedNodeIdsList().stream().allMatch(this::isRunning)
+                    ? group.toBuilder()
+                            .clearSuspendedNodeIds()
+                            .setMovingSinceVersion(nextVersion)
+                            .build()
+                    : group;
+        }
+        for (int nodeId : group.getTargetNodeIdsList()) {
+            List<Integer> keptIds = removeId(group.getTargetNodeIdsList(), nodeId);
+            if (observation.hasTimedOut(nodeId)
+                    && observation.getSilenceMs(nodeId) >= SUSPENSION_DELAY_MS
+                    && keptIds.size() == REPLICA_COUNT - 1
+                    && keptIds.stream().allMatch(id -> observation.isCaughtUp(id, group.getGroupId()))) {
+                return removeSilentVoter(group, nodeId, keptIds);
+            }
+        }
+        return group;
+    }
+
+    /** A node that a move was about to drop is a better third voter than none. */
+    private GroupPlacement removeSilentVoter(GroupPlacement group, int silentId, List<Integer> keptIds) {
+        return group.getLeavingNodeIdsList().stream()
+                .filter(id -> isRunning(id) && !selector.sharesMachine(id, keptIds))
+                .findFirst()
+                .map(id -> startMove(group, keptIds, id))
+                .orElseGet(() -> group.toBuilder()
+                        .addSuspendedNodeIds(silentId)
+                        .setMovingSinceVersion(nextVersion)
+                        .build());
+    }
+
+    private boolean isRunning(int nodeId) {
+        return observation.findReport(nodeId).isPresent()
+                && !selector.getMember(nodeId).getStopping();
     }
 
     private GroupPlacement repairGroup(GroupPlacement group) {
@@ -94,7 +140,8 @@ final class ReplicaPlanner {
                     || !member.getRolesList().contains(role)
                     || selector.sharesMachine(nodeId, keptIds);
             // A lost node may be the one that a move waits for, so its replacement cannot wait for that move.
-            if (isLost || (isMisplaced && !isMoving(group))) {
+            // While another node is suspended, a move would take away one of only two voters.
+            if (isLost || (isMisplaced && !isMoving(group) && !hasOtherSuspendedNode(group, nodeId))) {
                 Optional<Integer> replacementId = selector.selectNode(keptIds);
                 if (replacementId.isPresent()) {
                     return startMove(group, keptIds, replacementId.get());
@@ -107,6 +154,10 @@ final class ReplicaPlanner {
                     .orElse(group);
         }
         return group;
+    }
+
+    private static boolean hasOtherSuspendedNode(GroupPlacement group, int nodeId) {
+        return group.getSuspendedNodeIdsList().stream().anyMatch(id -> id != nodeId);
     }
 
     private GroupPlacement rebalanceGroup(GroupPlacement group) {
@@ -153,6 +204,10 @@ final class ReplicaPlanner {
                 .addAllTargetNodeIds(targetIds)
                 .clearLeavingNodeIds()
                 .addAllLeavingNodeIds(leavingIds)
+                .clearSuspendedNodeIds()
+                .addAllSuspendedNodeIds(group.getSuspendedNodeIdsList().stream()
+                        .filter(targetIds::contains)
+                        .toList())
                 .setMovingSinceVersion(nextVersion)
                 .build();
     }

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,49 @@ final class ReplicaPlanningTest {
         cluster.runSeconds(120);
 
         assertThat(cluster.countReplicasByNode()).containsEntry(3, 40L);
+    }
+
+    @Test
+    void removesASilentVoterFromEveryGroupUntilItReturns() {
+        SimulatedCluster cluster = new SimulatedCluster(4, createMembers(3), 40);
+        cluster.runSeconds(5);
+        cluster.liveIds.remove(3);
+
+        cluster.runSeconds(9);
+        assertThat(cluster.voterIds.values()).allMatch(voters -> voters.size() == 3);
+        cluster.runSeconds(10);
+        assertThat(cluster.voterIds.values())
+                .hasSize(41)
+                .allSatisfy(voters -> assertThat(voters).containsExactlyInAnyOrder(1, 2));
+        assertThat(cluster.getGroups())
+                .noneMatch(group -> StateView.getPossibleVoterNodeIds(group).contains(3));
+
+        cluster.startNode(cluster.members.get(3));
+        cluster.runSeconds(10);
+        assertThat(cluster.voterIds.values()).allMatch(voters -> voters.size() == 3);
+    }
+
+    @Test
+    void removesNoVoterOfAGroupOfTwo() {
+        SimulatedCluster cluster = new SimulatedCluster(4, createMembers(2), 4);
+        cluster.runSeconds(5);
+        cluster.liveIds.remove(2);
+        cluster.runSeconds(60);
+
+        assertThat(cluster.getGroups()).allMatch(group -> group.getSuspendedNodeIdsCount() == 0);
+    }
+
+    @Test
+    void keepsTheOldVoterIfItsReplacementFallsSilent() {
+        SimulatedCluster cluster = new SimulatedCluster(5, createMembers(4), 40);
+        cluster.runSeconds(1);
+        cluster.state = Planner.planDrain(cluster.state, 1);
+        cluster.liveIds.remove(4);
+        cluster.runSeconds(25);
+
+        assertThat(cluster.voterIds.values())
+                .allSatisfy(voters -> assertThat(voters).isSubsetOf(1, 2, 3));
+        assertThat(cluster.voterIds.get(ReplicaHost.CONTROL_GROUP_ID)).containsExactlyInAnyOrder(1, 2, 3);
     }
 
     @Test

@@ -164,11 +164,11 @@ final class SimulatedCluster {
         int groupId = group.getGroupId();
         if (leaderIds.containsKey(groupId)
                 && liveIds.contains(leaderIds.get(groupId))
-                && group.getTargetNodeIdsList().stream()
+                && StateView.getVoterNodeIds(group).stream()
                         .allMatch(id ->
                                 liveIds.contains(id) || voterIds.get(groupId).contains(id))
                 && random.nextInt(3) == 0) {
-            voterIds.put(groupId, group.getTargetNodeIdsList());
+            voterIds.put(groupId, StateView.getVoterNodeIds(group));
         }
         List<Integer> liveVoterIds =
                 voterIds.get(groupId).stream().filter(liveIds::contains).toList();
@@ -223,6 +223,12 @@ final class SimulatedCluster {
     private void checkGroup(GroupPlacement group) {
         assertThat(StateView.getHostNodeIds(group))
                 .as("no voter of group %d is told to delete its replica", group.getGroupId())
+                .containsAll(voterIds.get(group.getGroupId()));
+        assertThat(StateView.getVoterNodeIds(group))
+                .as("the voters of group %d, each of which holds a copy", group.getGroupId())
+                .hasSizeGreaterThanOrEqualTo(Math.min(2, group.getTargetNodeIdsCount()));
+        assertThat(StateView.getPossibleVoterNodeIds(group))
+                .as("the nodes that an empty replica of group %d waits for", group.getGroupId())
                 .containsAll(voterIds.get(group.getGroupId()));
         if (group.getGroupId() >= 0) {
             assertThat(group.getTargetNodeIdsList().stream()
