@@ -27,7 +27,7 @@ final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link
             Deque<Runnable> feedback,
             AtomicReference<FilterSet> filters) {
         void sendFilters(byte[] difference) {
-            feedback.add(() -> filters.set(filters.get().applyDifference(difference)));
+            feedback.add(() -> filters.updateAndGet(set -> set.applyDifference(difference)));
         }
 
         void sendInventory(byte[] inventory) {

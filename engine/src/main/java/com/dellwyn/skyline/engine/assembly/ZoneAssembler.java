@@ -32,6 +32,8 @@ public final class ZoneAssembler {
     private static final double MIN_REFERENCE_SHIFT = 0.1;
 
     /**
+     * How a zone uses feedback.
+     *
      * @param filterDepth the filters that must cover a truck to hide it; 0 turns feedback off
      * @param firstWaveTruckCount the size of the partitions that an empty zone loads before it has filters
      */
@@ -214,7 +216,7 @@ public final class ZoneAssembler {
     private void sendFeedback() {
         FilterSet filters = feedback.getFilters();
         Map<Long, FilterSet> previousFilters = sentFilters;
-        Map<FilterSet, byte[]> differences = new IdentityHashMap<>();
+        IdentityHashMap<FilterSet, byte[]> differences = new IdentityHashMap<>();
         sentFilters = new HashMap<>();
         for (StreamId stream : streams) {
             if (stream == null || !loadOrder.isAdmitted(stream.partition())) {

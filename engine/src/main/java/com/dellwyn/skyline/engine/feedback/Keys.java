@@ -14,9 +14,9 @@ final class Keys {
     private static final int RATING_SHIFT = 15;
     private static final int PRICE_SHIFT = 25;
     private static final int LEVEL_SHIFT = 46;
-    private static final long HOURS_MASK = (1L << RATING_SHIFT - 1) - 1;
-    private static final long RATING_MASK = (1L << PRICE_SHIFT - 1) - (1L << RATING_SHIFT);
-    private static final long PRICE_MASK = (1L << LEVEL_SHIFT - 1) - (1L << PRICE_SHIFT);
+    private static final long HOURS_MASK = (1L << (RATING_SHIFT - 1)) - 1;
+    private static final long RATING_MASK = (1L << (PRICE_SHIFT - 1)) - (1L << RATING_SHIFT);
+    private static final long PRICE_MASK = (1L << (LEVEL_SHIFT - 1)) - (1L << PRICE_SHIFT);
     private static final long LEVEL_MASK = (long) MAX_LEVEL << LEVEL_SHIFT;
     private static final long[] MASKS = {HOURS_MASK, RATING_MASK, PRICE_MASK, LEVEL_MASK};
 

@@ -29,6 +29,7 @@ public final class Inventory {
     }
 
     /** All entries must have been added. */
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps a whole array.
     public byte[] encode() {
         return buffer.array();
     }

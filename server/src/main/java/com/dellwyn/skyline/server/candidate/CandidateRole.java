@@ -185,9 +185,8 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
                 SubscribedZone zone = findZone(new Subscription(sender, filters.getSubscription()));
                 if (zone != null) {
                     zone.filters()
-                            .set(zone.filters()
-                                    .get()
-                                    .applyDifference(filters.getDifference().toByteArray()));
+                            .updateAndGet(set ->
+                                    set.applyDifference(filters.getDifference().toByteArray()));
                 }
             }
             for (StreamInventory inventory : commands.getInventoriesList()) {
