@@ -81,6 +81,7 @@ final class StatusCommand extends ClientCommand {
                 partitions.stream().filter(PartitionStatus::hasLeader).count(),
                 partitions.size(),
                 status.hasControlLeader() ? "node " + status.getControlLeader() : "none");
+        status.getProblemsList().forEach(out::println);
     }
 
     static long countReplicas(StatusResponse status, int nodeId) {

@@ -29,6 +29,7 @@ final class StatusBuilder {
         }
         state.getMembersList().forEach(member -> status.addNodes(describeNode(member, observation)));
         state.getPartitionsList().forEach(group -> status.addPartitions(describePartition(group, observation)));
+        status.addAllProblems(GroupProblems.describeProblems(state, observation));
         Map<ZoneAssignment, ZoneLoad> zones = new LinkedHashMap<>();
         StateView.listAssignments(KdTree.decode(state.getZonesList()))
                 .forEach(assignment -> zones.put(assignment, ZoneLoad.getDefaultInstance()));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.api.NodeStatus;
+import com.dellwyn.skyline.api.PartitionStatus;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.client.SkylineClient;
 import java.nio.file.Path;
@@ -66,6 +67,52 @@ final class ClusterChangeTest {
                 cluster.stopNode(1);
                 cluster.startStoppedNodes();
                 waitForStatus(client, status -> assertHosts(status, List.of(1, 2, 3)));
+                load.verifyAnswer();
+            }
+        }
+    }
+
+    @Test
+    void secondNodeRestartsWhileTheFirstIsDead() {
+        try (ClusterFixture fixture = new ClusterFixture(directory, 3)) {
+            LocalCluster cluster = fixture.cluster;
+            cluster.startStoppedNodes();
+            try (SkylineClient client = fixture.openClient();
+                    ContinuousLoad load = new ContinuousLoad(client)) {
+                // Before the removal of node 1, the restart must wait.
+                fixture.killNode(1);
+                fixture.killNode(2);
+                cluster.spawnNode(2);
+                waitForStatus(
+                        client,
+                        status -> assertThat(status.getProblemsList())
+                                .anyMatch(
+                                        problem -> problem.startsWith("Node 2 has restarted and must hear from node 1.")
+                                                && problem.contains("--force-recovery-without=1")));
+                cluster.startStoppedNodes();
+
+                // A clean stop waits for the removal. The two remaining voters both held every update.
+                fixture.killNode(1);
+                waitForStatus(
+                        client,
+                        status -> assertThat(status.getNodes(0).getAlive()).isFalse());
+                waitForStatus(
+                        client, status -> assertThat(status.hasControlLeader()).isTrue());
+                cluster.stopNode(2);
+                fixture.eraseData(2);
+                cluster.spawnNode(2);
+                waitForStatus(client, status -> {
+                    assertThat(status.getControlLeader()).isIn(2, 3);
+                    assertThat(status.getPartitionsList()).allMatch(PartitionStatus::hasLeader);
+                    assertThat(status.getProblemsList())
+                            .singleElement()
+                            .asString()
+                            .contains("node 1 is silent");
+                });
+
+                // Readiness implies that node 1 is a voter again.
+                cluster.startStoppedNodes();
+                fixture.killNode(3);
                 load.verifyAnswer();
             }
         }

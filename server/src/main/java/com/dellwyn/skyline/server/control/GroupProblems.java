@@ -1,0 +1,100 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.plan.Observation;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.ReplicaReport;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.google.common.base.Joiner;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Explains to an operator which nodes keep groups from working, and what to do. Groups with one cause share a line. */
+final class GroupProblems {
+    private final Observation observation;
+    private final Map<String, SortedSet<Integer>> groupIdsByProblem = new LinkedHashMap<>();
+
+    private GroupProblems(Observation observation) {
+        this.observation = observation;
+    }
+
+    static List<String> describeProblems(ClusterState state, Observation observation) {
+        GroupProblems problems = new GroupProblems(observation);
+        for (NodeReport report : observation.getLiveReports()) {
+            report.getReplicasList()
+                    .forEach(replica ->
+                            problems.inspectReplica(report.getMember().getNodeId(), replica));
+        }
+        problems.inspectGroup(state.getControlGroup());
+        state.getPartitionsList().forEach(problems::inspectGroup);
+        return problems.groupIdsByProblem.entrySet().stream()
+                .map(entry -> "%s (%s)".formatted(entry.getKey(), formatGroups(entry.getValue())))
+                .toList();
+    }
+
+    private void inspectReplica(int nodeId, ReplicaReport replica) {
+        List<Integer> awaitedIds =
+                new TreeSet<>(replica.getAwaitedNodeIdsList()).stream().toList();
+        if (replica.getDamagedNodeIdsCount() > 0) {
+            addProblem(
+                    replica.getGroupId(),
+                    "The disk is corrupt on %s. Restore the data directory, or restart node %d with --force-recovery-without=, which can lose acknowledged updates."
+                            .formatted(formatNodes(new TreeSet<>(replica.getDamagedNodeIdsList())), nodeId));
+        } else if (!awaitedIds.isEmpty()) {
+            addProblem(
+                    replica.getGroupId(),
+                    "Node %d has restarted and must hear from %s. Start or reconnect it. If it is gone for good, restart node %d with --force-recovery-without=%s, which can lose acknowledged updates."
+                            .formatted(
+                                    nodeId,
+                                    formatNodes(awaitedIds),
+                                    nodeId,
+                                    Joiner.on(',').join(awaitedIds)));
+        }
+    }
+
+    private void inspectGroup(GroupPlacement group) {
+        List<Integer> voterIds = StateView.getVoterNodeIds(group);
+        List<Integer> downIds = voterIds.stream()
+                .filter(nodeId -> observation.findReport(nodeId).isEmpty())
+                .sorted()
+                .toList();
+        if (observation.findLeader(group.getGroupId()).isEmpty() && 2 * downIds.size() >= voterIds.size()) {
+            addProblem(
+                    group.getGroupId(),
+                    "There is no majority without %s. Start or reconnect it.".formatted(formatNodes(downIds)));
+        }
+        if (group.getSuspendedNodeIdsCount() > 0) {
+            addProblem(
+                    group.getGroupId(),
+                    "Writes need both remaining replicas, because %s is silent. Start it, or add a node to replace it."
+                            .formatted(formatNodes(group.getSuspendedNodeIdsList())));
+        }
+    }
+
+    private void addProblem(int groupId, String problem) {
+        groupIdsByProblem.computeIfAbsent(problem, _ -> new TreeSet<>()).add(groupId);
+    }
+
+    private static String formatNodes(Collection<Integer> nodeIds) {
+        return "node " + Joiner.on(" and node ").join(nodeIds);
+    }
+
+    private static String formatGroups(SortedSet<Integer> groupIds) {
+        List<String> parts = new ArrayList<>();
+        if (groupIds.contains(ReplicaHost.CONTROL_GROUP_ID)) {
+            parts.add("control");
+        }
+        SortedSet<Integer> partitions = groupIds.tailSet(0);
+        if (!partitions.isEmpty()) {
+            parts.add(partitions.size() == 1 ? "partition " + partitions.first() : partitions.size() + " partitions");
+        }
+        return String.join(" and ", parts);
+    }
+}
