@@ -6,7 +6,7 @@ import com.dellwyn.skyline.api.PackedAnswer;
 /** Receives the events of one query of a {@link PackedStream}. The calls for one stream never overlap. */
 public interface PackedListener {
     /**
-     * Receives one entry of a frame. After a reconnect, the first entry has {@code reset} set.
+     * Receives one entry of a frame. After a reconnect, the first entry has {@code reset} set, unless {@link #canResume}.
      *
      * @param answer the reset flag and the changes. Its query id and revision are local to the connection: ignore them.
      * @param revision 1 for the subscription plus the number of moves that the answer reflects, also across reconnects
@@ -21,6 +21,14 @@ public interface PackedListener {
      */
     default void onDelayedAnswer(PackedAnswer answer, int revision, long[] cut) {
         onAnswer(answer, revision, cut, true);
+    }
+
+    /**
+     * Returns whether this listener keeps its answer through a disconnect. The first entry after a reconnect then usually
+     * holds only the missed changes.
+     */
+    default boolean canResume() {
+        return false;
     }
 
     /** The query was refused, and has ended. */

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Standing queries on one connection, delivered as packed changes. It holds no answers; {@link Watcher} does. When the
  * connection fails, is silent, or stays stale while another gateway is fresh, it connects to another gateway and
- * resubscribes each query with its latest pickup and with its last cut as {@code min_cut}. Thread-safe.
+ * resubscribes each query with its latest pickup and from its last cut. Thread-safe.
  */
 public final class PackedStream implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PackedStream.class);
@@ -212,12 +212,16 @@ public final class PackedStream implements AutoCloseable {
         Subscription subscription = subscriptions.get(answer.getQueryId());
         if (subscription != null) {
             subscription.lastCut = cut;
+            String resumeToken = answer.hasResumeToken() ? answer.getResumeToken() : subscription.resumeToken;
+            // If the listener throws an Error, it holds an unknown part of the changes.
+            subscription.resumeToken = "";
             int revision = subscription.revisionOffset + answer.getRevision();
             if (!stale && isDelayed) {
                 callListener(subscription, () -> subscription.listener.onDelayedAnswer(answer, revision, cut));
             } else {
                 callListener(subscription, () -> subscription.listener.onAnswer(answer, revision, cut, stale));
             }
+            subscription.resumeToken = resumeToken;
         }
     }
 

@@ -138,6 +138,11 @@ public final class StandingQuery {
         }
 
         @Override
+        public boolean canResume() {
+            return true;
+        }
+
+        @Override
         public void onError(Error error) {
             markFailed(error);
             listener.onError(error);

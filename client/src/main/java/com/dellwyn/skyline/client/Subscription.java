@@ -3,11 +3,13 @@ package com.dellwyn.skyline.client;
 import com.dellwyn.skyline.api.MessageFields;
 import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.Resume;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.Unsubscribe;
 import com.dellwyn.skyline.api.WatchCommand;
 import java.util.Arrays;
+import java.util.List;
 
 /** One standing query of a {@link PackedStream}. Thread-safe. */
 public final class Subscription {
@@ -29,6 +31,9 @@ public final class Subscription {
     long[] lastCut = {};
     int revisionOffset;
 
+    /** Names the query of the listener's answer. Empty if that answer is absent or unknown. */
+    String resumeToken = "";
+
     Subscription(PackedStream stream, SkylineRequest query, PackedListener listener, Runnable closeHandler) {
         this.stream = stream;
         this.query = query;
@@ -46,8 +51,9 @@ public final class Subscription {
     /** Moves the pickup and sets the threshold, and returns the revision of the answers for them. */
     public int move(Pickup pickup, double threshold) {
         synchronized (stream.commandLock) {
-            return move(
-                    query.toBuilder().setPickup(pickup).setThreshold(threshold).build());
+            return sendMove(
+                    query.toBuilder().setPickup(pickup).setThreshold(threshold).build(),
+                    Move.newBuilder().setPickup(pickup).setThreshold(threshold));
         }
     }
 
@@ -57,6 +63,12 @@ public final class Subscription {
      * refuses a limit or the equipment, the query ends.
      */
     public int move(SkylineRequest newQuery) {
+        return sendMove(
+                newQuery,
+                MessageFields.copyCommonFields(newQuery, Move.newBuilder()).setClearLimits(true));
+    }
+
+    private int sendMove(SkylineRequest newQuery, Move.Builder move) {
         Pickup pickup = newQuery.getPickup();
         requireInRange("pickup.lat", pickup.hasLat() ? pickup.getLat() : Double.NaN, -90, 90);
         requireInRange("pickup.lon", pickup.hasLon() ? pickup.getLon() : Double.NaN, -180, 180);
@@ -68,10 +80,9 @@ public final class Subscription {
                     .addAllMinCut(query.getMinCutList())
                     .build();
             if (stream.subscriptions.containsKey(wireId)) {
-                Move.Builder move = MessageFields.copyCommonFields(query, Move.newBuilder())
-                        .setQueryId(wireId)
-                        .setClearLimits(true);
-                stream.sendCommand(WatchCommand.newBuilder().setMove(move).build());
+                stream.sendCommand(WatchCommand.newBuilder()
+                        .setMove(move.setQueryId(wireId))
+                        .build());
             }
             return ++revision;
         }
@@ -112,7 +123,13 @@ public final class Subscription {
         Subscribe.Builder subscribe =
                 MessageFields.copyCommonFields(query, Subscribe.newBuilder()).setQueryId(wireId);
         if (lastCut.length > 0) {
-            subscribe.clearMinCut().addAllMinCut(Arrays.stream(lastCut).boxed().toList());
+            List<Long> cut = Arrays.stream(lastCut).boxed().toList();
+            subscribe.clearMinCut();
+            if (!resumeToken.isEmpty() && listener.canResume()) {
+                subscribe.setResume(Resume.newBuilder().setToken(resumeToken).addAllCut(cut));
+            } else {
+                subscribe.addAllMinCut(cut);
+            }
         }
         stream.sendCommand(WatchCommand.newBuilder().setSubscribe(subscribe).build());
     }

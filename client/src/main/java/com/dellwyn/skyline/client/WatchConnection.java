@@ -186,7 +186,7 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
                 receiver.onMessage(this, message, messageArrivalNanos);
             }
         } catch (RuntimeException | Error e) {
-            // The rest of the message is lost, so the queries must start again with whole answers.
+            // The rest of the message is lost, so the queries must resume from their last entries.
             endCall(Status.INTERNAL
                     .withDescription("a message could not be delivered")
                     .withCause(e));

@@ -94,6 +94,43 @@ final class WatcherTest {
         assertThat(nextCall.takeCommand().getMove().getThreshold()).isEqualTo(0.5);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsItsLastTokenOnlyForAListenerThatKeepsItsAnswer(boolean keepsAnswer) throws Exception {
+        if (keepsAnswer) {
+            client.openWatcher().subscribe(QUERY);
+        } else {
+            client.openPackedStream().subscribe(QUERY, new PackedListener() {
+                @Override
+                public void onAnswer(PackedAnswer answer, int revision, long[] cut, boolean stale) {}
+
+                @Override
+                public void onError(Error error) {}
+            });
+        }
+        WatchCall call = firstGateway.takeWatchCall();
+        Subscribe subscribe = call.takeCommand().getSubscribe();
+        PackedAnswer.Builder first = PackedAnswer.newBuilder()
+                .setQueryId(subscribe.getQueryId())
+                .setRevision(1)
+                .setReset(true)
+                .setResumeToken("token");
+        call.frames()
+                .onNext(PackedFrames.newBuilder()
+                        .addFrames(PackedFrame.newBuilder()
+                                .addAllCutDelta(List.of(5L, 9L))
+                                .addAnswers(first))
+                        .build());
+        sendAnswer(call, subscribe, 1, false, List.of(1L, 0L), "+A");
+        call.frames().onCompleted();
+
+        Subscribe resumed = firstGateway.takeWatchCall().takeCommand().getSubscribe();
+
+        assertThat(resumed.getResume().getToken()).isEqualTo(keepsAnswer ? "token" : "");
+        assertThat(keepsAnswer ? resumed.getResume().getCutList() : resumed.getMinCutList())
+                .containsExactly(6L, 9L);
+    }
+
     @Test
     void eachQueryResumesFromItsOwnCut() throws Exception {
         Watcher watcher = client.openWatcher();

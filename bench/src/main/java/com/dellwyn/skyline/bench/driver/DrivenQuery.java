@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.bench.measure.Cuts;
 import com.dellwyn.skyline.bench.measure.Figure;
 import com.dellwyn.skyline.bench.measure.Latency;
+import com.dellwyn.skyline.bench.measure.ResetClassifier;
 import com.dellwyn.skyline.bench.measure.Timeline;
 import com.dellwyn.skyline.bench.verify.HeldAnswer;
 import com.dellwyn.skyline.client.PackedListener;
@@ -24,6 +25,8 @@ final class DrivenQuery implements PackedListener {
     /** The scheduled times of the moves to the revisions after {@link #revision}. */
     private final Queue<Long> pendingMoveNanos = new ArrayDeque<>(1);
 
+    private final ResetClassifier resets = new ResetClassifier();
+    private boolean hasBeenReset;
     private @Nullable Timeline timeline;
     private long[] cut = {};
     private int revision = 1;
@@ -83,6 +86,11 @@ final class DrivenQuery implements PackedListener {
     }
 
     @Override
+    public boolean canResume() {
+        return true;
+    }
+
+    @Override
     public void onError(Error error) {
         events.recordEvent(
                 Figure.QUERIES_FAILED, () -> "query failed with %s: %s".formatted(error.getCode(), error.getMessage()));
@@ -90,7 +98,8 @@ final class DrivenQuery implements PackedListener {
     }
 
     @Override
-    public void onDisconnect(Error cause) {
+    public synchronized void onDisconnect(Error cause) {
+        resets.onDisconnect();
         events.recordEvent(Figure.DISCONNECTS, () -> "query lost its connection: " + cause.getMessage());
     }
 
@@ -102,6 +111,11 @@ final class DrivenQuery implements PackedListener {
                     Figure.CUT_REGRESSIONS,
                     () -> "REGRESSION: query %d went from revision %d at cut %s to revision %d at cut %s"
                             .formatted(index, revision, Arrays.toString(cut), newRevision, Arrays.toString(newCut)));
+        }
+        boolean isReset = resets.classifyEntry(answer.getReset(), newRevision) == ResetClassifier.Outcome.RESET;
+        if (isReset && !hasBeenReset && timeline != null && timeline.measured().containsTime(System.nanoTime())) {
+            hasBeenReset = true;
+            events.recordEvent(Figure.QUERIES_RESET, () -> "query %d needed a reset".formatted(index));
         }
         if (heldAnswer != null) {
             heldAnswer.onAnswer(answer, newRevision, newCut);

@@ -71,6 +71,12 @@ public final class FaultReport {
                 streamFrames()
                         .filter(frame -> frame.staleness() == Staleness.DELAYED)
                         .count());
+        totals.put(
+                "reset_count",
+                history.restarts.stream().filter(History.Restart::isReset).count());
+        totals.put(
+                "resume_count",
+                history.restarts.stream().filter(restart -> !restart.isReset()).count());
         totals.put("answers_verified", (long) history.samples.size());
         totals.put("exports_verified", (long) history.exports.size());
         totals.put("healthy_ms", sumMillis(history.healthyIntervals));
@@ -113,6 +119,7 @@ public final class FaultReport {
         var secondHalf = new Interval((interval.startNs() + interval.endNs()) / 2, interval.endNs());
         row.put("answered_percent", times.getQueryPercentWithCuts(secondHalf, 1));
         row.put("advanced_percent", times.getQueryPercentWithCuts(secondHalf, 2));
+        row.put("reset_percent", computeResetPercent(fault.interval()));
         if (fault.kind() == FaultKind.KILL
                 && (recovery.writesMs().orElse(Long.MAX_VALUE) > KILL_WRITES_TARGET_MS
                         || recovery.freshMs().orElse(Long.MAX_VALUE) > KILL_FRESH_TARGET_MS)) {
@@ -153,6 +160,21 @@ public final class FaultReport {
                     "partitions %s had no majority, but acknowledged updates during %s"
                             .formatted(active, fault.kind()));
         }
+    }
+
+    /** Returns the share of the standing queries that needed a reset within {@code interval}, to one decimal. */
+    private double computeResetPercent(Interval interval) {
+        long resetCount = history.restarts.stream()
+                .filter(restart -> restart.isReset()
+                        && restart.timeNs() >= interval.startNs()
+                        && restart.timeNs() <= interval.endNs())
+                .map(History.Restart::queryName)
+                .distinct()
+                .count();
+        long queryCount = history.queries.stream()
+                .filter(History.QueryTrace::requiresFreshness)
+                .count();
+        return Math.ceilDiv(1000 * resetCount, Math.max(1, queryCount)) / 10.0;
     }
 
     private Map<String, Object> addRow(String name, Interval interval) {

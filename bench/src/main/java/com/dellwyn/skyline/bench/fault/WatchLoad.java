@@ -12,6 +12,7 @@ import com.dellwyn.skyline.bench.history.History.Sample;
 import com.dellwyn.skyline.bench.history.History.Staleness;
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.bench.measure.ResetClassifier;
 import com.dellwyn.skyline.bench.transport.Requests;
 import com.dellwyn.skyline.bench.verify.HeldAnswer;
 import com.dellwyn.skyline.bench.workload.QueryGenerator;
@@ -41,6 +42,7 @@ final class WatchLoad {
     /** Each kind has its own rate, so the rare frames around a fault are sampled as often as the ordinary ones. */
     private enum FrameKind {
         RESET,
+        RESUMED,
         STALE,
         MOVED,
         ORDINARY
@@ -122,6 +124,7 @@ final class WatchLoad {
         /** The send time of revision r is at index r - 1. */
         private final List<Long> requestTimesNs = new ArrayList<>();
 
+        private final ResetClassifier resets = new ResetClassifier();
         private volatile long lastFreshNs;
         private boolean isFinished;
 
@@ -149,7 +152,13 @@ final class WatchLoad {
         }
 
         @Override
+        public boolean canResume() {
+            return true;
+        }
+
+        @Override
         public synchronized void onDisconnect(Error cause) {
+            resets.onDisconnect();
             disconnectTimesNs.add(history.getTimeNs());
         }
 
@@ -166,7 +175,13 @@ final class WatchLoad {
                         "%s got revision %d; expected 1 to %d".formatted(name, revision, requestTimesNs.size()));
                 return;
             }
-            FrameKind kind = classifyFrame(changes, revision, stale);
+            ResetClassifier.Outcome outcome = resets.classifyEntry(changes.getReset(), revision);
+            if (outcome != ResetClassifier.Outcome.ORDINARY) {
+                history.restarts.add(new History.Restart(name, nowNs, changes.getReset()));
+            }
+            FrameKind kind = outcome == ResetClassifier.Outcome.RESUMED
+                    ? FrameKind.RESUMED
+                    : classifyFrame(changes, revision, stale);
             frames.add(new Frame(requestTimesNs.get(revision - 1), nowNs, revision, shareCut(cut), staleness));
             if (!stale) {
                 lastFreshNs = nowNs;

@@ -105,6 +105,9 @@ public final class History {
     public record QueryTrace(
             String name, boolean requiresFreshness, long[] minCut, List<Frame> frames, List<Long> disconnectTimesNs) {}
 
+    /** A standing query needed a reset, or resumed after a disconnect. */
+    public record Restart(String queryName, long timeNs, boolean isReset) {}
+
     /** A whole answer, to be compared with the oracle. */
     public record Sample(String name, long timeNs, Subscribe query, long[] cut, ByteString encodedMembers) {
         public Sample(String name, long timeNs, Subscribe query, long[] cut, List<Member> members) {
@@ -137,6 +140,7 @@ public final class History {
     public final Queue<Write> writes = new ConcurrentLinkedQueue<>();
     public final Queue<Read> reads = new ConcurrentLinkedQueue<>();
     public final Queue<QueryTrace> queries = new ConcurrentLinkedQueue<>();
+    public final Queue<Restart> restarts = new ConcurrentLinkedQueue<>();
     public final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
     public final Queue<Export> exports = new ConcurrentLinkedQueue<>();
 

@@ -53,6 +53,7 @@ public final class Report {
             putCounts(Figure.OVERLOAD_OFFERED, Figure.OVERLOAD_SERVED, Figure.OVERLOAD_REFUSED);
         }
         putCounts(Figure.UPDATES_FAILED, Figure.QUERIES_FAILED, Figure.DISCONNECTS, Figure.STALE_ANSWERS);
+        putCounts(Figure.QUERIES_RESET);
         putRatio("mean_answer_size", Figure.VERIFIED_MEMBERS, result.getFigure(Figure.ANSWERS_VERIFIED));
         putCounts(Figure.CUT_REGRESSIONS, Figure.ANSWERS_SKIPPED, Figure.ANSWERS_VERIFIED, Figure.ANSWERS_WRONG);
         collectFailures();

@@ -90,6 +90,12 @@ public final class Zone {
         evaluator.openQueries(newQueries);
     }
 
+    /** Like {@link #openQueries}, for queries whose clients hold their answers at the published cut. */
+    public void resumeQueries(List<Query> queries) {
+        requireConsistent();
+        evaluator.resumeQueries(queries);
+    }
+
     /** Sends the difference to the query's sink, under the conditions of {@link #openQuery}. */
     public void moveQuery(Query query, QueryParameters parameters) {
         requireConsistent();

@@ -90,7 +90,8 @@ final class ClusterBinding {
 
     /** A founder that stopped before it was bound has only a control log, which may hold another cluster's first state. */
     private void discardUnboundLog() throws IOException {
-        if (!Files.exists(raftDirectory.resolve("log"))) {
+        String[] segmentNames = raftDirectory.resolve("log").toFile().list();
+        if (segmentNames == null || segmentNames.length == 0) {
             return;
         }
         if (readId(raftDirectory.resolve(FILE_NAME)).isEmpty()) {

@@ -34,7 +34,7 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
             sender.close(Status.UNAVAILABLE.withDescription("a zone of this stream failed"));
         }
         if (sender.isClosed()) {
-            List.copyOf(zonesByQueryKey.keySet()).forEach(this::closeQuery);
+            List.copyOf(zonesByQueryKey.keySet()).forEach(queryKey -> closeQuery(queryKey, true));
             return false;
         }
         sender.send(ZoneFrames.newBuilder()
@@ -56,8 +56,10 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
                 zone.openQuery(sender, open);
             } else if (command.hasStandbyZone()) {
                 zones.requestStandby(command.getStandbyZone());
+            } else if (command.hasDetachQueryKey()) {
+                closeQuery(command.getDetachQueryKey(), true);
             } else {
-                closeQuery(command.getCloseQueryKey());
+                closeQuery(command.getCloseQueryKey(), false);
             }
         }
     }
@@ -78,10 +80,10 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
         return zone;
     }
 
-    private void closeQuery(long queryKey) {
+    private void closeQuery(long queryKey, boolean isResumable) {
         ZoneActor zone = zonesByQueryKey.remove(queryKey);
         if (zone != null) {
-            zone.closeQuery(sender, queryKey);
+            zone.closeQuery(sender, queryKey, isResumable);
             usedZones.remove(zone);
             zones.releaseZone(zone);
         }

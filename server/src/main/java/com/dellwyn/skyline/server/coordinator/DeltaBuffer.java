@@ -4,43 +4,92 @@ import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.zone.AnswerSink;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryDelta;
+import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Encodes the unsent changes of one query as its client will receive them. */
+/** Encodes the changes of one query as its client will receive them, and logs those that a cut causes. */
 final class DeltaBuffer implements AnswerSink {
     private static final ThreadLocal<PackedChanges> THREAD_BUFFERS = ThreadLocal.withInitial(PackedChanges::new);
 
-    private final long queryKey;
-    private final Consumer<QueryDelta> output;
+    /** The query's last record in the log. */
+    long lastAddress = DeltaLog.NO_RECORD;
+
+    private final @Nullable DeltaLog log;
+    private @Nullable Consumer<QueryDelta> output;
+    private long queryKey;
     private QueryParameters parameters;
     private boolean includesDetails;
     private int revision;
-    private boolean isReset = true;
+    private boolean isReset;
+
+    /** What precedes the first delta of a resumed query. */
+    private @Nullable ByteString missedChanges;
+
+    /** Whether the next delta answers an opening or a move, and so is no change of the answer for its parameters. */
+    private boolean isCommandPending = true;
+
     private boolean isDeltaStarted;
 
-    DeltaBuffer(long queryKey, QueryParameters parameters, int revision, Consumer<QueryDelta> output) {
-        this.queryKey = queryKey;
+    /** The buffer begins without an output, and expects an opening. */
+    DeltaBuffer(QueryParameters parameters, @Nullable DeltaLog log) {
         this.parameters = parameters;
-        this.output = output;
-        startRevision(parameters, revision);
+        this.includesDetails = parameters.includesDetails();
+        this.log = log;
     }
 
-    void startRevision(QueryParameters newParameters, int newRevision) {
+    /** Creates the buffer of a query that cannot be resumed. */
+    DeltaBuffer(long queryKey, QueryParameters parameters, int revision, Consumer<QueryDelta> output) {
+        this(parameters, null);
+        attachOutput(
+                output,
+                OpenQuery.newBuilder()
+                        .setQueryKey(queryKey)
+                        .setRevision(revision)
+                        .build(),
+                null);
+    }
+
+    /** The first delta is a reset if {@code newMissedChanges} is null, and otherwise begins with those. */
+    void attachOutput(Consumer<QueryDelta> newOutput, OpenQuery opening, @Nullable ByteString newMissedChanges) {
+        output = newOutput;
+        queryKey = opening.getQueryKey();
+        revision = opening.getRevision();
+        missedChanges = newMissedChanges;
+        isReset = newMissedChanges == null;
+    }
+
+    void detachOutput() {
+        output = null;
+    }
+
+    void startMove(QueryParameters newParameters, int newRevision) {
         parameters = newParameters;
         includesDetails = newParameters.includesDetails();
         revision = newRevision;
+        isCommandPending = true;
     }
 
     @Override
     public void onChangesComplete() {
-        output.accept(QueryDelta.newBuilder()
-                .setQueryKey(queryKey)
-                .setRevision(revision)
-                .setReset(isReset)
-                .setChanges(borrowBuffer().drain())
-                .build());
+        ByteString changes = borrowBuffer().drain();
+        if (!isCommandPending && log != null) {
+            lastAddress = log.appendRecord(lastAddress, changes);
+        }
+        if (output != null) {
+            output.accept(QueryDelta.newBuilder()
+                    .setQueryKey(queryKey)
+                    .setRevision(revision)
+                    .setReset(isReset)
+                    .setResumed(missedChanges != null)
+                    .setChanges(missedChanges == null ? changes : missedChanges.concat(changes))
+                    .build());
+        }
+        missedChanges = null;
         isReset = false;
+        isCommandPending = false;
         isDeltaStarted = false;
     }
 

@@ -2,7 +2,6 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
-import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.peer.BoundedSender;
@@ -14,30 +13,30 @@ import com.dellwyn.skyline.server.proto.ZoneFrames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The queries that one gateway has in one zone. Used on the zone's thread. */
 final class GatewayQueries {
-    private record OpenEntry(Query query, DeltaBuffer buffer, QuerySpec spec) {}
-
     private final Zone zone;
+    private final AnswerHistory history;
     private final BoundedSender<ZoneFrames> sender;
     /** The threads that share a group of openings add to it. */
     private final List<QueryDelta> deltas = Collections.synchronizedList(new ArrayList<>());
 
     private final Consumer<QueryDelta> deltaOutput = deltas::add;
-    private final Map<Long, OpenEntry> openQueries = new HashMap<>();
+    private final Map<Long, ServedQuery> openQueries = new HashMap<>();
 
     /** The latest opening or move of each query that waits for a cut or for its turn, oldest first. */
     private final Map<Long, OpenQuery> waitingCommands = new LinkedHashMap<>();
 
-    GatewayQueries(Zone zone, BoundedSender<ZoneFrames> sender) {
+    GatewayQueries(Zone zone, AnswerHistory history, BoundedSender<ZoneFrames> sender) {
         this.zone = zone;
+        this.history = history;
         this.sender = sender;
     }
 
@@ -45,30 +44,27 @@ final class GatewayQueries {
         return openQueries.isEmpty() && waitingCommands.isEmpty();
     }
 
-    Stream<QuerySpec> streamSpecs() {
-        return openQueries.values().stream().map(OpenEntry::spec);
-    }
-
     /** Runs {@code command} if it is a move whose min_cut {@code isReached}, and otherwise keeps it. */
     void addCommand(OpenQuery command, Predicate<List<Long>> isReached, ZoneFrame header) {
         OpenQuery merged = waitingCommands.merge(
                 command.getQueryKey(),
                 command,
-                (earlier, later) -> later.getMinCutCount() > 0
-                        ? later
-                        : later.toBuilder()
-                                .addAllMinCut(earlier.getMinCutList())
-                                .build());
+                (earlier, later) -> earlier.toBuilder()
+                        .setSpec(later.getSpec())
+                        .setRevision(later.getRevision())
+                        .build());
         if (tryMove(merged, isReached, header)) {
             waitingCommands.remove(command.getQueryKey());
         }
     }
 
-    void closeQuery(long queryKey) {
+    void closeQuery(long queryKey, boolean isResumable) {
         waitingCommands.remove(queryKey);
-        OpenEntry entry = openQueries.remove(queryKey);
-        if (entry != null) {
-            zone.closeQuery(entry.query());
+        ServedQuery served = openQueries.remove(queryKey);
+        if (served != null && isResumable) {
+            history.detachQuery(served);
+        } else if (served != null) {
+            history.closeQuery(served);
         }
     }
 
@@ -87,39 +83,58 @@ final class GatewayQueries {
         }
     }
 
-    /** Takes up to {@code maxCount} waiting openings whose min_cut {@code isReached}. The caller must open them. */
-    List<Query> takeOpenings(int maxCount, Predicate<List<Long>> isReached) {
-        List<OpenQuery> commands = waitingCommands.values().stream()
-                .filter(command ->
-                        !openQueries.containsKey(command.getQueryKey()) && isReached.test(command.getMinCutList()))
-                .limit(maxCount)
-                .toList();
-        List<Query> queries = new ArrayList<>();
-        for (OpenQuery command : commands) {
-            QueryParameters parameters = toParameters(command.getSpec());
-            DeltaBuffer buffer = new DeltaBuffer(command.getQueryKey(), parameters, command.getRevision(), deltaOutput);
-            queries.add(new Query(parameters, buffer));
-            openQueries.put(command.getQueryKey(), new OpenEntry(queries.getLast(), buffer, command.getSpec()));
-            waitingCommands.remove(command.getQueryKey());
+    /** Adds waiting openings whose min_cut {@code isReached} to {@code group} until it is full. Returns whether there was any. */
+    boolean takeOpenings(OpeningGroup group, Predicate<List<Long>> isReached) {
+        boolean hasTakenAny = false;
+        Iterator<OpenQuery> commands = waitingCommands.values().iterator();
+        while (commands.hasNext() && !group.isFull()) {
+            OpenQuery command = commands.next();
+            if (!openQueries.containsKey(command.getQueryKey()) && isReached.test(command.getMinCutList())) {
+                commands.remove();
+                openQueries.put(command.getQueryKey(), addOpening(command, group));
+                hasTakenAny = true;
+            }
         }
-        return queries;
+        return hasTakenAny;
     }
 
     boolean hasWaitingCommands() {
         return !waitingCommands.isEmpty();
     }
 
+    private ServedQuery addOpening(OpenQuery command, OpeningGroup group) {
+        AnswerHistory.Resumption resumption = command.hasHeld() ? history.resumeQuery(command.getHeld()) : null;
+        if (resumption == null) {
+            ServedQuery served = history.addQuery(command.getSpec());
+            served.buffer.attachOutput(deltaOutput, command, null);
+            group.addOpening(served.query);
+            return served;
+        }
+        ServedQuery served = resumption.served();
+        served.buffer.attachOutput(deltaOutput, command, resumption.missedChanges());
+        group.addResumption(served.query);
+        if (!served.spec.equals(command.getSpec())) {
+            // Both deltas are in one frame, so no client receives the first alone.
+            group.addMove(() -> moveQuery(served, command));
+        }
+        return served;
+    }
+
     private boolean tryMove(OpenQuery command, Predicate<List<Long>> isReached, ZoneFrame header) {
-        OpenEntry entry = openQueries.get(command.getQueryKey());
-        if (entry == null || !isReached.test(command.getMinCutList())) {
+        ServedQuery served = openQueries.get(command.getQueryKey());
+        if (served == null || !isReached.test(command.getMinCutList())) {
             return false;
         }
-        QueryParameters parameters = toParameters(command.getSpec());
-        entry.buffer().startRevision(parameters, command.getRevision());
-        zone.moveQuery(entry.query(), parameters);
-        openQueries.put(command.getQueryKey(), new OpenEntry(entry.query(), entry.buffer(), command.getSpec()));
+        moveQuery(served, command);
         publishCut(header);
         return true;
+    }
+
+    private void moveQuery(ServedQuery served, OpenQuery command) {
+        QueryParameters parameters = toParameters(command.getSpec());
+        history.moveQuery(served, command.getSpec());
+        served.buffer.startMove(parameters, command.getRevision());
+        zone.moveQuery(served.query, parameters);
     }
 
     static QueryParameters toParameters(QuerySpec spec) {

@@ -92,7 +92,7 @@ final class ZoneActor implements Upstream {
         commandTimer = registry.timer("skyline.zone.commands");
         zone = new Zone(
                 Messages.toTile(key.getTile()), partitionCount, SETTINGS, this, new ZoneParallelism(enginePool));
-        queries = new ZoneQueries(zone, task -> submit(commandTimer, task));
+        queries = new ZoneQueries(zone, task -> submit(commandTimer, task), System::nanoTime);
     }
 
     ZoneKey getKey() {
@@ -154,8 +154,8 @@ final class ZoneActor implements Upstream {
         submit(commandTimer, () -> queries.addCommand(sender, command));
     }
 
-    void closeQuery(BoundedSender<ZoneFrames> sender, long queryKey) {
-        submit(commandTimer, () -> queries.closeQuery(sender, queryKey));
+    void closeQuery(BoundedSender<ZoneFrames> sender, long queryKey, boolean isResumable) {
+        submit(commandTimer, () -> queries.closeQuery(sender, queryKey, isResumable));
     }
 
     /** See {@link ZoneQueries#addExplanation}. */
@@ -210,7 +210,7 @@ final class ZoneActor implements Upstream {
             eventCounter.increment((double) (zone.countEvents() - eventCount));
             queries.publishCut(entry.cut(), System.nanoTime() - startNs);
         }
-        queries.runExplanations();
+        queries.finishTick();
         if (!hasSettled() && zone.isConsistent()) {
             LOG.info(
                     "Zone {} has loaded {} candidates and {} filters, {} ms after its first use and with {} ms of CPU time",
@@ -220,7 +220,7 @@ final class ZoneActor implements Upstream {
                     TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - creationNs),
                     TimeUnit.NANOSECONDS.toMillis(meter.getLoadCpuNs()));
         }
-        meter.updateLoad(zone, queries::listSpecs);
+        meter.updateLoad(zone, queries);
         isTickUrgent = entry == null || !hasSettled();
         long endNs = System.nanoTime();
         tickLatencyNs = endNs - requestNs;

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 
 /**
  * Measures the load of one zone, for control and the coordinator. It counts CPU time, because on an overloaded machine
@@ -51,14 +50,14 @@ final class ZoneMeter {
         cpuNs.addAndGet(measureCpuNs(task));
     }
 
-    void updateLoad(Zone zone, Supplier<List<QuerySpec>> querySpecs) {
+    void updateLoad(Zone zone, ZoneQueries queries) {
         long elapsedNs = System.nanoTime() - windowStartNs;
         ZoneLoad.Builder newLoad = load.toBuilder();
         if (elapsedNs >= WINDOW_NS) {
             newLoad.setUtilization(Math.min(1, (double) busyNs.getAndSet(0) / elapsedNs))
                     .clearPickupLatE7()
                     .clearPickupLonE7();
-            List<QuerySpec> specs = querySpecs.get();
+            List<QuerySpec> specs = queries.listSpecs();
             for (int count = Math.min(PICKUP_SAMPLE_COUNT, specs.size()); count > 0; count--) {
                 QuerySpec spec = specs.get(ThreadLocalRandom.current().nextInt(specs.size()));
                 newLoad.addPickupLatE7(spec.getLatE7()).addPickupLonE7(spec.getLonE7());
@@ -66,7 +65,7 @@ final class ZoneMeter {
             windowStartNs += elapsedNs;
         }
         load = newLoad.setReady(zone.isConsistent())
-                .setQueryCount(zone.getQueryCount())
+                .setQueryCount(queries.getQueryCount())
                 .setCandidateCount(zone.getAssembler().getCandidateCount())
                 .setFilterCount(zone.getAssembler().getFilterCount())
                 .build();

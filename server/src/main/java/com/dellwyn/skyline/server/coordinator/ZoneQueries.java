@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.api.ExplainResponse;
-import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
@@ -11,14 +10,17 @@ import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -27,10 +29,9 @@ import java.util.stream.IntStream;
  * which the zone's ticks run. See journal/inventories.md. Used on the zone's thread.
  */
 final class ZoneQueries {
-    private static final int MAX_GROUP_SIZE = 48;
-
     private final Zone zone;
     private final Executor executor;
+    private final AnswerHistory history;
     /** In the order in which they get their turn at openings. */
     private final SequencedMap<BoundedSender<ZoneFrames>, GatewayQueries> gateways = new LinkedHashMap<>();
 
@@ -43,25 +44,46 @@ final class ZoneQueries {
     private boolean isGroupQueued;
 
     /** {@code executor} queues a task behind the zone's other tasks. */
-    ZoneQueries(Zone zone, Executor executor) {
+    ZoneQueries(Zone zone, Executor executor, LongSupplier nanoClock) {
         this.zone = zone;
         this.executor = executor;
+        history = new AnswerHistory(zone::closeQuery, nanoClock);
+    }
+
+    /** Returns the number of open queries that have a client. */
+    int getQueryCount() {
+        return history.getAttachedCount();
     }
 
     List<QuerySpec> listSpecs() {
-        return gateways.values().stream().flatMap(GatewayQueries::streamSpecs).toList();
+        return history.listAttachedSpecs();
+    }
+
+    /** Returns the specs of the answers that clients may hold. */
+    Set<QuerySpec> listRetainedSpecs() {
+        return history.listRetainedSpecs();
+    }
+
+    /**
+     * Evaluates {@code specs} as detached queries from the published cut on, so that the clients of another coordinator
+     * can resume from that cut or a later one. The zone must be consistent.
+     */
+    void restoreQueries(Collection<QuerySpec> specs) {
+        List<ServedQuery> restored = specs.stream().map(history::addQuery).toList();
+        zone.resumeQueries(restored.stream().map(served -> served.query).toList());
+        restored.forEach(history::detachQuery);
     }
 
     /** Opens or moves a query, at the first cut that reaches the command's min_cut. */
     void addCommand(BoundedSender<ZoneFrames> sender, OpenQuery command) {
-        GatewayQueries queries = gateways.computeIfAbsent(sender, _ -> new GatewayQueries(zone, sender));
+        GatewayQueries queries = gateways.computeIfAbsent(sender, _ -> new GatewayQueries(zone, history, sender));
         queries.addCommand(command, this::isReached, header);
         queueGroupIfWaiting(queries);
     }
 
-    void closeQuery(BoundedSender<ZoneFrames> sender, long queryKey) {
+    void closeQuery(BoundedSender<ZoneFrames> sender, long queryKey, boolean isResumable) {
         gateways.computeIfPresent(sender, (_, queries) -> {
-            queries.closeQuery(queryKey);
+            queries.closeQuery(queryKey, isResumable);
             return queries.isEmpty() ? null : queries;
         });
     }
@@ -77,6 +99,7 @@ final class ZoneQueries {
      * is already queued, and may block the cut again. So openings first get as much time as this tick has taken.
      */
     void publishCut(long[] cut, long tickDurationNs) {
+        history.addCut(cut);
         header = header.toBuilder()
                 .clearCut()
                 .addAllCut(Arrays.stream(cut).boxed().toList())
@@ -86,7 +109,13 @@ final class ZoneQueries {
         openGroups(tickDurationNs);
     }
 
-    void runExplanations() {
+    /** Ends a tick of the zone, with or without a new cut. */
+    void finishTick() {
+        history.discardExpired();
+        runExplanations();
+    }
+
+    private void runExplanations() {
         explanations.forEach((result, request) -> {
             if (!result.isDone() && isReached(request.getMinCutList())) {
                 result.complete(Explainer.explainRecord(zone, header.getCutList(), request));
@@ -108,7 +137,7 @@ final class ZoneQueries {
     /** Opens one group, and more until {@code durationNs} has passed. Queues a task for the rest. */
     private void openGroups(long durationNs) {
         long startNs = System.nanoTime();
-        while (openGroup() == MAX_GROUP_SIZE) {
+        while (openGroup().isFull()) {
             if (System.nanoTime() - startNs >= durationNs) {
                 gateways.values().forEach(this::queueGroupIfWaiting);
                 return;
@@ -116,22 +145,19 @@ final class ZoneQueries {
         }
     }
 
-    /** Returns the number of opened queries. */
-    private int openGroup() {
-        List<Query> group = new ArrayList<>();
+    private OpeningGroup openGroup() {
+        OpeningGroup group = new OpeningGroup();
         List<GatewayQueries> servedGateways = new ArrayList<>();
-        for (int count = gateways.size(); count > 0 && group.size() < MAX_GROUP_SIZE; count--) {
+        for (int count = gateways.size(); count > 0 && !group.isFull(); count--) {
             Map.Entry<BoundedSender<ZoneFrames>, GatewayQueries> first = gateways.pollFirstEntry();
             gateways.putLast(first.getKey(), first.getValue());
-            if (group.addAll(first.getValue().takeOpenings(MAX_GROUP_SIZE - group.size(), this::isReached))) {
+            if (first.getValue().takeOpenings(group, this::isReached)) {
                 servedGateways.add(first.getValue());
             }
         }
-        if (!group.isEmpty()) {
-            zone.openQueries(group);
-            servedGateways.forEach(queries -> queries.publishCut(header));
-        }
-        return group.size();
+        group.openIn(zone);
+        servedGateways.forEach(queries -> queries.publishCut(header));
+        return group;
     }
 
     private boolean isReached(List<Long> minCut) {

@@ -59,6 +59,13 @@ final class ClusterBindingTest {
         assertThat(segment).doesNotExist();
     }
 
+    @Test
+    void acceptsADirectoryOfWhichOnlyTheFilesWereDeleted() throws IOException {
+        Files.delete(writeSegment());
+
+        assertThat(openBinding("").getClusterId()).isEmpty();
+    }
+
     private ClusterBinding openBinding(String viewClusterId) {
         return new ClusterBinding(directory, directory.resolve("view"), viewClusterId);
     }

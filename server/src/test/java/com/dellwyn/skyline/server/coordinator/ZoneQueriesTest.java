@@ -35,7 +35,7 @@ class ZoneQueriesTest {
         public void resubscribe(StreamId stream) {}
     });
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private final ZoneQueries queries = new ZoneQueries(zone, tasks::add);
+    private final ZoneQueries queries = new ZoneQueries(zone, tasks::add, () -> 0);
 
     @BeforeEach
     void queueOpeningsAndASnapshot() {

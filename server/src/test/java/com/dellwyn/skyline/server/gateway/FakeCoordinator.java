@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.QueryDelta;
+import com.dellwyn.skyline.server.proto.ResumePoint;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /** Serves the answers of a {@link FakeFleet} by the coordinator protocol, and records each violation of it. */
@@ -31,6 +33,8 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
     final List<String> violations = new CopyOnWriteArrayList<>();
     final List<OpenQuery> receivedOpenings = new CopyOnWriteArrayList<>();
     final Set<ZoneKey> standbyZones = ConcurrentHashMap.newKeySet();
+    final AtomicInteger detachedCount = new AtomicInteger();
+    volatile boolean canResume;
     volatile boolean isSilent;
     volatile List<Integer> unreachableNodeIds = List.of();
     volatile Predicate<ZoneKey> coldZones = _ -> false;
@@ -122,8 +126,10 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
                 return;
             }
             if (!command.hasOpen()) {
-                closedKeys.add(command.getCloseQueryKey());
-                if (queries.remove(command.getCloseQueryKey()) == null) {
+                long key = command.hasDetachQueryKey() ? command.getDetachQueryKey() : command.getCloseQueryKey();
+                detachedCount.addAndGet(command.hasDetachQueryKey() ? 1 : 0);
+                closedKeys.add(key);
+                if (queries.remove(key) == null) {
                     violations.add("closed a key that is not open: " + command);
                 }
                 return;
@@ -163,6 +169,12 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
         private QueryDelta.Builder createDelta(ServedQuery query) {
             Map<String, Double> answer =
                     fleet.computeAnswer(sequence, query.request.getSpec().getLatE7());
+            boolean isResumed = canResume && query.answeredRevision == 0 && query.request.hasHeld();
+            if (isResumed) {
+                ResumePoint held = query.request.getHeld();
+                query.answer =
+                        fleet.computeAnswer(held.getCut(0), held.getSpec().getLatE7());
+            }
             PackedChanges changes = new PackedChanges();
             for (String truckId : query.answer.keySet()) {
                 if (!answer.containsKey(truckId)) {
@@ -176,7 +188,8 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
             });
             QueryDelta.Builder delta = QueryDelta.newBuilder()
                     .setRevision(query.request.getRevision())
-                    .setReset(query.answeredRevision == 0)
+                    .setReset(query.answeredRevision == 0 && !isResumed)
+                    .setResumed(isResumed)
                     .setChanges(changes.drain());
             query.answer = answer;
             query.answeredRevision = query.request.getRevision();

@@ -43,6 +43,7 @@ final class WatchClient {
     static final class HeldAnswer {
         final Map<String, Double> members = new HashMap<>();
         final List<Integer> latitudesByRevision = new CopyOnWriteArrayList<>();
+        volatile String resumeToken = "";
         volatile long sequence;
         volatile long lastFreshSequence;
         volatile int revision;
@@ -68,6 +69,7 @@ final class WatchClient {
     private WebSocket webSocket;
     private ClientCallStreamObserver<WatchCommand> commands;
     private volatile boolean isPaused;
+    private boolean isDisconnected;
 
     WatchClient(GatewayFixture fixture, Transport transport) {
         fleet = fixture.fleet;
@@ -103,6 +105,33 @@ final class WatchClient {
         return held;
     }
 
+    /** Continues a query of a disconnected client on this stream, with its latest pickup. */
+    void resumeQuery(String queryId, HeldAnswer held) {
+        int latitude = held.latitudesByRevision.getLast();
+        held.latitudesByRevision.clear();
+        held.latitudesByRevision.add(latitude);
+        held.revision = 0;
+        answers.put(queryId, held);
+        Subscribe.Builder subscribe = createSubscribe(queryId, latitude);
+        if (!held.resumeToken.isEmpty()) {
+            subscribe
+                    .getResumeBuilder()
+                    .setToken(held.resumeToken)
+                    .addCut(held.sequence)
+                    .addCut(FakeFleet.IDLE_SEQUENCE);
+        }
+        sendCommand(WatchCommand.newBuilder().setSubscribe(subscribe));
+    }
+
+    /** Disconnects, and returns a client on a new stream that continues every query. */
+    WatchClient reconnect(GatewayFixture fixture, Transport transport) {
+        disconnect();
+        assertThat(violations).isEmpty();
+        WatchClient next = new WatchClient(fixture, transport);
+        answers.forEach(next::resumeQuery);
+        return next;
+    }
+
     void moveQuery(String queryId, int latitude) {
         answers.get(queryId).latitudesByRevision.add(latitude);
         sendCommand(WatchCommand.newBuilder()
@@ -135,6 +164,9 @@ final class WatchClient {
     }
 
     void disconnect() {
+        synchronized (this) {
+            isDisconnected = true;
+        }
         if (webSocket == null) {
             commands.cancel("the test disconnects", null);
         } else {
@@ -171,6 +203,7 @@ final class WatchClient {
                     answer.getQueryId(),
                     answer.getRevision(),
                     answer.getReset(),
+                    answer.getResumeToken(),
                     frame.getCut(0),
                     frame.getStale(),
                     members -> {
@@ -193,6 +226,7 @@ final class WatchClient {
                         answer.getQueryId(),
                         answer.getRevision(),
                         answer.getReset(),
+                        answer.getResumeToken(),
                         packedCut[0],
                         frame.getStale(),
                         members -> PackedChanges.decode(answer.getChanges(), new MapVisitor(members)));
@@ -204,6 +238,7 @@ final class WatchClient {
             String queryId,
             int revision,
             boolean isReset,
+            String resumeToken,
             long sequence,
             boolean isStale,
             Consumer<Map<String, Double>> changes) {
@@ -224,12 +259,17 @@ final class WatchClient {
             held.listingCount++;
         }
         held.lastFreshSequence = isStale ? held.lastFreshSequence : sequence;
+        assertThat(resumeToken.isEmpty()).isEqualTo(revision == held.revision);
+        held.resumeToken = resumeToken.isEmpty() ? held.resumeToken : resumeToken;
         held.isStale = isStale;
         held.sequence = sequence;
         held.revision = revision;
     }
 
-    private <T> void checkMessage(T message, Consumer<T> handler) {
+    private synchronized <T> void checkMessage(T message, Consumer<T> handler) {
+        if (isDisconnected) {
+            return;
+        }
         try {
             handler.accept(message);
         } catch (AssertionError | RuntimeException e) {

@@ -111,9 +111,11 @@ class WatchTest {
                         message -> assertThat(message).startsWith("malformed JSON at line 1, column 13"));
         assertThat(client.texts.getFirst())
                 .matches("\\{\"error\":\\{\"code\":\"INVALID_ARGUMENT\",\"message\":\"[^\"]*\",\"query_id\":\"x\"}}");
-        assertThat(client.texts.get(3)).isEqualTo("""
+        assertThat(client.texts.get(3).replaceFirst("(resume_token\":\")[\\w-]+", "$1TOKEN"))
+                .isEqualTo("""
                         {"cut":[0,7],"answers":[{"query_id":"q","revision":1,"reset":true,\
-                        "upserts":[{"truck_id":"lat:450000000","probability":1.0}],"removals":[]}],"stale":false}""");
+                        "upserts":[{"truck_id":"lat:450000000","probability":1.0}],"removals":[],\
+                        "resume_token":"TOKEN"}],"stale":false}""");
     }
 
     @Test

@@ -103,12 +103,13 @@ final class CoordinatorLink {
         if (opening.progress != null
                 && opening.answeredRevision == opening.requestedRevision
                 && opening.requestedRevision < opening.query.getRevision()) {
-            addOpenCommand(opening, Cut.EMPTY);
+            commands.addCommands(QueryCommand.newBuilder().setOpen(requestLatestRevision(opening)));
             scheduleSend();
         }
     }
 
-    void removeOpening(Opening opening) {
+    /** With {@code isResumable}, the coordinator keeps the query for a while. */
+    void removeOpening(Opening opening, boolean isResumable) {
         openings.remove(opening.key);
         bindProgress(opening, null);
         opening.window.remove(opening);
@@ -116,7 +117,9 @@ final class CoordinatorLink {
             windows.remove(opening.window.zone);
         }
         if (opening.requestedRevision > 0 && stream != null) {
-            commands.addCommands(QueryCommand.newBuilder().setCloseQueryKey(opening.key));
+            QueryCommand.Builder command = QueryCommand.newBuilder();
+            commands.addCommands(
+                    isResumable ? command.setDetachQueryKey(opening.key) : command.setCloseQueryKey(opening.key));
         }
         scheduleAdmission(opening.window);
     }
@@ -223,12 +226,26 @@ final class CoordinatorLink {
     }
 
     private void onDelta(Opening opening, QueryDelta delta, ZoneProgress progress) {
-        if (delta.getReset()) {
+        if (delta.getResumed() && !opening.query.holdsAnswer(opening.resumePoint)) {
+            // The source has advanced the client meanwhile. This zone is loaded now, so it answers the next opening at
+            // once.
+            opening.query.detachOpening(opening);
+            router.routeQuery(opening.query, OpeningWindow.Priority.BULK);
+            return;
+        }
+        if (delta.getReset() || delta.getResumed()) {
             bindProgress(opening, progress);
             opening.window.onAnswered(opening, delta.getChanges().size());
             scheduleAdmission(opening.window);
+            if (opening.resumePoint != null) {
+                (delta.getResumed() ? services.metrics().resumes : services.metrics().resumeResets).increment();
+                opening.resumePoint = null;
+            }
         }
-        opening.answeredRevision = delta.getRevision();
+        if (opening.answeredRevision != delta.getRevision()) {
+            opening.answeredRevision = delta.getRevision();
+            opening.answeredDefinition = opening.requestedDefinition;
+        }
         sendMoveIfDue(opening);
         opening.query.onDelta(opening, delta);
     }
@@ -243,15 +260,26 @@ final class CoordinatorLink {
         }
     }
 
-    private void addOpenCommand(Opening opening, Cut minCut) {
+    private void addOpenCommand(Opening opening, long nowNanos) {
+        OpenQuery.Builder command = requestLatestRevision(opening)
+                .addAllMinCut(opening.query.getMinCut().toList());
+        opening.requestNanos = nowNanos;
+        opening.resumePoint = opening.query.createResumePoint();
+        if (opening.resumePoint != null) {
+            command.setHeld(opening.resumePoint);
+        }
+        commands.addCommands(QueryCommand.newBuilder().setOpen(command));
+    }
+
+    /** At most one revision of an opening is unanswered. */
+    private static OpenQuery.Builder requestLatestRevision(Opening opening) {
         opening.requestedRevision = opening.query.getRevision();
-        commands.addCommands(QueryCommand.newBuilder()
-                .setOpen(OpenQuery.newBuilder()
-                        .setQueryKey(opening.key)
-                        .setZone(opening.window.zone)
-                        .setSpec(opening.query.getDefinition().spec())
-                        .setRevision(opening.requestedRevision)
-                        .addAllMinCut(minCut.toList())));
+        opening.requestedDefinition = opening.query.getDefinition();
+        return OpenQuery.newBuilder()
+                .setQueryKey(opening.key)
+                .setZone(opening.window.zone)
+                .setSpec(opening.query.getDefinition().spec())
+                .setRevision(opening.requestedRevision);
     }
 
     private void scheduleAdmission(OpeningWindow window) {
@@ -280,7 +308,7 @@ final class CoordinatorLink {
             OpeningWindow window = changedWindows.removeFirst();
             for (Opening opening = window.admitNext(nowNanos); opening != null; opening = window.admitNext(nowNanos)) {
                 if (!opening.query.suspendIfBacklogged(opening)) {
-                    addOpenCommand(opening, opening.query.getMinCut());
+                    addOpenCommand(opening, nowNanos);
                     services.metrics().openings.increment();
                 }
             }

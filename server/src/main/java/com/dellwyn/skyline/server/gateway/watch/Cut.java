@@ -36,13 +36,27 @@ public final class Cut {
             throw Statuses.createInvalidArgument("min_cut has %d entries, but must have 0 or %d, one per partition"
                     .formatted(minCut.size(), partitionCount));
         }
-        for (int partition = 0; partition < minCut.size(); partition++) {
-            if (minCut.get(partition) < 0) {
+        return minCut.isEmpty() ? EMPTY : parseCut("min_cut", minCut, partitionCount);
+    }
+
+    /** The same for a {@code field} that must not be empty. */
+    static Cut parseCut(String field, List<Long> sequences, int partitionCount) {
+        if (sequences.size() != partitionCount) {
+            throw Statuses.createInvalidArgument("%s has %d entries, but must have %d, one per partition"
+                    .formatted(field, sequences.size(), partitionCount));
+        }
+        for (int partition = 0; partition < partitionCount; partition++) {
+            if (sequences.get(partition) < 0) {
                 throw Statuses.createInvalidArgument(
-                        "min_cut[%d] is %d, but must be at least 0".formatted(partition, minCut.get(partition)));
+                        "%s[%d] is %d, but must be at least 0".formatted(field, partition, sequences.get(partition)));
             }
         }
-        return minCut.isEmpty() ? EMPTY : create(partitionCount, minCut::get);
+        return create(partitionCount, sequences::get);
+    }
+
+    /** Returns the least cut that covers both. This cut must not be {@link #EMPTY}. */
+    Cut uniteWith(Cut other) {
+        return create(sequences.length, partition -> Math.max(sequences[partition], other.getSequence(partition)));
     }
 
     int getPartitionCount() {

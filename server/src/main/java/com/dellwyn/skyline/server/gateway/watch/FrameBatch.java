@@ -39,7 +39,10 @@ final class FrameBatch {
         }
         frame.answers().add(answer);
         answerCount++;
-        byteCount += answer.getChanges().size() + answer.getQueryId().length() + ANSWER_OVERHEAD_BYTES;
+        byteCount += answer.getChanges().size()
+                + answer.getQueryId().length()
+                + answer.getResumeToken().length()
+                + ANSWER_OVERHEAD_BYTES;
     }
 
     void addError(Error error) {

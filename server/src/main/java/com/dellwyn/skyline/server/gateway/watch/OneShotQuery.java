@@ -39,7 +39,7 @@ final class OneShotQuery implements FrameSink {
                         confirmed -> {
                             minCut.requireReachedBy(confirmed);
                             WatchSession session = loop.openSession(this);
-                            var _ = firstFrame.whenCompleteAsync((_, _) -> session.close(), eventLoop);
+                            var _ = firstFrame.whenCompleteAsync((_, _) -> session.unsubscribeAndClose(), eventLoop);
                             session.addQuery(
                                     new Query(session, "one-shot", definition, minCut, confirmed),
                                     OpeningWindow.Priority.INTERACTIVE);

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.server.proto.ResumePoint;
 import org.jspecify.annotations.Nullable;
 
 /** A query's registration with one zone on one coordinator stream. */
@@ -9,7 +10,7 @@ final class Opening {
     final CoordinatorLink link;
     final OpeningWindow window;
 
-    /** Null until the first reset. */
+    /** Null until the first delta. */
     @Nullable
     ZoneProgress progress;
 
@@ -17,6 +18,20 @@ final class Opening {
     int requestedRevision;
 
     int answeredRevision;
+
+    /** The query at {@link #requestedRevision}. */
+    @Nullable
+    QueryDefinition requestedDefinition;
+
+    /** The query at {@link #answeredRevision}. */
+    @Nullable
+    QueryDefinition answeredDefinition;
+
+    /** The client's answer that the unanswered opening has named, or null. */
+    @Nullable
+    ResumePoint resumePoint;
+
+    long requestNanos;
 
     Opening(long key, Query query, CoordinatorLink link, OpeningWindow window) {
         this.key = key;

@@ -79,6 +79,9 @@ public final class PlainEncoder extends MessageEncoder {
                 .setQueryId(packed.getQueryId())
                 .setRevision(packed.getRevision())
                 .setReset(packed.getReset());
+        if (packed.hasResumeToken()) {
+            answer.setResumeToken(packed.getResumeToken());
+        }
         // Null marks a removal.
         Map<String, @Nullable Member> lastChanges = new LinkedHashMap<>();
         PackedChanges.decodeMembers(

@@ -1,7 +1,11 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.server.proto.QueryDelta;
+import com.dellwyn.skyline.server.proto.ResumePoint;
+import com.dellwyn.skyline.server.proto.ResumeToken;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -12,17 +16,20 @@ import org.jspecify.annotations.Nullable;
  * session's event loop.
  *
  * <p>Invariant: the client's answer plus the pending changes is the exact answer at the source's cut. Closing the
- * source therefore discards the pending changes, and the next source starts with a reset. A reset is withheld until its
- * cut and revision cover what the client holds, so neither ever decreases.
+ * source therefore discards the pending changes, and the next source starts with a reset, or resumes from the client's
+ * answer. Its first delta is withheld until its cut and revision cover what the client holds, so neither ever decreases.
  */
 final class Query {
     /** How long a first answer may wait for a fresh cut. */
     private static final long FIRST_ANSWER_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
+    /** How long the client stays at the answer from which a replacement is asked to resume. */
+    private static final long RELOCATION_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private static final int MIN_BACKLOG_LIMIT_BYTES = 64 << 10;
 
     final String id;
-    final int shardHash = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+    int shardHash = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
     int routingEpoch;
     int sessionIndex;
 
@@ -42,12 +49,21 @@ final class Query {
     private boolean isSuspended;
 
     private ByteString pendingChanges = ByteString.EMPTY;
+
+    /** Whether the pending changes begin with the source's first delta. */
+    private boolean isFirstDeltaPending;
+
     private boolean isResetPending;
     private int resetByteCount;
-    private long resetNanos;
+    private long firstDeltaNanos;
 
     /** The client's min_cut until the first answer, then the cut that the client holds. */
     private Cut minCut;
+
+    /** The query and the cut of the answer that the client holds, if it holds one. */
+    private @Nullable ResumeToken heldToken;
+
+    private Cut heldCut = Cut.EMPTY;
 
     private int sentRevision;
     private long sentNanos;
@@ -59,6 +75,34 @@ final class Query {
         this.definition = definition;
         this.minCut = minCut;
         this.preferredFirstCut = preferredFirstCut;
+    }
+
+    /** Declares the answer that the client holds from an earlier stream. Call it before the query is routed. */
+    void setHeldAnswer(@Nullable ResumeToken token, Cut cut) {
+        heldToken = token;
+        heldCut = cut;
+        minCut = cut.uniteWith(minCut);
+        if (token != null) {
+            shardHash = token.getShardHash();
+        }
+    }
+
+    /** Returns the client's answer, or null if no zone of the latest revision can lead on from it. */
+    @Nullable
+    ResumePoint createResumePoint() {
+        return heldToken == null
+                        || !heldToken.getEquipment().equals(definition.equipment())
+                        || heldToken.getSpec().getIncludeDetails()
+                                != definition.spec().getIncludeDetails()
+                ? null
+                : ResumePoint.newBuilder()
+                        .setSpec(heldToken.getSpec())
+                        .addAllCut(heldCut.toList())
+                        .build();
+    }
+
+    boolean holdsAnswer(@Nullable ResumePoint point) {
+        return point != null && point.equals(createResumePoint());
     }
 
     QueryDefinition getDefinition() {
@@ -100,11 +144,12 @@ final class Query {
         if (opening == replacement && source != null) {
             closeOpening(source);
         }
-        if (delta.getReset()) {
+        if (delta.getReset() || delta.getResumed()) {
             setPendingChanges(delta.getChanges());
-            isResetPending = true;
-            resetByteCount = pendingChanges.size();
-            resetNanos = System.nanoTime();
+            isFirstDeltaPending = true;
+            isResetPending = delta.getReset();
+            resetByteCount = Math.max(pendingChanges.size(), isResetPending ? 0 : resetByteCount);
+            firstDeltaNanos = System.nanoTime();
         } else {
             setPendingChanges(pendingChanges.concat(delta.getChanges()));
         }
@@ -131,13 +176,20 @@ final class Query {
     }
 
     void closeOpening(Opening opening) {
-        opening.link.removeOpening(opening);
-        if (opening == source) {
-            source = replacement;
-            setPendingChanges(ByteString.EMPTY);
-            isResetPending = false;
+        removeOpening(opening, false);
+    }
+
+    /** Closes {@code opening} so that the query can resume from its coordinator. */
+    void detachOpening(Opening opening) {
+        removeOpening(opening, true);
+    }
+
+    /** Closes all openings after the loss of the client. */
+    void detachOpenings() {
+        if (source != null && heldToken != null) {
+            detachOpening(source);
         }
-        replacement = null;
+        closeOpenings();
     }
 
     void closeOpenings() {
@@ -150,7 +202,7 @@ final class Query {
      * Returns whether the source has answered a subscribe, a move or a reopening, and the client still waits for it.
      */
     boolean hasUnsentFirstAnswer() {
-        return source != null && (isResetPending || source.answeredRevision > sentRevision);
+        return source != null && (isFirstDeltaPending || source.answeredRevision > sentRevision);
     }
 
     /** Adds this query to {@code batch} if it has progressed, or if its last listing is {@code heartbeatNanos} old. */
@@ -163,27 +215,28 @@ final class Query {
         if (opening != null && opening.progress != null && canAdvance(opening, opening.progress.cut, batch, nowNanos)) {
             Cut cut = opening.progress.cut;
             if (cut != minCut || !pendingChanges.isEmpty() || hasUnsentFirstAnswer()) {
-                minCut = cut;
-                sentRevision = opening.answeredRevision;
-                addAnswer(batch, isResetPending, pendingChanges, nowNanos);
-                setPendingChanges(ByteString.EMPTY);
-                isResetPending = false;
+                addChanges(batch, opening, cut, nowNanos);
                 return;
             }
         }
         if (sentRevision > 0 && nowNanos - sentNanos >= heartbeatNanos) {
-            addAnswer(batch, false, ByteString.EMPTY, nowNanos);
+            addAnswer(batch, PackedAnswer.newBuilder(), nowNanos);
         }
     }
 
     private boolean canAdvance(Opening opening, Cut cut, FrameBatch batch, long nowNanos) {
-        if (!isResetPending) {
+        if (replacement != null
+                && replacement.resumePoint != null
+                && nowNanos - replacement.requestNanos < RELOCATION_HOLD_NANOS) {
+            return false;
+        }
+        if (!isFirstDeltaPending) {
             return true;
         }
         if (!cut.covers(minCut) || minCut.isForeignTo(cut) || opening.answeredRevision < sentRevision) {
             return false;
         }
-        if (sentRevision > 0 || nowNanos - resetNanos >= FIRST_ANSWER_HOLD_NANOS) {
+        if (sentRevision > 0 || nowNanos - firstDeltaNanos >= FIRST_ANSWER_HOLD_NANOS) {
             return true;
         }
         // Just after start-up every probe is recent, so a current cut can lag behind all of them.
@@ -191,16 +244,38 @@ final class Query {
         return cut.covers(preferredFirstCut) && !(freshness.isStale(cut) && freshness.isFreshCutExpected());
     }
 
-    private void addAnswer(FrameBatch batch, boolean isReset, ByteString changes, long nowNanos) {
+    private void addChanges(FrameBatch batch, Opening opening, Cut cut, long nowNanos) {
+        PackedAnswer.Builder answer =
+                PackedAnswer.newBuilder().setReset(isResetPending).setChanges(pendingChanges);
+        if (sentRevision != opening.answeredRevision) {
+            sentRevision = opening.answeredRevision;
+            heldToken = ResumeTokens.createToken(requireNonNull(opening.answeredDefinition), shardHash);
+            answer.setResumeToken(ResumeTokens.formatToken(heldToken));
+        }
+        minCut = cut;
+        heldCut = cut;
+        addAnswer(batch, answer, nowNanos);
+        discardPendingChanges();
+    }
+
+    private void addAnswer(FrameBatch batch, PackedAnswer.Builder answer, long nowNanos) {
         sentNanos = nowNanos;
-        batch.addAnswer(
-                minCut,
-                PackedAnswer.newBuilder()
-                        .setQueryId(id)
-                        .setRevision(sentRevision)
-                        .setReset(isReset)
-                        .setChanges(changes)
-                        .build());
+        batch.addAnswer(minCut, answer.setQueryId(id).setRevision(sentRevision).build());
+    }
+
+    private void removeOpening(Opening opening, boolean isResumable) {
+        opening.link.removeOpening(opening, isResumable);
+        if (opening == source) {
+            source = replacement;
+            discardPendingChanges();
+        }
+        replacement = null;
+    }
+
+    private void discardPendingChanges() {
+        setPendingChanges(ByteString.EMPTY);
+        isFirstDeltaPending = false;
+        isResetPending = false;
     }
 
     private void suspend() {

@@ -15,6 +15,8 @@ final class WatchMetrics {
     final Counter answers;
     final Counter packedBytes;
     final Counter openings;
+    final Counter resumes;
+    final Counter resumeResets;
     final Counter failovers;
     final Counter suspensions;
     final Timer cutAge;
@@ -27,6 +29,8 @@ final class WatchMetrics {
         answers = registry.counter("skyline.gateway.answers");
         packedBytes = registry.counter("skyline.gateway.packed.bytes");
         openings = registry.counter("skyline.gateway.openings");
+        resumes = registry.counter("skyline.gateway.resumes");
+        resumeResets = registry.counter("skyline.gateway.resume.resets");
         failovers = registry.counter("skyline.gateway.coordinator.failures");
         suspensions = registry.counter("skyline.gateway.suspensions");
         cutAge = Timer.builder("skyline.gateway.cut.age")

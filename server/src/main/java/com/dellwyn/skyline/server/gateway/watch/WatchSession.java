@@ -119,10 +119,17 @@ public final class WatchSession {
         return queries.isEmpty() && errors.isEmpty();
     }
 
-    /** Ends all queries. Idempotent. */
+    /** Ends all queries, so that they cannot be resumed, and closes the session. */
+    void unsubscribeAndClose() {
+        queries.forEach(Query::closeOpenings);
+        close();
+    }
+
+    /** Ends all queries. The client can resume them on another stream. Idempotent. */
     public void close() {
         if (!isClosed) {
             isClosed = true;
+            queries.forEach(Query::detachOpenings);
             List.copyOf(queries).forEach(this::removeQuery);
             loop.removeSession(this);
             sink.close();
@@ -270,9 +277,15 @@ public final class WatchSession {
                     .asRuntimeException();
         }
         QueryDefinition definition = QueryDefinition.parse(request);
-        Cut minCut =
-                Cut.parseMinCut(request.getMinCutList(), services.views().get().getPartitionCount());
-        addQuery(new Query(this, queryId, definition, minCut, Cut.EMPTY), OpeningWindow.Priority.BULK);
+        int partitionCount = services.views().get().getPartitionCount();
+        Cut minCut = Cut.parseMinCut(request.getMinCutList(), partitionCount);
+        Query query = new Query(this, queryId, definition, minCut, Cut.EMPTY);
+        if (request.hasResume()) {
+            query.setHeldAnswer(
+                    ResumeTokens.parseToken(request.getResume().getToken()),
+                    Cut.parseCut("resume.cut", request.getResume().getCutList(), partitionCount));
+        }
+        addQuery(query, OpeningWindow.Priority.BULK);
     }
 
     private void moveQuery(Move move) {

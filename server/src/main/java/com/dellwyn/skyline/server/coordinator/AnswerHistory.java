@@ -1,0 +1,177 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.engine.zone.Query;
+import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.ResumePoint;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent changes of a zone's answers, from which a query resumes. An answer is a function of a spec and a cut, so any
+ * query with an equal spec supplies them, whichever client, gateway or coordinator it came from. A query that has lost its
+ * client is <em>detached</em>: it is still evaluated for a while, and only logs its deltas. See journal/resume.md. Used on
+ * the zone's thread.
+ */
+final class AnswerHistory {
+    /** How long a cut can be resumed after its successor, and how long a query stays detached. */
+    static final long RETENTION_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final long MAX_LOG_BYTES =
+            Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 256);
+
+    /** About the largest reset. */
+    private static final int MAX_RESUMED_BYTES = 2 << 20;
+
+    /** Beyond this many, the detached queries number at most the peak of the attached ones, so churn cannot pile them up. */
+    private static final int SPARE_DETACHED_COUNT = 64;
+
+    /** The changes that follow the cut are in the log from {@code endAddress} on. */
+    private record LoggedCut(long number, LongList sequences, long endAddress, long timeNs) {}
+
+    /** A query that continues a held answer, and the changes from that answer to the latest cut. */
+    record Resumption(ServedQuery served, ByteString missedChanges) {}
+
+    private final Consumer<Query> queryCloser;
+    private final LongSupplier nanoClock;
+    private final DeltaLog log = new DeltaLog();
+    private final List<LoggedCut> cuts = new ArrayList<>();
+    private final SetMultimap<QuerySpec, ServedQuery> attached = LinkedHashMultimap.create();
+
+    /** Its values are in the order of their expiry. */
+    private final SetMultimap<QuerySpec, ServedQuery> detached = LinkedHashMultimap.create();
+
+    /** The most attached queries since none was detached. */
+    private int peakAttachedCount;
+
+    /** {@code queryCloser} ends the evaluation of a query. */
+    AnswerHistory(Consumer<Query> queryCloser, LongSupplier nanoClock) {
+        this.queryCloser = queryCloser;
+        this.nanoClock = nanoClock;
+    }
+
+    int getAttachedCount() {
+        return attached.size();
+    }
+
+    List<QuerySpec> listAttachedSpecs() {
+        return List.copyOf(attached.keys());
+    }
+
+    /** Returns the specs of the attached and the detached queries. */
+    Set<QuerySpec> listRetainedSpecs() {
+        Set<QuerySpec> specs = new LinkedHashSet<>(attached.keySet());
+        specs.addAll(detached.keySet());
+        return specs;
+    }
+
+    /** Records that the deltas so far lead to {@code cut}. */
+    void addCut(long[] cut) {
+        if (cuts.isEmpty() || !cuts.getLast().sequences().equals(LongList.of(cut))) {
+            long number = cuts.isEmpty() ? 0 : cuts.getLast().number() + 1;
+            cuts.add(new LoggedCut(number, LongList.of(cut), log.getEndAddress(), nanoClock.getAsLong()));
+        }
+    }
+
+    /** Returns an attached query whose history begins at the latest cut. The caller must open it. */
+    ServedQuery addQuery(QuerySpec spec) {
+        ServedQuery served = new ServedQuery(spec, log, cuts.getLast().number());
+        attached.put(spec, served);
+        peakAttachedCount = Math.max(peakAttachedCount, attached.size());
+        return served;
+    }
+
+    /** Like {@link #addQuery}, but the query shares the history that follows {@code held}. Returns null if there is none. */
+    @Nullable
+    Resumption resumeQuery(ResumePoint held) {
+        LoggedCut cut = findCut(new LongArrayList(held.getCutList()));
+        ServedQuery source = cut == null ? null : findSource(held.getSpec(), cut);
+        if (cut == null || source == null) {
+            return null;
+        }
+        ByteString changes = log.readChanges(source.buffer.lastAddress, cut.endAddress(), MAX_RESUMED_BYTES);
+        if (changes == null) {
+            return null;
+        }
+        // The source's spec has been validated.
+        ServedQuery served = addQuery(source.spec);
+        served.firstCutNumber = source.firstCutNumber;
+        served.buffer.lastAddress = source.buffer.lastAddress;
+        if (detached.containsEntry(source.spec, source)) {
+            closeQuery(source);
+        }
+        return new Resumption(served, changes);
+    }
+
+    /** Begins the history of another spec for an attached query. */
+    void moveQuery(ServedQuery served, QuerySpec spec) {
+        attached.remove(served.spec, served);
+        served.spec = spec;
+        served.firstCutNumber = cuts.getLast().number();
+        served.buffer.lastAddress = DeltaLog.NO_RECORD;
+        attached.put(spec, served);
+    }
+
+    void detachQuery(ServedQuery served) {
+        attached.remove(served.spec, served);
+        served.buffer.detachOutput();
+        served.expiryNs = nanoClock.getAsLong() + RETENTION_NS;
+        detached.put(served.spec, served);
+    }
+
+    void closeQuery(ServedQuery served) {
+        attached.remove(served.spec, served);
+        detached.remove(served.spec, served);
+        queryCloser.accept(served.query);
+    }
+
+    /** Drops the cuts and the detached queries that are past their time or their budget. */
+    void discardExpired() {
+        long nowNs = nanoClock.getAsLong();
+        while (!detached.isEmpty()) {
+            ServedQuery oldest = detached.values().iterator().next();
+            if (oldest.expiryNs - nowNs > 0 && detached.size() <= peakAttachedCount + SPARE_DETACHED_COUNT) {
+                break;
+            }
+            closeQuery(oldest);
+        }
+        if (detached.isEmpty()) {
+            peakAttachedCount = attached.size();
+        }
+        while (cuts.size() > 1
+                && (nowNs - cuts.get(1).timeNs() > RETENTION_NS
+                        || log.getEndAddress() - cuts.getFirst().endAddress() > MAX_LOG_BYTES)) {
+            cuts.removeFirst();
+            log.discardBefore(cuts.getFirst().endAddress());
+        }
+    }
+
+    private @Nullable LoggedCut findCut(LongList sequences) {
+        return cuts.reversed().stream()
+                .filter(cut -> cut.sequences().equals(sequences))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** An attached query also serves: its gateway may not have noticed yet that the client is gone. */
+    private @Nullable ServedQuery findSource(QuerySpec spec, LoggedCut cut) {
+        for (SetMultimap<QuerySpec, ServedQuery> queries : List.of(detached, attached)) {
+            for (ServedQuery served : queries.get(spec)) {
+                if (served.firstCutNumber <= cut.number()) {
+                    return served;
+                }
+            }
+        }
+        return null;
+    }
+}

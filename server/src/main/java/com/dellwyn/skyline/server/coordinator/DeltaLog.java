@@ -1,0 +1,108 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent deltas of all queries of a zone, as bytes in large chunks, so that keeping them gives the garbage collector
+ * no work. Each record links to the previous one of its query. An address counts the bytes ever appended. Thread-safe.
+ */
+final class DeltaLog {
+    /** The address before a query's first record. */
+    static final long NO_RECORD = -1;
+
+    private static final int CHUNK_BYTES = 64 << 10;
+
+    /** The address of the previous record, and the length of the changes. */
+    private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
+    private final List<byte[]> chunks = new ArrayList<>();
+    private final Queue<byte[]> freeChunks = new ArrayDeque<>();
+    private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    private final ByteString headerView = UnsafeByteOperations.unsafeWrap(header.array());
+
+    /** The address of the first chunk. */
+    private long startAddress;
+
+    private long endAddress;
+
+    synchronized long getEndAddress() {
+        return endAddress;
+    }
+
+    /** Appends the successor of the record at {@code previousAddress}, and returns its address. */
+    synchronized long appendRecord(long previousAddress, ByteString changes) {
+        long address = endAddress;
+        header.putLong(0, previousAddress).putInt(Long.BYTES, changes.size());
+        appendBytes(headerView);
+        appendBytes(changes);
+        return address;
+    }
+
+    /**
+     * Returns the changes of the records from {@code minAddress} on that lead to {@code lastAddress}, oldest first, or
+     * null if they exceed {@code maxByteCount}. {@code minAddress} must not have been discarded.
+     */
+    synchronized @Nullable ByteString readChanges(long lastAddress, long minAddress, int maxByteCount) {
+        LongArrayList addresses = new LongArrayList();
+        long byteCount = 0;
+        for (long address = lastAddress; address >= minAddress; address = header.getLong(0)) {
+            readBytes(address, header.array(), 0, HEADER_BYTES);
+            addresses.add(address);
+            byteCount += header.getInt(Long.BYTES);
+        }
+        if (byteCount > maxByteCount) {
+            return null;
+        }
+        byte[] changes = new byte[(int) byteCount];
+        for (int offset = 0; !addresses.isEmpty(); offset += header.getInt(Long.BYTES)) {
+            long address = addresses.popLong();
+            readBytes(address, header.array(), 0, HEADER_BYTES);
+            readBytes(address + HEADER_BYTES, changes, offset, header.getInt(Long.BYTES));
+        }
+        return UnsafeByteOperations.unsafeWrap(changes);
+    }
+
+    /** Frees the chunks that end at or before {@code address}. They are reused until the next call. */
+    synchronized void discardBefore(long address) {
+        List<byte[]> discarded = chunks.subList(0, (int) ((address - startAddress) / CHUNK_BYTES));
+        if (!discarded.isEmpty()) {
+            startAddress += (long) discarded.size() * CHUNK_BYTES;
+            freeChunks.clear();
+            freeChunks.addAll(discarded);
+            discarded.clear();
+        }
+    }
+
+    @SuppressWarnings("deprecation") // The replacement allocates a substring.
+    private void appendBytes(ByteString bytes) {
+        for (int offset = 0; offset < bytes.size(); ) {
+            int chunkOffset = (int) (endAddress % CHUNK_BYTES);
+            if (chunkOffset == 0) {
+                chunks.add(freeChunks.isEmpty() ? new byte[CHUNK_BYTES] : freeChunks.remove());
+            }
+            int length = Math.min(bytes.size() - offset, CHUNK_BYTES - chunkOffset);
+            bytes.copyTo(chunks.getLast(), offset, chunkOffset, length);
+            offset += length;
+            endAddress += length;
+        }
+    }
+
+    private void readBytes(long address, byte[] target, int targetOffset, int byteCount) {
+        for (int offset = 0; offset < byteCount; ) {
+            long position = address + offset - startAddress;
+            int chunkOffset = (int) (position % CHUNK_BYTES);
+            int length = Math.min(byteCount - offset, CHUNK_BYTES - chunkOffset);
+            System.arraycopy(
+                    chunks.get((int) (position / CHUNK_BYTES)), chunkOffset, target, targetOffset + offset, length);
+            offset += length;
+        }
+    }
+}

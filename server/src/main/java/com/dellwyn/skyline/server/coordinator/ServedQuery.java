@@ -1,0 +1,26 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.engine.zone.Query;
+import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.server.proto.QuerySpec;
+
+/** A query of a zone, with the position of its recent deltas. Used on the zone's thread. */
+final class ServedQuery {
+    final Query query;
+    final DeltaBuffer buffer;
+    QuerySpec spec;
+
+    /** The number of the first cut since which the log has every change of the answer for {@link #spec}. */
+    long firstCutNumber;
+
+    /** When this query closes, once it is detached. */
+    long expiryNs;
+
+    ServedQuery(QuerySpec spec, DeltaLog log, long firstCutNumber) {
+        QueryParameters parameters = GatewayQueries.toParameters(spec);
+        this.buffer = new DeltaBuffer(parameters, log);
+        this.query = new Query(parameters, buffer);
+        this.spec = spec;
+        this.firstCutNumber = firstCutNumber;
+    }
+}

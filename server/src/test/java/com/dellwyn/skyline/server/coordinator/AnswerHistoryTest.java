@@ -1,0 +1,172 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.api.PackedChanges;
+import com.dellwyn.skyline.api.Truck;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.zone.Query;
+import com.dellwyn.skyline.server.fuzz.Fuzz;
+import com.dellwyn.skyline.server.model.Messages;
+import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.ResumePoint;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A model stands in for the engine: truck t is in the answer for a spec at a cut by a hash of the three. */
+final class AnswerHistoryTest {
+    private static final int TRUCK_COUNT = 300;
+    private static final long CUT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final List<byte[]> TRUCKS = IntStream.range(0, TRUCK_COUNT)
+            .mapToObj(index -> Messages.toRecord(Truck.newBuilder()
+                    .setTruckId("%040d".formatted(index))
+                    .addFixes(Fix.newBuilder().setLat(40).setLon(-90).setWeight(1))
+                    .build()))
+            .toList();
+
+    private final Map<Query, ServedQuery> evaluated = new LinkedHashMap<>();
+    private long nowNs;
+    private long sequence;
+    private AnswerHistory history;
+
+    @BeforeEach
+    void createHistory() {
+        evaluated.clear();
+        history = new AnswerHistory(query -> assertThat(evaluated.remove(query)).isNotNull(), () -> nowNs);
+        history.addCut(new long[] {sequence});
+    }
+
+    @Test
+    void leadsFromAnyHeldAnswerToTheLatestOrDeclines() {
+        AtomicInteger resumedCount = new AtomicInteger();
+        Fuzz.runSeeds(20, random -> {
+            createHistory();
+            List<ServedQuery> attached = new ArrayList<>();
+            for (int step = 0; step < 400; step++) {
+                int action = random.nextInt(10);
+                QuerySpec spec = createSpec(random.nextInt(6));
+                if (action < 3) {
+                    publishCut(random.nextInt(3));
+                } else if (action < 4 || attached.isEmpty()) {
+                    attached.add(openQuery(spec));
+                } else if (action < 7) {
+                    long heldSequence = sequence - random.nextInt(30);
+                    ServedQuery resumed = tryResume(spec, heldSequence);
+                    if (resumed != null) {
+                        attached.add(resumed);
+                        resumedCount.incrementAndGet();
+                    }
+                } else if (action < 8) {
+                    ServedQuery moved = attached.get(random.nextInt(attached.size()));
+                    history.moveQuery(moved, spec);
+                } else if (action < 9) {
+                    history.detachQuery(attached.remove(random.nextInt(attached.size())));
+                } else {
+                    history.closeQuery(attached.remove(random.nextInt(attached.size())));
+                }
+                assertThat(history.getAttachedCount()).isEqualTo(attached.size());
+            }
+        });
+        assertThat(resumedCount).hasValueGreaterThan(200);
+    }
+
+    @Test
+    void keepsADetachedQueryUntilItIsResumedOrExpires() {
+        long heldSequence = sequence;
+        history.detachQuery(openQuery(createSpec(1)));
+        history.detachQuery(openQuery(createSpec(2)));
+        while (nowNs + CUT_INTERVAL_NS < AnswerHistory.RETENTION_NS) {
+            publishCut(1);
+        }
+
+        assertThat(tryResume(createSpec(1), heldSequence)).isNotNull();
+        assertThat(evaluated).hasSize(2);
+        assertThat(tryResume(createSpec(1), heldSequence)).as("a retry").isNotNull();
+        publishCut(1);
+        assertThat(tryResume(createSpec(2), sequence)).isNull();
+        publishCut(1);
+        publishCut(1);
+        assertThat(tryResume(createSpec(1), heldSequence)).isNull();
+    }
+
+    @Test
+    void boundsTheDetachedQueriesOfClientsThatComeAndGo() {
+        for (int index = 0; index < 1000; index++) {
+            history.detachQuery(openQuery(createSpec(index)));
+            history.discardExpired();
+        }
+
+        assertThat(evaluated).hasSizeBetween(1, 100);
+    }
+
+    private static QuerySpec createSpec(int index) {
+        return QuerySpec.newBuilder().setLatE7(index).setThreshold(0.5).build();
+    }
+
+    private static boolean isMember(QuerySpec spec, long atSequence, int truckIndex) {
+        return HashCommon.murmurHash3(
+                        (spec.getLatE7() * 1_000_003L + (atSequence + truckIndex) / 4) * 1009 + truckIndex)
+                > 0;
+    }
+
+    private static Set<String> computeAnswer(QuerySpec spec, long atSequence) {
+        return IntStream.range(0, TRUCK_COUNT)
+                .filter(index -> isMember(spec, atSequence, index))
+                .mapToObj(index -> TruckRecord.getId(TRUCKS.get(index)))
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    private ServedQuery openQuery(QuerySpec spec) {
+        return startEvaluating(history.addQuery(spec));
+    }
+
+    private ServedQuery startEvaluating(ServedQuery served) {
+        evaluated.put(served.query, served);
+        served.buffer.onChangesComplete();
+        return served;
+    }
+
+    /** Checks the changes of a resumption against the model. */
+    private ServedQuery tryResume(QuerySpec spec, long heldSequence) {
+        AnswerHistory.Resumption resumption = history.resumeQuery(
+                ResumePoint.newBuilder().setSpec(spec).addCut(heldSequence).build());
+        if (resumption == null) {
+            return null;
+        }
+        Set<String> members = computeAnswer(spec, heldSequence);
+        PackedChanges.decodeMembers(
+                resumption.missedChanges(), members::remove, member -> members.add(member.getTruckId()));
+        assertThat(members.equals(computeAnswer(spec, sequence))).isTrue();
+        return startEvaluating(resumption.served());
+    }
+
+    private void publishCut(int sequenceCount) {
+        for (ServedQuery served : evaluated.values()) {
+            for (int index = 0; index < TRUCK_COUNT; index++) {
+                boolean wasMember = isMember(served.spec, sequence, index);
+                if (wasMember && !isMember(served.spec, sequence + sequenceCount, index)) {
+                    served.buffer.onRemoval(TRUCKS.get(index));
+                } else if (!wasMember && isMember(served.spec, sequence + sequenceCount, index)) {
+                    served.buffer.onUpsert(TRUCKS.get(index), 1);
+                }
+            }
+            served.buffer.onChangesComplete();
+        }
+        sequence += sequenceCount;
+        nowNs += CUT_INTERVAL_NS;
+        history.addCut(new long[] {sequence});
+        history.discardExpired();
+    }
+}
