@@ -27,13 +27,15 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Sends and records three streams of updates.
+ * Sends and records four streams of updates.
  *
  * <ul>
  *   <li>The workload's updates go through the client library. One position in 20 is replaced by that of another truck,
  *       so witnesses and rivals change partition.
  *   <li>Crossing trucks jump between regions, through random gateways and without retries, so their updates race and
  *       have unknown outcomes. No truck dominates them, so every answer shows a lost or doubled one.
+ *   <li>Reordered trucks get removals, bookings and partial updates whose times are out of order, from before they
+ *       exist.
  *   <li>Probe trucks stay in one partition each, and time its outages.
  * </ul>
  */
@@ -43,6 +45,9 @@ final class WriteLoad {
 
     static final int CROSSING_TRUCK_COUNT = 100;
 
+    private static final int REORDERED_UPDATES_PER_SECOND = 50;
+    private static final int REORDERED_TRUCK_COUNT = 10;
+    private static final int MAX_REORDERING_MS = 3_000;
     private static final int JUMP_INTERVAL = 20;
     private static final double MIN_PROBES_PER_SECOND = 100;
     private static final double MIN_PROBES_PER_PARTITION_PER_SECOND = 15;
@@ -92,6 +97,11 @@ final class WriteLoad {
             Update update = createCrossingUpdate(crossingRandom);
             tasks.startCall(() -> sendUpdates(callCount.incrementAndGet(), List.of(update)));
         });
+        SplittableRandom reorderingRandom = workload.createRandom(110);
+        tasks.repeatTask(
+                REORDERED_UPDATES_PER_SECOND,
+                () -> submitStampedUpdate(
+                        createReorderedUpdate((history.getTimeNs() - startNs) / 1e9, reorderingRandom)));
         double probesPerSecond =
                 Math.max(MIN_PROBES_PER_PARTITION_PER_SECOND, MIN_PROBES_PER_SECOND / probePositions.size());
         probePositions.keySet().forEach(partition -> {
@@ -182,6 +192,27 @@ final class WriteLoad {
                 .build();
     }
 
+    /** Each second a new truck takes the turn of the oldest. Their prices keep them in most answers. */
+    private Update createReorderedUpdate(double seconds, SplittableRandom random) {
+        Update.Builder update = Update.newBuilder()
+                .setTruckId("reordered-" + ((long) seconds + random.nextInt(REORDERED_TRUCK_COUNT)))
+                .setObservedAtMs(System.currentTimeMillis() - random.nextInt(MAX_REORDERING_MS));
+        int kind = random.nextInt(8);
+        boolean isFull = kind < 2;
+        if (isFull || kind == 2) {
+            update.setPricePerMile(random.nextInt(200, 400) / 1e3).setRating(random.nextInt(100, 200) / 1e2);
+        }
+        if (isFull || kind == 3 || kind == 4) {
+            update.setHoursLeft(random.nextInt(100) / 1e2).addAllFixes(drawPosition(random));
+        }
+        return switch (kind) {
+            case 5 -> update.setAvailable(random.nextBoolean()).build();
+            case 6 -> update.setEquipment(random.nextBoolean() ? "reefer" : "").build();
+            case 7 -> update.setRemove(true).build();
+            default -> update.build();
+        };
+    }
+
     private List<Fix> drawPosition(SplittableRandom random) {
         return getInitialPosition(random.nextInt(packedFleet.size()));
     }
@@ -191,7 +222,10 @@ final class WriteLoad {
     }
 
     private void submitUpdate(Update unstamped) {
-        Update update = stampUpdate(unstamped);
+        submitStampedUpdate(stampUpdate(unstamped));
+    }
+
+    private void submitStampedUpdate(Update update) {
         long sentNs = history.getTimeNs();
         pendingCount.incrementAndGet();
         var _ = writer.submit(update).thenAccept(result -> {

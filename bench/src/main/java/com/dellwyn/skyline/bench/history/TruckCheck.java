@@ -63,7 +63,8 @@ final class TruckCheck {
     }
 
     /**
-     * Updates that differ only in their time explain the same record, so a replay can pick the wrong one. One replay
+     * Updates that differ only in their time, or that leave a truck absent, explain the same record, so a replay can pick
+     * the wrong one. One replay
      * without a problem proves the truck correct, and the search excludes such picks for as long as that helps.
      */
     static void checkTruck(
@@ -96,7 +97,8 @@ final class TruckCheck {
         Map<Update, Long> counts =
                 writes.stream().collect(Collectors.groupingBy(TruckCheck::getContent, Collectors.counting()));
         return steps.reversed().stream()
-                .filter(step -> counts.getOrDefault(getContent(step.write()), 0L) > 1)
+                .filter(step -> counts.getOrDefault(getContent(step.write()), 0L) > 1
+                        || (step.entry().packedTruck() == null && !step.write().isApplied()))
                 .map(step -> Set.copyOf(Sets.union(excludedMatches, Set.of(new Match(step.entry(), step.write())))));
     }
 
@@ -116,7 +118,7 @@ final class TruckCheck {
 
     private void replayHistory(List<Feed.Entry> entries, List<Write> writes, List<Read> reads) {
         List<Write> unmatched = new ArrayList<>(writes);
-        unmatched.sort(Comparator.comparingLong(write -> write.parseUpdate().getObservedAtMs()));
+        unmatched.sort(Comparator.comparingLong(Write::sentNs));
         for (Write write : writes) {
             Update update = write.isApplied() || write.isRefused() ? null : write.parseUpdate();
             if (update != null && (update.getRemove() || ModelTruck.isFullUpdate(update))) {

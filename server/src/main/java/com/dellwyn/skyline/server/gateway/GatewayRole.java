@@ -87,12 +87,15 @@ public final class GatewayRole implements AutoCloseable {
                     new AccessControl(options, address.getAddress().isLoopbackAddress());
             ServerBuilder builder = configureServer(options, address).decorator(access::serveAllowedOrigins);
             RequestBudget budget = new RequestBudget(limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops);
-            new HttpApi(fleet, queries, admin, workers, access, budget).addRoutes(builder);
+            ApiMetrics metrics = new ApiMetrics(registry);
+            builder.decorator(metrics::serveTimed);
+            new HttpApi(fleet, metrics, queries, admin, workers, access, budget).addRoutes(builder);
             builder.service(
                     "/v1/watch",
                     WebSocketWatchStream.createService(queries).decorate(access.createDecorator(AccessLevel.READ)));
             GrpcRoutes grpc = new GrpcRoutes(builder, limits.maxRequestBytes());
-            grpc.addApi(ServerInterceptors.intercept(new GrpcApi(fleet, queries, admin, workers), access), budget);
+            grpc.addApi(
+                    ServerInterceptors.intercept(new GrpcApi(fleet, metrics, queries, admin, workers), access), budget);
             grpc.addHealthAndReflection(createHealthService());
             OperatorRoutes.addProbes(builder, this::checkReadiness);
             OperatorRoutes.addMetrics(builder, access, registry, workers);

@@ -35,12 +35,14 @@ import java.util.function.Supplier;
 /** The gRPC form of the API. */
 final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     private final Fleet fleet;
+    private final ApiMetrics metrics;
     private final QueryService queries;
     private final ClusterAdmin admin;
     private final Executor workers;
 
-    GrpcApi(Fleet fleet, QueryService queries, ClusterAdmin admin, Executor workers) {
+    GrpcApi(Fleet fleet, ApiMetrics metrics, QueryService queries, ClusterAdmin admin, Executor workers) {
         this.fleet = fleet;
+        this.metrics = metrics;
         this.queries = queries;
         this.admin = admin;
         this.workers = workers;
@@ -48,7 +50,7 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
 
     @Override
     public void applyUpdates(UpdateRequest request, StreamObserver<UpdateResponse> responses) {
-        sendResult(responses, () -> UpdateBatch.decodeProtobuf(request).applyTo(fleet));
+        sendResult(responses, () -> UpdateBatch.decodeProtobuf(request).applyTo(fleet, metrics));
     }
 
     @Override

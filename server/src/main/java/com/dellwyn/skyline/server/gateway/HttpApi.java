@@ -45,6 +45,7 @@ final class HttpApi {
     private static final MediaType JSON_LINES = MediaType.parse("application/x-ndjson");
 
     private final Fleet fleet;
+    private final ApiMetrics metrics;
     private final QueryService queries;
     private final ClusterAdmin admin;
     private final Executor workers;
@@ -56,12 +57,14 @@ final class HttpApi {
 
     HttpApi(
             Fleet fleet,
+            ApiMetrics metrics,
             QueryService queries,
             ClusterAdmin admin,
             Executor workers,
             AccessControl access,
             RequestBudget budget) {
         this.fleet = fleet;
+        this.metrics = metrics;
         this.queries = queries;
         this.admin = admin;
         this.workers = workers;
@@ -88,7 +91,7 @@ final class HttpApi {
     }
 
     private HttpResponse applyUpdates(ServiceRequestContext context, HttpRequest request) {
-        return serveJson(request, json -> UpdateBatch.decodeJson(json).applyTo(fleet));
+        return serveJson(request, json -> UpdateBatch.decodeJson(json).applyTo(fleet, metrics));
     }
 
     /** Reads the raw path, because routing collapses repeated slashes and drops what follows a semicolon. */

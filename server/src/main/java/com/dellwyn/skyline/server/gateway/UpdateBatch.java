@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,8 +63,16 @@ final class UpdateBatch {
         return batch;
     }
 
-    CompletableFuture<UpdateResponse> applyTo(Fleet fleet) {
-        return fleet.applyUpdates(decoded.build()).thenApply(this::insertErrors);
+    CompletableFuture<UpdateResponse> applyTo(Fleet fleet, ApiMetrics metrics) {
+        return fleet.applyUpdates(decoded.build()).thenApply(this::insertErrors).whenComplete((response, failure) -> {
+            if (failure == null) {
+                metrics.countResults(response);
+            } else {
+                metrics.countFailures(
+                        Status.fromThrowable(failure).getCode().name(),
+                        decoded.getUpdatesCount() + errorsByIndex.size());
+            }
+        });
     }
 
     private static Update.Builder decodeUpdate(JsonNode json) {

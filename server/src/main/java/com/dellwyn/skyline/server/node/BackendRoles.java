@@ -21,6 +21,7 @@ import com.sun.management.ThreadMXBean;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -63,7 +64,14 @@ final class BackendRoles implements LocalRoles {
                 groupId -> StateView.getPossibleVoterNodeIds(views.get().getPlacement(groupId)));
         raftHost.setSeedNodeIds(List.copyOf(config.getSettings().getSeedsMap().keySet()));
         partitionRole = resources.addResource(new PartitionRole(
-                nodeId, config.getDataDirectory(), raftHost, channels, views, candidateRole, registry));
+                nodeId,
+                config.getDataDirectory(),
+                raftHost,
+                channels,
+                views,
+                candidateRole,
+                Duration.ofSeconds(config.getSettings().getPolicy().getPositionTtlSeconds()),
+                registry));
         // Closed before the partition role, whose change feeds must have every applied entry.
         resources.addResource(raftHost);
         services.addAll(raftHost.getServices());

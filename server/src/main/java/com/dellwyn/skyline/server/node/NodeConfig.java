@@ -43,6 +43,7 @@ public final class NodeConfig {
                     .setZoneTruckLimit(90_000)
                     .setZoneUtilizationLimit(0.85)
                     .setRegionSkewLimit(2)
+                    .setPositionTtlSeconds(86_400)
                     .setReplacementDelaySeconds(120))
             .build();
 
@@ -209,6 +210,7 @@ public final class NodeConfig {
         ControlPolicy policy = settings.getPolicy();
         requireRange("policy.zone_truck_limit", policy.getZoneTruckLimit(), 100, 1_000_000_000);
         requireRange("policy.zone_utilization_limit", policy.getZoneUtilizationLimit(), 0.05, 100);
+        requireRange("policy.position_ttl_seconds", policy.getPositionTtlSeconds(), 0, 1_000_000_000);
         requireRange("policy.region_skew_limit", policy.getRegionSkewLimit(), 1.5, MAX_PARTITION_COUNT);
         requireRange("policy.replacement_delay_seconds", policy.getReplacementDelaySeconds(), 1, 1_000_000);
         parseAddress("public_address", settings.getPublicAddress());

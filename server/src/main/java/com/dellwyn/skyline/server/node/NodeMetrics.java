@@ -34,6 +34,9 @@ final class NodeMetrics implements AutoCloseable {
                 .register(registry);
         Gauge.builder("skyline.process.rss.bytes", NodeMetrics::readResidentBytes)
                 .register(registry);
+        Gauge.builder("skyline.build.info", () -> 1)
+                .tag("version", Versions.getBuildVersion())
+                .register(registry);
         new JvmMemoryMetrics().bindTo(registry);
         gcMetrics.bindTo(registry);
     }

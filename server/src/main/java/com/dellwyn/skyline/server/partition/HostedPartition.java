@@ -41,6 +41,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             PartitionObserver observer,
             RemotePartitions remotes,
             Supplier<ClusterView> views,
+            Duration positionTtl,
             MeterRegistry registry) {}
 
     static final long NOT_LEADER = -1;
@@ -54,6 +55,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private final ChangeFeed feed;
     private final Environment environment;
     private final Counter appliedCounter;
+    private final Counter expiredCounter;
     private final Counter entryCounter;
     private final Counter adoptedCounter;
     private final CompletableFuture<Replica<Effects>> replica = new CompletableFuture<>();
@@ -70,6 +72,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         this.environment = environment;
         this.state = new PartitionState(partition);
         appliedCounter = environment.registry().counter("skyline.updates.applied");
+        expiredCounter = environment.registry().counter("skyline.positions.expired");
         entryCounter = environment.registry().counter("skyline.partition.entries");
         adoptedCounter = environment.registry().counter("skyline.handoff.trucks");
     }
@@ -171,7 +174,8 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                 lastUpdateMs = readMonotonicMs();
             }
             entryCounter.increment();
-            appliedCounter.increment(effects.getUpdatedRows().size());
+            (command.hasExpirePositions() ? expiredCounter : appliedCounter)
+                    .increment(effects.getUpdatedRows().size());
             adoptedCounter.increment(command.hasAdopt() ? slots.length : 0);
             environment
                     .observer()
@@ -204,6 +208,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                 this,
                 environment.remotes(),
                 environment.views(),
+                environment.positionTtl(),
                 () -> readMonotonicMs() - lastUpdateMs > IDLE_DURATION_MS);
         leaderTasks.startTasks();
     }

@@ -48,12 +48,13 @@ public final class PartitionRole implements AutoCloseable {
             PeerChannels channels,
             Supplier<ClusterView> views,
             PartitionObserver observer,
+            Duration positionTtl,
             MeterRegistry registry) {
         this.feedDirectory = dataDirectory.resolve("feed");
         this.host = host;
         Peers peers = new Peers(channels);
         RemoteLeaders remotes = new RemoteLeaders(new Leaders(peers, views));
-        environment = new HostedPartition.Environment(observer, remotes, views, registry);
+        environment = new HostedPartition.Environment(observer, remotes, views, positionTtl, registry);
         proposalExecutor = Tasks.createScheduler("proposal-batcher");
         feeds = new FeedMaintenance(nodeId, partitions.values(), peers, views);
         ExportCaptures exports = new ExportCaptures();

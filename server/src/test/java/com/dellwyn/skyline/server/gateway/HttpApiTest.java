@@ -46,6 +46,11 @@ class HttpApiTest {
                                 .setRating(Double.NaN)
                                 .build(),
                         Update.newBuilder().setTruckId("f").setObservedAtMs(13).build());
+        waitUntilAsserted(() -> assertThat(fixture.sendRequest("/metrics", null).body())
+                .contains(
+                        "skyline_gateway_updates_total{code=\"INVALID_ARGUMENT\",outcome=\"failed\"} 5.0",
+                        "skyline_gateway_updates_total{code=\"OK\",outcome=\"superseded\"} 2.0",
+                        "skyline_gateway_request_seconds_count{route=\"/v1/updates\"} 1"));
     }
 
     @Test

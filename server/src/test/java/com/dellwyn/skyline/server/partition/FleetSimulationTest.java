@@ -32,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 class FleetSimulationTest {
     private static final int PARTITION_COUNT = 3;
     private static final int TRUCK_COUNT = 6;
+    private static final Duration POSITION_TTL = Duration.ofHours(20);
 
     /** An operation in the network. It may wait for any number of steps, and so may its grant. */
     private record Message(int partition, ByteString id, List<FieldUpdate> updates, boolean isLookup, Grant grant) {}
@@ -56,6 +57,10 @@ class FleetSimulationTest {
             nowMs += random.nextInt(10) == 0 ? 1 : 0;
             fleet.partitions.forEach(partition -> partition.nowMs = nowMs);
             runRandomStep();
+            fleet.partitions.forEach(partition -> {
+                partition.expiredIds.forEach(id -> getModel(id).markExpired());
+                partition.expiredIds.clear();
+            });
             assertReadMatchesModel(selectId());
         }
         for (int index = 0; index < 200; index++) {
@@ -112,6 +117,7 @@ class FleetSimulationTest {
         fleet.partitions.get(partition).advanceAge(Duration.ofHours(random.nextInt(30)));
         RowCollector collector = new RowCollector(fleet.createLeader(partition), fleet);
         collector.expireTombstones(PARTITION_COUNT);
+        collector.expirePositions(POSITION_TTL, random.nextBoolean());
         collector.dropPointers(PARTITION_COUNT);
     }
 

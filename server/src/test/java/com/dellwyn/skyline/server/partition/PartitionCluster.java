@@ -110,6 +110,7 @@ final class PartitionCluster implements AutoCloseable {
                             raft.getChannels(nodeId),
                             () -> view,
                             observer,
+                            Duration.ofDays(1),
                             new SimpleMeterRegistry()));
             return roles.get(nodeId).getServices();
         });

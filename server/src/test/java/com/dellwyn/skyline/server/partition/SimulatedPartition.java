@@ -39,6 +39,9 @@ final class SimulatedPartition implements LedPartition {
             Map<ByteString, byte[]> changes) {}
 
     final List<Frame> frames = new ArrayList<>(List.of(new Frame(0, Map.of(), Map.of(), Map.of())));
+    /** The trucks that the feed has reported as expired. */
+    final List<ByteString> expiredIds = new ArrayList<>();
+
     PartitionState state;
     long nowMs;
 
@@ -82,6 +85,9 @@ final class SimulatedPartition implements LedPartition {
         dependencies.putAll(effects.getDependencies());
         Map<ByteString, byte[]> changes = new HashMap<>(frames.getLast().changes());
         effects.getUpdatedRows().forEach(row -> changes.put(Rows.getId(row), row));
+        if (command.hasExpirePositions()) {
+            effects.getUpdatedRows().forEach(row -> expiredIds.add(Rows.getId(row)));
+        }
         Map<ByteString, byte[]> trucks = recordsBySlot.values().stream()
                 .filter(Objects::nonNull)
                 .collect(Collectors.toMap(Rows::getId, row -> row));

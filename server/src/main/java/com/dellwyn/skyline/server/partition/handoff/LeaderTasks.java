@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition.handoff;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.google.common.collect.Comparators;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Set;
@@ -15,7 +16,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The background work of one leadership, on virtual threads: handoffs, and the deletion of old rows. */
+/** The background work of one leadership, on virtual threads: handoffs, expiry, and the deletion of old rows. */
 public final class LeaderTasks {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderTasks.class);
 
@@ -26,9 +27,11 @@ public final class LeaderTasks {
     private static final Duration IDLE_HANDOFF_INTERVAL = Duration.ofMillis(60);
 
     private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(2);
+    private static final Duration MIN_EXPIRY_INTERVAL = Duration.ofSeconds(1);
 
     private final LedPartition local;
     private final Supplier<ClusterView> views;
+    private final Duration positionTtl;
     private final BooleanSupplier isIdle;
     private final HandoffProtocol protocol;
     private final HandoffPlanner planner;
@@ -37,7 +40,12 @@ public final class LeaderTasks {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
     public LeaderTasks(
-            LedPartition local, RemotePartitions remotes, Supplier<ClusterView> views, BooleanSupplier isIdle) {
+            LedPartition local,
+            RemotePartitions remotes,
+            Supplier<ClusterView> views,
+            Duration positionTtl,
+            BooleanSupplier isIdle) {
+        this.positionTtl = positionTtl;
         this.isIdle = isIdle;
         this.local = local;
         this.views = views;
@@ -54,6 +62,12 @@ public final class LeaderTasks {
                     this::startHandoffs);
         });
         executor.execute(() -> repeatUntilStopped(() -> COLLECTION_INTERVAL, this::collectRows));
+        if (positionTtl.isPositive()) {
+            Duration interval = Comparators.min(
+                    COLLECTION_INTERVAL, Comparators.max(MIN_EXPIRY_INTERVAL, positionTtl.dividedBy(10)));
+            executor.execute(() -> repeatUntilStopped(
+                    () -> interval, () -> collector.expirePositions(positionTtl, isIdle.getAsBoolean())));
+        }
     }
 
     /** Interrupts the tasks without waiting for them. */

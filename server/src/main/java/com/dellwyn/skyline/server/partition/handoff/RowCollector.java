@@ -1,11 +1,13 @@
 package com.dellwyn.skyline.server.partition.handoff;
 
 import com.dellwyn.skyline.server.partition.state.Directory;
+import com.dellwyn.skyline.server.partition.state.PositionExpiry;
 import com.dellwyn.skyline.server.partition.state.RowRange;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.DropPointers;
+import com.dellwyn.skyline.server.proto.partition.ExpirePositions;
 import com.dellwyn.skyline.server.proto.partition.ExpireTombstones;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.proto.partition.Relocate;
@@ -16,10 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Deletes the forwarding pointers and tombstones of one partition that are no longer needed. */
+/** Deletes the forwarding pointers and tombstones of one partition that are no longer needed, and marks its expired trucks. */
 public final class RowCollector {
     private static final Logger LOG = LoggerFactory.getLogger(RowCollector.class);
 
@@ -71,19 +74,45 @@ public final class RowCollector {
     public void expireTombstones(int partitionCount) {
         AgedRows trucks =
                 local.readState(state -> new AgedRows(state.getTrucks().copyAll(), state.getAgeMs()));
-        List<Ownership> expired = new ArrayList<>();
-        for (int index = 0; index < trucks.rows().getSlotCount(); index++) {
-            byte[] row = trucks.rows().getRow(index);
-            if (row != null
-                    && Directory.isExpiredTombstone(row, trucks.ageMs())
-                    && TruckIds.findDirectory(Rows.getId(row), partitionCount) == local.getPartition()) {
-                expired.add(trucks.rows().toOwnership(index));
-            }
-        }
+        List<Ownership> expired = selectRows(
+                trucks.rows(),
+                row -> Directory.isExpiredTombstone(row, trucks.ageMs())
+                        && TruckIds.findDirectory(Rows.getId(row), partitionCount) == local.getPartition());
+
         for (List<Ownership> batch : Lists.partition(expired, MAX_ROWS_PER_ENTRY)) {
             local.commitCommand(Command.newBuilder()
                     .setExpireTombstones(ExpireTombstones.newBuilder().addAllTrucks(batch)));
         }
+    }
+
+    /** Marks the trucks that have had no position update for {@code ttl} of the partition's age. */
+    public void expirePositions(Duration ttl, boolean isIdle) {
+        record Scan(RowRange rows, PositionExpiry expiry) {}
+        if (isIdle && local.readState(state -> state.getTrucks().getRowCount()) > 0) {
+            // Only an entry advances the age.
+            commitExpiry(List.of(), ttl);
+        }
+        Scan scan = local.readState(
+                state -> new Scan(state.getTrucks().copyAll(), state.createPositionExpiry(ttl.toMillis())));
+        Lists.partition(selectRows(scan.rows(), scan.expiry()::isDue), MAX_ROWS_PER_ENTRY)
+                .forEach(batch -> commitExpiry(batch, ttl));
+    }
+
+    private void commitExpiry(List<Ownership> trucks, Duration ttl) {
+        local.commitCommand(Command.newBuilder()
+                .setExpirePositions(
+                        ExpirePositions.newBuilder().addAllTrucks(trucks).setTtlMs(ttl.toMillis())));
+    }
+
+    private static List<Ownership> selectRows(RowRange rows, Predicate<byte[]> filter) {
+        List<Ownership> selected = new ArrayList<>();
+        for (int index = 0; index < rows.getSlotCount(); index++) {
+            byte[] row = rows.getRow(index);
+            if (row != null && filter.test(row)) {
+                selected.add(rows.toOwnership(index));
+            }
+        }
+        return selected;
     }
 
     private void relocateAndDrop(int directory, List<Ownership> trucks) {
