@@ -3,18 +3,14 @@ package com.dellwyn.skyline.cli.transfer;
 import com.dellwyn.skyline.api.Update;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -53,22 +49,8 @@ final class CsvReader {
         if (header.skippedLineCount() > 0) {
             sink.onNote("The header is at line " + header.lineNumber() + ". The lines above it were skipped.");
         }
-        CSVParser parser = CSVParser.parse(reader, header.format());
-        long lineNumber = header.lineNumber() + 1;
-        try {
-            for (Iterator<CSVRecord> rows = parser.iterator(); rows.hasNext(); ) {
-                readRow(rows.next(), lineNumber);
-                lineNumber = header.lineNumber() + parser.getCurrentLineNumber() + 1;
-            }
-        } catch (UncheckedIOException e) {
-            if (e.getCause() instanceof CSVException) {
-                throw new IllegalArgumentException(
-                        "line " + lineNumber + ": a quoted cell has no closing quote, or has text after it;"
-                                + " nothing was imported",
-                        e);
-            }
-            throw e;
-        }
+        new CsvRows(reader, header).forEachRow(this::readRow);
+
         passUpdates();
         return rowCount;
     }
@@ -155,7 +137,7 @@ final class CsvReader {
 
     private void passUpdates() {
         groupsByKey.clear();
-        // A partial update must follow the creation of its truck, whatever the order of the rows.
+        // The feed and the summary then do not depend on the order of the rows.
         groups.sort(Comparator.comparingLong(group -> group.key.timeMs()));
         rejectMixedTimes();
         for (int index = 0; index < groups.size(); index++) {

@@ -2,12 +2,15 @@ package com.dellwyn.skyline.cli.transfer;
 
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
+import com.google.common.base.CharMatcher;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
 /** Builds the update of one row or one JSON line from its values, in any order. Not thread-safe. */
 final class RowParser {
+    private static final CharMatcher SURROGATES = CharMatcher.inRange(Character.MIN_SURROGATE, Character.MAX_SURROGATE);
+    private static final Pattern INTEGER_WITH_POINT = Pattern.compile("\\d+[.,]0");
     private static final Pattern SCIENTIFIC_NUMBER = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
 
     private final String defaultTruckId;
@@ -69,7 +72,7 @@ final class RowParser {
         return update;
     }
 
-    /** Refuses an id that a spreadsheet has rounded, which would merge different trucks. */
+    /** Refuses an id that was saved as a floating-point number, which would merge or duplicate trucks. */
     static void checkIdIsExact(String text) throws BadValueException {
         if (text.indexOf('+') > 0 && SCIENTIFIC_NUMBER.matcher(text).matches()) {
             throw new BadValueException(
@@ -77,10 +80,17 @@ final class RowParser {
                     text,
                     "a spreadsheet has rounded it to scientific notation: save the column as text");
         }
+        if (text.endsWith("0") && INTEGER_WITH_POINT.matcher(text).matches()) {
+            throw new BadValueException(
+                    Column.TRUCK_ID.fieldName,
+                    text,
+                    "it was saved as a decimal number, and would be another truck than the integer: save the column as text");
+        }
     }
 
     private static String requireValidText(Column column, String text) throws BadValueException {
-        if (text.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+        if (SURROGATES.matchesAnyOf(text)
+                && text.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
             throw new BadValueException(
                     column.fieldName,
                     text.replace(FleetReader.MALFORMED_INPUT_MARKER, "?"),

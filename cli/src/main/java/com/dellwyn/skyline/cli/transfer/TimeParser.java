@@ -2,7 +2,6 @@ package com.dellwyn.skyline.cli.transfer;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -16,13 +15,15 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntBinaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses RFC 3339 and epoch times. It refuses a time that has more than one reading. Not thread-safe. */
 final class TimeParser {
     private static final Pattern NUMBER = Pattern.compile("-?\\d{1,18}([.,]\\d{1,9})?([eE]\\+?\\d{1,2})?");
-    private static final Pattern UTC_INSTANT = Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:[\\d.]{2,12}Z");
+    private static final Pattern UTC_INSTANT =
+            Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d(\\.\\d{3})?Z");
     // Smaller numbers are spreadsheet serial dates or yyyymmdd more often than times before 1973.
     private static final double MIN_EPOCH_SECONDS = 1e8;
     private static final double MIN_EPOCH_MS = 1e11;
@@ -79,7 +80,7 @@ final class TimeParser {
         try {
             if (pattern == null && UTC_INSTANT.matcher(text).matches()) {
                 // The form that export writes. The general formatter copies its state at each optional section.
-                return Instant.parse(text).toEpochMilli();
+                return parseUtcInstant(text);
             }
             TemporalAccessor parsed = formatter.parse(text);
             var localTime = LocalDateTime.of(LocalDate.from(parsed), LocalTime.from(parsed));
@@ -105,6 +106,19 @@ final class TimeParser {
                             + " --time-format";
             throw new BadValueException(column.fieldName, text, expectation);
         }
+    }
+
+    /** {@code text} matches {@link #UTC_INSTANT}. */
+    private static long parseUtcInstant(String text) {
+        IntBinaryOperator digits = (start, end) -> Integer.parseInt(text, start, end, 10);
+        LocalDateTime time = LocalDateTime.of(
+                digits.applyAsInt(0, 4),
+                digits.applyAsInt(5, 7),
+                digits.applyAsInt(8, 10),
+                digits.applyAsInt(11, 13),
+                digits.applyAsInt(14, 16),
+                digits.applyAsInt(17, 19));
+        return time.toEpochSecond(ZoneOffset.UTC) * 1_000 + (text.charAt(19) == '.' ? digits.applyAsInt(20, 23) : 0);
     }
 
     private static DateTimeFormatter createFormatter(String pattern) {

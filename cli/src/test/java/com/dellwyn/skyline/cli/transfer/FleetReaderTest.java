@@ -155,6 +155,16 @@ final class FleetReaderTest {
     }
 
     @Test
+    void numbersTheLinesOfALargeFile() throws IOException {
+        String rows = "truck_id,rating\n" + "A,4\n".repeat(200_000);
+
+        assertThat(parseText(rows + "B,x").errors()).singleElement().asString().startsWith("line 200002: rating");
+        assertThatThrownBy(() -> parseText(rows + "\"B,4"))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageStartingWith("line 200002: a quoted cell");
+    }
+
+    @Test
     void refusesAnOversizedLine() {
         assertThatThrownBy(() -> parseText(HEADER + "x".repeat(LineLimitReader.MAX_LINE_LENGTH + 1)))
                 .hasMessageStartingWith("line 2 is too long");
@@ -167,6 +177,8 @@ final class FleetReaderTest {
                 "1700000000.000",
                 "1700000000000",
                 "2023-11-14T22:13:20Z",
+                "2023-11-14T22:13:20.000Z",
+                "2023-11-14T22:13:20.0001Z",
                 "2023-11-14t22:13:20.000z",
                 "2023-11-14 16:13:20-06:00",
                 "2023-11-14 16:13:20 -0600",
@@ -230,10 +242,10 @@ final class FleetReaderTest {
 
     @Test
     void refusesOnlyIdsThatASpreadsheetRounded() throws IOException {
-        ParsedFile file = parseText("truck_id;rating\n3.56938E+14;4\n3,5e+14;4\n'1E+15;4\n12E5;4\n");
+        ParsedFile file = parseText("truck_id;rating\n3.56938E+14;4\n3,5e+14;4\n'1E+15;4\n12E5;4\n17.0;4\n");
 
         assertThat(file.getTruckIds()).containsExactly("1E+15", "12E5");
-        assertThat(file.errors()).hasSize(2).allMatch(error -> error.contains("scientific notation"));
+        assertThat(file.errors()).hasSize(3).allMatch(error -> error.contains("save the column as text"));
     }
 
     private static Update.Builder createTruck(String truckId, double price, double rating, double hoursLeft) {

@@ -1,0 +1,80 @@
+package com.dellwyn.skyline.cli.transfer;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.ObjLongConsumer;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * Splits the text below a header into rows. It works one batch ahead of the caller on another thread, because the
+ * splitting takes as long as the parsing of the cells: see journal/import-grouping.md.
+ */
+final class CsvRows {
+    private static final int BATCH_CHARACTER_COUNT = 1 << 18;
+
+    private record Row(CSVRecord cells, long lineNumber) {}
+
+    private final CSVParser parser;
+    private final Iterator<CSVRecord> records;
+    private final long headerLineNumber;
+
+    CsvRows(Reader reader, CsvHeader header) throws IOException {
+        parser = CSVParser.parse(reader, header.format());
+        records = parser.iterator();
+        headerLineNumber = header.lineNumber();
+    }
+
+    /** Passes each row and its first line's number to {@code consumer}, on the calling thread. */
+    void forEachRow(ObjLongConsumer<CSVRecord> consumer) {
+        List<Row> batch = readBatch();
+        while (!batch.isEmpty()) {
+            CompletableFuture<List<Row>> nextBatch = CompletableFuture.supplyAsync(this::readBatch);
+            batch.forEach(row -> consumer.accept(row.cells(), row.lineNumber()));
+            try {
+                batch = nextBatch.join();
+            } catch (CompletionException e) {
+                Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+                throw e;
+            }
+        }
+    }
+
+    private List<Row> readBatch() {
+        List<Row> batch = new ArrayList<>();
+        while (batch.isEmpty()
+                || batch.getLast().cells().getCharacterPosition()
+                                - batch.getFirst().cells().getCharacterPosition()
+                        < BATCH_CHARACTER_COUNT) {
+            long lineNumber = headerLineNumber + parser.getCurrentLineNumber() + 1;
+            if (!hasNextRecord(lineNumber)) {
+                break;
+            }
+            batch.add(new Row(records.next(), lineNumber));
+        }
+        return batch;
+    }
+
+    private boolean hasNextRecord(long lineNumber) {
+        try {
+            return records.hasNext();
+        } catch (UncheckedIOException e) {
+            if (e.getCause() instanceof CSVException) {
+                throw new IllegalArgumentException(
+                        "line " + lineNumber + ": a quoted cell has no closing quote, or has text after it;"
+                                + " nothing was imported",
+                        e);
+            }
+            throw e;
+        }
+    }
+}
