@@ -33,7 +33,7 @@ class PlantedFaultTest {
         forgotten change of reference ; feedback/Retractions ; oldestGeneration <= untrackedGeneration ; oldestGeneration < 0
         filter beyond its supporter ; feedback/FilterPool ; return Keys.covers(supportKey, filterKey) ; return supportKey != Keys.NONE
         distance of a farther fix ; feedback/DistanceScale ; Math.min(lowest, squaredChord) ; squaredChord
-        unretracted cell ; feedback/HiddenTrucks ; |= 1L << cell ; |= 0
+        unretracted cell ; feedback/FilterSet ; |= 1L << cell ; |= 0
         inward-rounded bound ; geometry/Ball ; Math.nextUp( ; 0.95f * Math.nextDown(
         ignored digest ; candidate/CandidateStream ; digest == Inventory.computeDigest(readTruck(slot)) ; digest != 0
         ignored handoff dependency ; assembly/BatchQueues ; reached < dependency.getValue() ; reached < -1

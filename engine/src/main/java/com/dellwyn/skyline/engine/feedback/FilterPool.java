@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.feedback;
 
+import it.unimi.dsi.fastutil.chars.CharArrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -34,7 +35,10 @@ final class FilterPool {
     /** By slot, the strongest filter that its candidate supports, or {@link Keys#NONE}. */
     private final LongArrayList supportKeys = new LongArrayList();
 
-    private CellAllocator allocator = new CellAllocator(new long[0]);
+    /** By slot without a filter, the cells that covered it at its last review. Testing them first saves most searches. */
+private char[] coveringCells = {};
+
+private CellAllocator allocator = new CellAllocator(new long[0]);
     private FilterCells cells = new FilterCells(allocator.getChunkCount());
     private long publishedGeneration;
     private boolean hasChanges;
@@ -57,8 +61,9 @@ final class FilterPool {
         while (supportKeys.size() <= slot) {
             supportKeys.add(Keys.NONE);
         }
-        supportKeys.set(slot, key);
-        queueSlot(slot);
+        coveringCells = CharArrays.grow(coveringCells, supportKeys.size() * FilterSet.MAX_DEPTH);
+supportKeys.set(slot, key);
+queueSlot(slot);
     }
 
     /** Queues the candidates whose filters would satisfy {@code condition} for the next review. */
@@ -78,24 +83,28 @@ final class FilterPool {
             queueSlot(sweepSlot);
         }
         long[] keys = new long[queuedSlots.size()];
-        long[] slots = new long[keys.length];
-        for (int position = 0; position < keys.length; position++) {
-            int slot = queuedSlots.getInt(position);
-            isQueued.clear(slot);
-            keys[position] = supportKeys.getLong(slot);
-            slots[position] = slot;
-            if (hasFilter.get(slot) && !fitsFilter(keys[position], getFilterKey(slot))) {
-                retractFilter(slot);
-            }
-        }
-        queuedSlots.clear();
-        queuedSlots.trim(1 << 12);
-        // In this order, no filter is issued before one that covers it.
-        LongArrays.radixSort(keys, slots);
-        for (int position = 0; position < keys.length && keys[position] != Keys.NONE; position++) {
-            reviewSlot((int) slots[position], keys[position], depth);
-        }
-        if (allocator.isDegraded(getFilterCount())) {
+long[] slots = new long[keys.length];
+int searchCount = 0;
+for (int position = 0; position < keys.length; position++) {
+int slot = queuedSlots.getInt(position);
+long key = supportKeys.getLong(slot);
+isQueued.clear(slot);
+if (hasFilter.get(slot) && !fitsFilter(key, getFilterKey(slot))) {
+retractFilter(slot);
+}
+if (key != Keys.NONE && (hasFilter.get(slot) || !cells.areCovering(coveringCells, slot * FilterSet.MAX_DEPTH, depth, Keys.addLevels(key, SLACK_LEVEL_COUNT)))) {
+keys[searchCount] = key;
+slots[searchCount++] = slot;
+}
+}
+queuedSlots.clear();
+queuedSlots.trim(1 << 12);
+// In this order, no filter is issued before one that covers it.
+LongArrays.radixSort(keys, slots, 0, searchCount);
+for (int position = 0; position < searchCount; position++) {
+reviewSlot((int) slots[position], keys[position], depth);
+}
+if (allocator.isDegraded(getFilterCount())) {
             reallocateCells();
         }
     }
@@ -149,9 +158,9 @@ final class FilterPool {
             return;
         }
         long key = Keys.addLevels(supportKey, SLACK_LEVEL_COUNT);
-        if (depth > 0
-                && getFilterCount() < CellAllocator.MAX_FILTER_COUNT
-                && cells.findCovering(key, depth, foundCells) < depth) {
+        if (depth > 0 && cells.findCovering(key, depth, foundCells) == depth) {
+System.arraycopy(foundCells, 0, coveringCells, slot * FilterSet.MAX_DEPTH, depth);
+} else if (depth > 0 && getFilterCount() < CellAllocator.MAX_FILTER_COUNT) {
             if (allocator.isFull(getFilterCount())) {
                 reallocateCells();
             }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.feedback;
 
+import org.jspecify.annotations.Nullable;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
@@ -21,11 +22,18 @@ public final class FilterSet {
     private static final int HEADER_BYTES = 2 * Long.BYTES + 1 + Character.BYTES + 3 * Double.BYTES;
     private static final int CELL_BYTES = Character.BYTES + Long.BYTES;
 
-    final FilterCells cells;
+    /** How the cells differ from those of an earlier generation: how many changed, and a bit for each that got weaker. */
+@SuppressWarnings("ArrayRecordComponent") // Changes are never compared or modified.
+record Changes(long baseGeneration, int cellCount, long[] isRetracted) {}
+
+final FilterCells cells;
 
     private final long generation;
     private final int depth;
     private final Direction reference;
+
+/** The last result of {@link #compareCells}. Its fields are final, so threads may race on it. */
+private @Nullable Changes lastChanges;
 
     /** {@code cells} must not change afterwards. */
     FilterSet(long generation, int depth, Direction reference, FilterCells cells) {
@@ -47,7 +55,25 @@ public final class FilterSet {
         return reference;
     }
 
-    /** Returns what turns {@code base}, which is {@link #EMPTY} or an earlier set of the same zone, into this set. */
+    /** Compares this set with an earlier one of the same zone that has as many cells. */
+Changes compareCells(FilterSet base) {
+Changes changes = lastChanges;
+if (changes == null || changes.baseGeneration() != base.generation) {
+IntArrayList changedCells = new IntArrayList();
+cells.visitDifferences(base.cells, changedCells::add);
+long[] isRetracted = new long[cells.getCellCount() / Long.SIZE];
+changedCells.forEach(cell -> {
+if (!Keys.covers(cells.getKey(cell), base.cells.getKey(cell))) {
+isRetracted[cell / Long.SIZE] |= 1L << cell;
+}
+});
+changes = new Changes(base.generation, changedCells.size(), isRetracted);
+lastChanges = changes;
+}
+return changes;
+}
+
+/** Returns what turns {@code base}, which is {@link #EMPTY} or an earlier set of the same zone, into this set. */
     public byte[] encodeDifference(FilterSet base) {
         boolean isWhole = base.generation == 0 || base.cells.getChunkCount() != cells.getChunkCount();
         IntArrayList changedCells = new IntArrayList();

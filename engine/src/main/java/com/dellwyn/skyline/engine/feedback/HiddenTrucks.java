@@ -53,21 +53,15 @@ public final class HiddenTrucks {
             exposedSlots.addAll(slots);
             return true;
         }
-        long[] isRetracted = new long[next.cells.getCellCount() / Long.SIZE];
-        int[] changeCount = {0};
-        next.cells.visitDifferences(previous.cells, cell -> {
-            changeCount[0]++;
-            if (!Keys.covers(next.cells.getKey(cell), previous.cells.getKey(cell))) {
-                isRetracted[cell / Long.SIZE] |= 1L << cell;
-            }
-        });
+        FilterSet.Changes changes = next.compareCells(previous);
+long[] isRetracted = changes.isRetracted();
         char[] cells = coveringCells;
         for (int position = 0, end = slots.size() * depth; position < end; position++) {
             if ((isRetracted[cells[position] >>> 6] >>> cells[position] & 1) != 0) {
                 exposedSlots.add(slots.getInt(position / depth));
             }
         }
-        return changeCount[0] > next.cells.getCellCount() / LARGE_CHANGE_DIVISOR;
+        return changes.cellCount() > next.cells.getCellCount() / LARGE_CHANGE_DIVISOR;
     }
 
     /** Makes the candidate {@code truck} in {@code slot} hidden if enough filters cover it, and otherwise not hidden. */
@@ -79,7 +73,7 @@ public final class HiddenTrucks {
         long key = scale.computeHidingKey(truck);
         int depth = filters.getDepth();
         int index = isHidden.get(slot) ? indicesBySlot.get(slot) : -1;
-        if (index >= 0 && isStillCovered(index * depth, key)) {
+        if (index >= 0 && filters.cells.areCovering(coveringCells, index * depth, depth, key)) {
             return true;
         }
         if (filters.cells.findCovering(key, depth, foundCells) < depth) {
@@ -114,16 +108,5 @@ public final class HiddenTrucks {
         return true;
     }
 
-    /** A search lists cells in rising order, so those that are not are stand-ins. */
-    private boolean isStillCovered(int offset, long key) {
-        int previousCell = -1;
-        for (int position = offset; position < offset + filters.getDepth(); position++) {
-            int cell = coveringCells[position];
-            if (cell <= previousCell || !Keys.covers(filters.cells.getKey(cell), key)) {
-                return false;
-            }
-            previousCell = cell;
-        }
-        return true;
-    }
+    
 }

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.engine.feedback;
 
+import jdk.incubator.vector.VectorSpecies;
+import jdk.incubator.vector.LongVector;
 import com.dellwyn.skyline.engine.model.Criteria;
 
 /**
@@ -25,7 +27,9 @@ final class Keys {
 
     private static final long GUARDS = ~NONE;
 
-    private Keys() {}
+    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED.length() > FilterCells.FANOUT ? LongVector.SPECIES_512 : LongVector.SPECIES_PREFERRED;
+
+private Keys() {}
 
     static long pack(long criteria, int level) {
         return Criteria.getCost(criteria, 2)
@@ -46,14 +50,13 @@ final class Keys {
 
     /** Returns a bit for each of the 16 keys from {@code offset} that covers {@code other}. It has no branch. */
     static int matchCovering(long[] keys, int offset, long other) {
-        long minuend = other | GUARDS;
-        int mask = 0;
-        for (int lane = 0; lane < FilterCells.FANOUT; lane++) {
-            long borrows = ~(minuend - keys[offset + lane]) & GUARDS;
-            mask |= (int) ((borrows - 1 & ~borrows) >>> 63) << lane;
-        }
-        return mask;
-    }
+        LongVector minuend = LongVector.broadcast(LONGS, other | GUARDS);
+long mask = 0;
+for (int lane = 0; lane < FilterCells.FANOUT; lane += LONGS.length()) {
+mask |= minuend.sub(LongVector.fromArray(LONGS, keys, offset + lane)).and(GUARDS).eq(GUARDS).toLong() << lane;
+}
+return (int) mask;
+}
 
     /** Returns the field of {@code dimension} without shifting it. */
     static long maskField(long key, int dimension) {
