@@ -2,9 +2,26 @@ package jdk.incubator.vector;
 
 public record LongVector(long lane) implements Vector<Long> {
     public static final VectorSpecies<Long> SPECIES_PREFERRED = () -> 1;
+    public static final VectorSpecies<Long> SPECIES_512 = SPECIES_PREFERRED;
+
+    public static LongVector broadcast(VectorSpecies<Long> species, long value) {
+        return new LongVector(value);
+    }
 
     public static LongVector fromArray(VectorSpecies<Long> species, long[] array, int offset) {
         return new LongVector(array[offset]);
+    }
+
+    public LongVector sub(Vector<Long> other) {
+        return new LongVector(lane - ((LongVector) other).lane);
+    }
+
+    public LongVector and(long other) {
+        return new LongVector(lane & other);
+    }
+
+    public VectorMask<Long> eq(long other) {
+        return new VectorMask<>(lane == other);
     }
 
     public VectorMask<Long> lt(long other) {

@@ -105,6 +105,11 @@ public final class EngineBenchmark {
                     "After the intervals, two results of this many zone ticks each without events. The first is the warm-up.")
     int recomputeTickCount;
 
+    @Option(
+            names = "--leader-changes",
+            description = "After each interval, the number of partitions that change leader.")
+    int leaderChangeCount;
+
     @Option(names = "--samples", description = "The queries that naive runs, or that single verifies and exports.")
     int sampleCount = 16;
 
@@ -157,6 +162,7 @@ public final class EngineBenchmark {
         requireRange("--zone-tick-ms", zoneTickMs, 1, 1_000);
         requireRange("--verify-interval-ms", verifyIntervalMs, 1, 3_600_000);
         requireRange("--recompute-ticks", recomputeTickCount, 0, 1_000);
+        requireRange("--leader-changes", leaderChangeCount, 0, partitionCount);
         requireRange("--samples", sampleCount, 1, 200);
         Arrays.stream(intervalSeconds).forEach(seconds -> requireRange("--intervals", seconds, 1, 3_600));
         Workload workload = new Workload(kind, scale, seed, variants, hotspotSize, portPickupCount, 0, 1);
@@ -208,6 +214,9 @@ public final class EngineBenchmark {
         SteadyRun run = new SteadyRun(workload, createSettings());
         for (int seconds : intervalSeconds) {
             printResult(run.runTicks(seconds * 1000 / zoneTickMs));
+            if (leaderChangeCount > 0) {
+                printResult(run.replaceLeaders(leaderChangeCount));
+            }
         }
         if (recomputeTickCount > 0) {
             run.disableEvents();

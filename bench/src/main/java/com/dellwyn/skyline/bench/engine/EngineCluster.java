@@ -16,7 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /**
  * The engines of all partitions and zones in one process. A batch or a feedback message arrives at its receiver's next
@@ -38,6 +39,9 @@ final class EngineCluster implements Upstream {
     /** By zone, the last cut that it published. */
     private final long[][] publishedCuts;
 
+    private final LongAdder snapshotByteCount = new LongAdder();
+    private long term;
+
     /** Returns once each zone has published its first cut. Adds the CPU time of that load to {@code loadTimer}. */
     EngineCluster(PartitionedFleet fleet, int zoneCount, int reserveDepth, CpuTimer loadTimer) {
         sequences = new long[fleet.getPartitionCount()];
@@ -49,26 +53,31 @@ final class EngineCluster implements Upstream {
         tiles.forEach(tile -> zones.add(new Zone(
                 tile, fleet.getPartitionCount(), ZoneAssembler.Settings.DEFAULT.withFilterDepth(reserveDepth), this)));
         tiles.forEach(_ -> pendingBatches.add(new ConcurrentLinkedQueue<>()));
-        for (int partition = 0; partition < fleet.getPartitionCount(); partition++) {
-            byte[] @Nullable [] records = fleet.copyRecords(partition);
-            sources.add(new CandidateSource<>(0, records, Map.of(), new BatchSink(partition)));
-            pendingInventories.add(new ConcurrentLinkedQueue<>());
-        }
-        loadTimer.timeTasks(sources.size(), partition -> {
-            CandidateSource<Integer> source = sources.get(partition);
-            for (int zone = 0; zone < zoneCount; zone++) {
-                int index = zone;
-                source.subscribe(zone, tiles.get(zone), "", () -> filters[index]);
+        IntStream.range(0, sequences.length).forEach(_ -> pendingInventories.add(new ConcurrentLinkedQueue<>()));
+        replaceLeaders(fleet, sequences.length, loadTimer, loadTimer);
+    }
+
+    /** Gives the first {@code count} partitions a new leader, and returns once every zone has a cut with its streams. */
+    void replaceLeaders(PartitionedFleet fleet, int count, CpuTimer partitionTimer, CpuTimer zoneTimer) {
+        term++;
+        for (int partition = 0; partition < count; partition++) {
+            var source = new CandidateSource<>(
+                    sequences[partition], fleet.copyRecords(partition), Map.of(), new BatchSink(partition, term));
+            IntStream.range(0, zones.size())
+                    .forEach(zone -> source.subscribe(zone, zoneMap.getTiles().get(zone), "", () -> filters[zone]));
+            if (partition < sources.size()) {
+                sources.set(partition, source);
+            } else {
+                sources.add(source);
             }
-            source.sealBatches();
-        });
-        tickZones(loadTimer);
-        while (!zones.stream().allMatch(Zone::isConsistent)) {
-            loadTimer.timeTasks(sources.size(), partition -> {
+        }
+        // The first round has the announcements, and the second the snapshots.
+        for (int round = 0; round < 2 || !zones.stream().allMatch(Zone::isConsistent); round++) {
+            partitionTimer.timeTasks(sources.size(), partition -> {
                 applyInventories(partition);
                 sources.get(partition).sealBatches();
             });
-            tickZones(loadTimer);
+            tickZones(zoneTimer);
         }
     }
 
@@ -99,6 +108,10 @@ final class EngineCluster implements Upstream {
         return sources.stream()
                 .mapToLong(source -> source.getCounters().getShippedCount())
                 .sum();
+    }
+
+    long countSnapshotBytes() {
+        return snapshotByteCount.sum();
     }
 
     long countRefetches() {
@@ -166,8 +179,10 @@ final class EngineCluster implements Upstream {
 
     private final class BatchSink implements CandidateSource.Sink<Integer> {
         private final int partition;
+        private final long streamTerm;
 
-        BatchSink(int partition) {
+        BatchSink(int partition, long streamTerm) {
+            this.streamTerm = streamTerm;
             this.partition = partition;
         }
 
@@ -179,10 +194,16 @@ final class EngineCluster implements Upstream {
                 long generation,
                 Map<Integer, Long> dependencies,
                 byte[] changes) {
+            snapshotByteCount.add(kind == CandidateBatch.Kind.SNAPSHOT ? changes.length : 0);
             pendingBatches
                     .get(zone)
                     .add(new CandidateBatch(
-                            new StreamId(partition, 1, zone), kind, batchSequence, generation, dependencies, changes));
+                            new StreamId(partition, streamTerm, zone),
+                            kind,
+                            batchSequence,
+                            generation,
+                            dependencies,
+                            changes));
         }
 
         @Override

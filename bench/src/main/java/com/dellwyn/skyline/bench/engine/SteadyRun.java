@@ -51,6 +51,9 @@ final class SteadyRun {
             long updateCount,
             SortedMap<String, Long> workCounts) {}
 
+    /** The CPU time of some changes of leader, and the size of their snapshots. */
+    record LeaderChangeResult(double partitionSeconds, double zoneSeconds, long snapshotByteCount) {}
+
     private final Workload workload;
     private final Settings settings;
     private final PartitionedFleet fleet;
@@ -86,6 +89,13 @@ final class SteadyRun {
         queries = List.of(opened);
         loadSeconds = loadTimer.drainSeconds();
         queries.stream().limit(SAMPLED_QUERY_COUNT).forEach(sampledQueries::add);
+    }
+
+    LeaderChangeResult replaceLeaders(int count) {
+        long firstByteCount = cluster.countSnapshotBytes();
+        cluster.replaceLeaders(fleet, count, partitionTimer, zoneTimer);
+        return new LeaderChangeResult(
+                partitionTimer.drainSeconds(), zoneTimer.drainSeconds(), cluster.countSnapshotBytes() - firstByteCount);
     }
 
     void disableEvents() {

@@ -89,19 +89,19 @@ final class FilterCells {
     }
 
     /** Returns whether {@code count} of {@code cells} from {@code offset} rise, as those of a search do, and cover {@code key}. */
-boolean areCovering(char[] cells, int offset, int count, long key) {
-int previousCell = -1;
-for (int position = offset; position < offset + count; position++) {
-int cell = cells[position];
-if (cell <= previousCell || cell >= getCellCount() || !Keys.covers(getKey(cell), key)) {
-return false;
-}
-previousCell = cell;
-}
-return true;
-}
+    boolean areCovering(char[] cells, int offset, int count, long key) {
+        int previousCell = -1;
+        for (int position = offset; position < offset + count; position++) {
+            int cell = cells[position];
+            if (cell <= previousCell || cell >= getCellCount() || !Keys.covers(getKey(cell), key)) {
+                return false;
+            }
+            previousCell = cell;
+        }
+        return true;
+    }
 
-/** Visits the cells whose keys differ from those of {@code other}, which has as many cells. */
+    /** Visits the cells whose keys differ from those of {@code other}, which has as many cells. */
     @SuppressWarnings("ReferenceEquality") // A shared chunk has no difference.
     void visitDifferences(FilterCells other, IntConsumer visitor) {
         for (int chunkIndex = 0; chunkIndex < chunks.length; chunkIndex++) {

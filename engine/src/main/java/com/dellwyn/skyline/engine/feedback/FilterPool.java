@@ -36,9 +36,9 @@ final class FilterPool {
     private final LongArrayList supportKeys = new LongArrayList();
 
     /** By slot without a filter, the cells that covered it at its last review. Testing them first saves most searches. */
-private char[] coveringCells = {};
+    private char[] coveringCells = {};
 
-private CellAllocator allocator = new CellAllocator(new long[0]);
+    private CellAllocator allocator = new CellAllocator(new long[0]);
     private FilterCells cells = new FilterCells(allocator.getChunkCount());
     private long publishedGeneration;
     private boolean hasChanges;
@@ -62,8 +62,8 @@ private CellAllocator allocator = new CellAllocator(new long[0]);
             supportKeys.add(Keys.NONE);
         }
         coveringCells = CharArrays.grow(coveringCells, supportKeys.size() * FilterSet.MAX_DEPTH);
-supportKeys.set(slot, key);
-queueSlot(slot);
+        supportKeys.set(slot, key);
+        queueSlot(slot);
     }
 
     /** Queues the candidates whose filters would satisfy {@code condition} for the next review. */
@@ -83,28 +83,34 @@ queueSlot(slot);
             queueSlot(sweepSlot);
         }
         long[] keys = new long[queuedSlots.size()];
-long[] slots = new long[keys.length];
-int searchCount = 0;
-for (int position = 0; position < keys.length; position++) {
-int slot = queuedSlots.getInt(position);
-long key = supportKeys.getLong(slot);
-isQueued.clear(slot);
-if (hasFilter.get(slot) && !fitsFilter(key, getFilterKey(slot))) {
-retractFilter(slot);
-}
-if (key != Keys.NONE && (hasFilter.get(slot) || !cells.areCovering(coveringCells, slot * FilterSet.MAX_DEPTH, depth, Keys.addLevels(key, SLACK_LEVEL_COUNT)))) {
-keys[searchCount] = key;
-slots[searchCount++] = slot;
-}
-}
-queuedSlots.clear();
-queuedSlots.trim(1 << 12);
-// In this order, no filter is issued before one that covers it.
-LongArrays.radixSort(keys, slots, 0, searchCount);
-for (int position = 0; position < searchCount; position++) {
-reviewSlot((int) slots[position], keys[position], depth);
-}
-if (allocator.isDegraded(getFilterCount())) {
+        long[] slots = new long[keys.length];
+        int searchCount = 0;
+        for (int position = 0; position < keys.length; position++) {
+            int slot = queuedSlots.getInt(position);
+            long key = supportKeys.getLong(slot);
+            isQueued.clear(slot);
+            if (hasFilter.get(slot) && !fitsFilter(key, getFilterKey(slot))) {
+                retractFilter(slot);
+            }
+            if (key != Keys.NONE
+                    && (hasFilter.get(slot)
+                            || !cells.areCovering(
+                                    coveringCells,
+                                    slot * FilterSet.MAX_DEPTH,
+                                    depth,
+                                    Keys.addLevels(key, SLACK_LEVEL_COUNT)))) {
+                keys[searchCount] = key;
+                slots[searchCount++] = slot;
+            }
+        }
+        queuedSlots.clear();
+        queuedSlots.trim(1 << 12);
+        // In this order, no filter is issued before one that covers it.
+        LongArrays.radixSort(keys, slots, 0, searchCount);
+        for (int position = 0; position < searchCount; position++) {
+            reviewSlot((int) slots[position], keys[position], depth);
+        }
+        if (allocator.isDegraded(getFilterCount())) {
             reallocateCells();
         }
     }
@@ -159,8 +165,8 @@ if (allocator.isDegraded(getFilterCount())) {
         }
         long key = Keys.addLevels(supportKey, SLACK_LEVEL_COUNT);
         if (depth > 0 && cells.findCovering(key, depth, foundCells) == depth) {
-System.arraycopy(foundCells, 0, coveringCells, slot * FilterSet.MAX_DEPTH, depth);
-} else if (depth > 0 && getFilterCount() < CellAllocator.MAX_FILTER_COUNT) {
+            System.arraycopy(foundCells, 0, coveringCells, slot * FilterSet.MAX_DEPTH, depth);
+        } else if (depth > 0 && getFilterCount() < CellAllocator.MAX_FILTER_COUNT) {
             if (allocator.isFull(getFilterCount())) {
                 reallocateCells();
             }

@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.engine.feedback;
 
-import org.jspecify.annotations.Nullable;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One generation of the filters that a zone feeds back to all partitions. A partition hides a truck that {@code depth}
@@ -23,17 +23,17 @@ public final class FilterSet {
     private static final int CELL_BYTES = Character.BYTES + Long.BYTES;
 
     /** How the cells differ from those of an earlier generation: how many changed, and a bit for each that got weaker. */
-@SuppressWarnings("ArrayRecordComponent") // Changes are never compared or modified.
-record Changes(long baseGeneration, int cellCount, long[] isRetracted) {}
+    @SuppressWarnings("ArrayRecordComponent") // Changes are never compared or modified.
+    record Changes(long baseGeneration, int cellCount, long[] isRetracted) {}
 
-final FilterCells cells;
+    final FilterCells cells;
 
     private final long generation;
     private final int depth;
     private final Direction reference;
 
-/** The last result of {@link #compareCells}. Its fields are final, so threads may race on it. */
-private @Nullable Changes lastChanges;
+    /** The last result of {@link #compareCells}. Its fields are final, so threads may race on it. */
+    private @Nullable Changes lastChanges;
 
     /** {@code cells} must not change afterwards. */
     FilterSet(long generation, int depth, Direction reference, FilterCells cells) {
@@ -56,24 +56,24 @@ private @Nullable Changes lastChanges;
     }
 
     /** Compares this set with an earlier one of the same zone that has as many cells. */
-Changes compareCells(FilterSet base) {
-Changes changes = lastChanges;
-if (changes == null || changes.baseGeneration() != base.generation) {
-IntArrayList changedCells = new IntArrayList();
-cells.visitDifferences(base.cells, changedCells::add);
-long[] isRetracted = new long[cells.getCellCount() / Long.SIZE];
-changedCells.forEach(cell -> {
-if (!Keys.covers(cells.getKey(cell), base.cells.getKey(cell))) {
-isRetracted[cell / Long.SIZE] |= 1L << cell;
-}
-});
-changes = new Changes(base.generation, changedCells.size(), isRetracted);
-lastChanges = changes;
-}
-return changes;
-}
+    Changes compareCells(FilterSet base) {
+        Changes changes = lastChanges;
+        if (changes == null || changes.baseGeneration() != base.generation) {
+            IntArrayList changedCells = new IntArrayList();
+            cells.visitDifferences(base.cells, changedCells::add);
+            long[] isRetracted = new long[cells.getCellCount() / Long.SIZE];
+            changedCells.forEach(cell -> {
+                if (!Keys.covers(cells.getKey(cell), base.cells.getKey(cell))) {
+                    isRetracted[cell / Long.SIZE] |= 1L << cell;
+                }
+            });
+            changes = new Changes(base.generation, changedCells.size(), isRetracted);
+            lastChanges = changes;
+        }
+        return changes;
+    }
 
-/** Returns what turns {@code base}, which is {@link #EMPTY} or an earlier set of the same zone, into this set. */
+    /** Returns what turns {@code base}, which is {@link #EMPTY} or an earlier set of the same zone, into this set. */
     public byte[] encodeDifference(FilterSet base) {
         boolean isWhole = base.generation == 0 || base.cells.getChunkCount() != cells.getChunkCount();
         IntArrayList changedCells = new IntArrayList();

@@ -54,7 +54,7 @@ public final class HiddenTrucks {
             return true;
         }
         FilterSet.Changes changes = next.compareCells(previous);
-long[] isRetracted = changes.isRetracted();
+        long[] isRetracted = changes.isRetracted();
         char[] cells = coveringCells;
         for (int position = 0, end = slots.size() * depth; position < end; position++) {
             if ((isRetracted[cells[position] >>> 6] >>> cells[position] & 1) != 0) {
@@ -107,6 +107,4 @@ long[] isRetracted = changes.isRetracted();
         }
         return true;
     }
-
-    
 }

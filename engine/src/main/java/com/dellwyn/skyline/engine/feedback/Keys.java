@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.engine.feedback;
 
-import jdk.incubator.vector.VectorSpecies;
-import jdk.incubator.vector.LongVector;
 import com.dellwyn.skyline.engine.model.Criteria;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * A <em>key</em> is the static criteria and a distance level in one {@code long}. Each of the four fields is a cost
@@ -27,9 +27,11 @@ final class Keys {
 
     private static final long GUARDS = ~NONE;
 
-    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED.length() > FilterCells.FANOUT ? LongVector.SPECIES_512 : LongVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED.length() > FilterCells.FANOUT
+            ? LongVector.SPECIES_512
+            : LongVector.SPECIES_PREFERRED;
 
-private Keys() {}
+    private Keys() {}
 
     static long pack(long criteria, int level) {
         return Criteria.getCost(criteria, 2)
@@ -51,12 +53,16 @@ private Keys() {}
     /** Returns a bit for each of the 16 keys from {@code offset} that covers {@code other}. It has no branch. */
     static int matchCovering(long[] keys, int offset, long other) {
         LongVector minuend = LongVector.broadcast(LONGS, other | GUARDS);
-long mask = 0;
-for (int lane = 0; lane < FilterCells.FANOUT; lane += LONGS.length()) {
-mask |= minuend.sub(LongVector.fromArray(LONGS, keys, offset + lane)).and(GUARDS).eq(GUARDS).toLong() << lane;
-}
-return (int) mask;
-}
+        long mask = 0;
+        for (int lane = 0; lane < FilterCells.FANOUT; lane += LONGS.length()) {
+            mask |= minuend.sub(LongVector.fromArray(LONGS, keys, offset + lane))
+                            .and(GUARDS)
+                            .eq(GUARDS)
+                            .toLong()
+                    << lane;
+        }
+        return (int) mask;
+    }
 
     /** Returns the field of {@code dimension} without shifting it. */
     static long maskField(long key, int dimension) {
