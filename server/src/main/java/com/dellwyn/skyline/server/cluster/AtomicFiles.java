@@ -18,7 +18,7 @@ public final class AtomicFiles {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         Files.write(temporaryFile, content);
         syncPath(temporaryFile);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
         syncPath(file.toAbsolutePath().resolveSibling("."));
     }
 

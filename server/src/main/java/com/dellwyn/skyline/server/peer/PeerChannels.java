@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.server.peer;
 
 import io.grpc.Channel;
-import io.grpc.Metadata;
 
 /**
  * gRPC channels to the peer ports of the cluster's nodes, the local node included. Callbacks of clients and services
@@ -11,9 +10,6 @@ import io.grpc.Metadata;
 public interface PeerChannels {
     /** The largest message between nodes. */
     int MAX_MESSAGE_BYTES = 512 << 20;
-
-    /** A trailer of the UNAVAILABLE with which a node that has never joined a cluster refuses a call. */
-    Metadata.Key<String> UNBOUND_KEY = Metadata.Key.of("skyline-unbound", Metadata.ASCII_STRING_MARSHALLER);
 
     /** Each lane has its own connection and threads, so bulk transfers cannot delay heartbeats. */
     enum Lane {

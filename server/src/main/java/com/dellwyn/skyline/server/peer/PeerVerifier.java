@@ -82,19 +82,12 @@ final class PeerVerifier implements ServerInterceptor {
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         if (requiresCertificate && !isNodeSession(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION))) {
             return refuseCall(
-                    call,
-                    Status.PERMISSION_DENIED.withDescription("The peer port requires a node certificate"),
-                    new Metadata());
+                    call, Status.PERMISSION_DENIED.withDescription("The peer port requires a node certificate"));
         }
         String refusal = findRefusal(String.valueOf(call.getMethodDescriptor().getServiceName()), headers);
-        if (refusal == null) {
-            return next.startCall(call, headers);
-        }
-        Metadata trailers = new Metadata();
-        if (refusal.equals(describeUnbound(identity.nodeId()))) {
-            trailers.put(PeerChannels.UNBOUND_KEY, "true");
-        }
-        return refuseCall(call, Status.UNAVAILABLE.withDescription(refusal), trailers);
+        return refusal == null
+                ? next.startCall(call, headers)
+                : refuseCall(call, Status.UNAVAILABLE.withDescription(refusal));
     }
 
     private @Nullable String findRefusal(String serviceName, Metadata headers) {
@@ -125,7 +118,8 @@ final class PeerVerifier implements ServerInterceptor {
         if (clusterId.isEmpty() || caller.getClusterId().isEmpty()) {
             return serviceName.equals(ControlGrpc.SERVICE_NAME)
                     ? null
-                    : describeUnbound(clusterId.isEmpty() ? identity.nodeId() : caller.getNodeId());
+                    : "Node %d has not joined the cluster yet"
+                            .formatted(clusterId.isEmpty() ? identity.nodeId() : caller.getNodeId());
         }
         return logRefusal(
                 "Node %d of cluster id %s refuses node %d of cluster id %s. The data_dir of one of them is from another cluster of the same name"
@@ -144,10 +138,6 @@ final class PeerVerifier implements ServerInterceptor {
         return refusal;
     }
 
-    private static String describeUnbound(int nodeId) {
-        return "Node " + nodeId + " has not joined the cluster yet";
-    }
-
     private static String formatTarget(String clusterName, int nodeId) {
         return "node " + nodeId + " of cluster " + clusterName;
     }
@@ -160,8 +150,8 @@ final class PeerVerifier implements ServerInterceptor {
         }
     }
 
-    private static <Q, R> ServerCall.Listener<Q> refuseCall(ServerCall<Q, R> call, Status status, Metadata trailers) {
-        call.close(status, trailers);
+    private static <Q, R> ServerCall.Listener<Q> refuseCall(ServerCall<Q, R> call, Status status) {
+        call.close(status, new Metadata());
         return new ServerCall.Listener<>() {};
     }
 }

@@ -65,6 +65,10 @@ final class LogStore {
         });
     }
 
+    boolean hasGroup(int groupId) {
+        return groups.containsKey(groupId);
+    }
+
     void deleteGroup(int groupId) {
         if (groups.remove(groupId) != null) {
             LogRecords.appendDeleted(log, groupId);

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a group to a new set of voters, one log entry at a time: a new node joins as a learner, catches up, is
@@ -19,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * other voter is demoted before it is removed. And the final membership is appended twice, which proves to a restarted
  * replica that it is committed.
  *
- * <p>A leader that must go first transfers its leadership, and asks its successor to make the change.
+ * <p>A leader that must go transfers its leadership, which ends the change. It forwards no request to its successor,
+ * because that could arrive after a newer change, and undo it.
  */
 final class MembershipChange {
     private static final int MAX_PROMOTION_LAG_ENTRIES = 64;
-    private static final long FORWARD_TIMEOUT_MS = 5_000;
-    private static final long FORWARD_RETRY_DELAY_MS = 50;
+    private static final long RETRY_DELAY_MS = 50;
     /** How long a promotion waits for a moment without uncommitted entries before it pauses writes. */
     private static final long WRITE_PAUSE_DELAY_MS = 500;
 
@@ -33,8 +32,7 @@ final class MembershipChange {
     private final List<Integer> targetNodeIds;
     private final Set<Integer> addedLearnerIds;
     private final CompletableFuture<Void> result;
-    /** The node to which the leadership is going, or null. */
-    private @Nullable Integer successorNodeId;
+    private final int term;
 
     private boolean waiting;
     private boolean confirmed;
@@ -53,6 +51,7 @@ final class MembershipChange {
         this.host = host;
         this.targetNodeIds = targetNodeIds;
         this.result = result;
+        term = group.getState().term();
     }
 
     /** 4, 6 or more voters tolerate no more failures than one fewer, so a group only passes through such sizes. */
@@ -85,10 +84,13 @@ final class MembershipChange {
             return;
         }
         RaftState state = group.getState();
-        if (!group.isLeading()) {
-            forwardToSuccessor();
+        if (!group.isLeading() || state.term() != term) {
+            result.completeExceptionally(
+                    Failures.createUnknownOutcome("leadership ended during the membership change"));
         } else if (state.committedGroupMembers().getLogIndex()
-                == state.effectiveGroupMembers().getLogIndex()) {
+                        == state.effectiveGroupMembers().getLogIndex()
+                && state.leadershipTransferState() == null) {
+            // MicroRaft would accept the removal of a transfer's target, and then fail.
             takeStep(RaftModels.toMembers(state.members(), state.votingMembers()));
         }
     }
@@ -112,11 +114,11 @@ final class MembershipChange {
                 .min(Comparator.comparing(group::isResponsive));
         boolean leaderStays = targetNodeIds.contains(host.nodeId());
         if (!leaderStays && successor.isPresent()) {
-            successorNodeId = successor.get();
             awaitStep(group.getNode().transferLeadership(new NodeEndpoint(successor.get())));
         } else if (learners.retainAll(targetNodeIds)) {
             proposeMembers(voters, learners);
-        } else if (leaving.isPresent() && voters.size() > targetNodeIds.size()) {
+        } else if (leaving.isPresent()
+                && voters.size() > Math.max(targetNodeIds.size(), joining.isPresent() ? KnownVoters.PAIR_SIZE : 1)) {
             voters.remove(leaving.get());
             if (voters.size() == 1) {
                 learners.add(leaving.get());
@@ -175,24 +177,13 @@ final class MembershipChange {
         return group.getNode().replicate(RaftModels.toOperation(members));
     }
 
-    private void forwardToSuccessor() {
-        if (successorNodeId == null) {
-            result.completeExceptionally(
-                    Failures.createUnknownOutcome("leadership ended during the membership change"));
-        } else if (new NodeEndpoint(successorNodeId).equals(group.getState().leader())) {
-            awaitStep(host.peers()
-                    .changeMembers(successorNodeId, group.getId(), targetNodeIds, FORWARD_TIMEOUT_MS)
-                    .thenRun(() -> result.complete(null)));
-        }
-    }
-
     /** A failed step is repeated until the request times out. */
     private void awaitStep(CompletableFuture<?> step) {
         waiting = true;
         var unused = step.whenComplete((value, error) -> {
             waiting = false;
             if (error != null) {
-                retryTimeMs = host.loop().getTimeMs() + FORWARD_RETRY_DELAY_MS;
+                retryTimeMs = host.loop().getTimeMs() + RETRY_DELAY_MS;
             }
         });
     }

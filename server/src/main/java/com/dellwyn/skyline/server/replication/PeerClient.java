@@ -2,8 +2,6 @@ package com.dellwyn.skyline.server.replication;
 
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.RaftBatch;
-import com.dellwyn.skyline.server.proto.RaftEmpty;
-import com.dellwyn.skyline.server.proto.RaftMembersRequest;
 import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
 import com.dellwyn.skyline.server.proto.RaftSnapshotPart;
 import com.dellwyn.skyline.server.proto.RaftSnapshotRequest;
@@ -72,19 +70,6 @@ final class PeerClient {
             context.close();
         });
         return snapshot;
-    }
-
-    CompletableFuture<?> changeMembers(int nodeId, int groupId, List<Integer> nodeIds, long timeoutMs) {
-        CompletableFuture<List<RaftEmpty>> result = new CompletableFuture<>();
-        ReplicationGrpc.newStub(channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS))
-                .withDeadline(runtime.createDeadline(Duration.ofMillis(timeoutMs)))
-                .changeMembers(
-                        RaftMembersRequest.newBuilder()
-                                .setGroupId(groupId)
-                                .addAllNodeIds(nodeIds)
-                                .build(),
-                        collectResponses(result));
-        return result;
     }
 
     void close() {

@@ -1,13 +1,10 @@
 package com.dellwyn.skyline.server.replication;
 
-import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.proto.RaftEmpty;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import com.dellwyn.skyline.server.proto.ReplicationGrpc;
 import io.grpc.Channel;
-import io.grpc.Metadata;
-import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import java.util.ArrayDeque;
@@ -35,7 +32,6 @@ final class PeerStream {
     private boolean isAccepted;
 
     private long reconnectTimeMs;
-    private long unboundTimeMs = -1;
 
     PeerStream(Supplier<RaftBatch.Builder> batchFactory, Supplier<Channel> channel, EventLoop loop) {
         this.batchFactory = batchFactory;
@@ -46,11 +42,6 @@ final class PeerStream {
     /** Returns whether {@link #enqueue} would drop a message now. */
     boolean isDropping() {
         return queuedBytes >= MAX_QUEUED_BYTES || loop.getTimeMs() < reconnectTimeMs;
-    }
-
-    /** Returns whether the peer has refused a call since {@code timeMs} because it has never joined a cluster. */
-    boolean wasUnboundSince(long timeMs) {
-        return unboundTimeMs >= timeMs;
     }
 
     void enqueue(RaftEnvelope envelope) {
@@ -112,10 +103,6 @@ final class PeerStream {
 
         @Override
         public void onError(Throwable error) {
-            Metadata trailers = Status.trailersFromThrowable(error);
-            if (trailers != null && trailers.containsKey(PeerChannels.UNBOUND_KEY)) {
-                loop.tryExecute(() -> unboundTimeMs = loop.getTimeMs());
-            }
             onCompleted();
         }
 

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.replication;
 import com.dellwyn.skyline.server.proto.RaftPosition;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,11 +63,18 @@ final class RejoinGate {
         }
     }
 
+    /** What the answers so far say about where the log is. */
+    private record Search(long membersIndex, Set<Integer> requiredNodeIds, List<Integer> deleterNodeIds) {}
+
     private final int localNodeId;
     private final Map<Integer, Report> reports = new TreeMap<>();
     /** The nodes that host the group, according to the view of each node that has answered. */
     private final Map<Integer, List<Integer>> placements = new HashMap<>();
 
+    private final Set<Integer> absentNodeIds = new HashSet<>();
+
+    private final Set<Integer> expiredNodeIds = new HashSet<>();
+    private @Nullable Search search;
     private Phase phase = Phase.FENCED;
     private Set<Integer> lostNodeIds = Set.of();
     private List<Integer> seedNodeIds = List.of();
@@ -87,12 +95,21 @@ final class RejoinGate {
     void addReport(int nodeId, Report report) {
         if (!lostNodeIds.contains(nodeId)) {
             reports.put(nodeId, report);
+            absentNodeIds.remove(nodeId);
+            expiredNodeIds.remove(nodeId);
         }
     }
 
     /** Records the placement in the view of {@code nodeId}, which need not have a replica. */
     void addPlacement(int nodeId, List<Integer> placedNodeIds) {
         placements.put(nodeId, placedNodeIds);
+    }
+
+    /** Records that {@code nodeId} has neither a replica nor a stored log. */
+    void addAbsence(int nodeId) {
+        reports.remove(nodeId);
+        absentNodeIds.add(nodeId);
+        expiredNodeIds.remove(nodeId);
     }
 
     /** Sets the nodes that this node's configuration names. Unlike its view, they do not come from its disk. */
@@ -109,6 +126,28 @@ final class RejoinGate {
         }
     }
 
+    /**
+     * Returns true if the group turns out to have moved since the last call. An earlier answer may then be from before
+     * its sender received the log, so only answers to later requests count.
+     */
+    boolean expireAnswersIfMoved() {
+        Set<Integer> required = findRequiredNodeIds();
+        Search previous = search;
+        search = new Search(
+                getMembers().index(),
+                required,
+                required.stream().filter(this::mayHaveDeletedLog).toList());
+        if (previous == null
+                || (previous.membersIndex() == search.membersIndex()
+                        && previous.requiredNodeIds().containsAll(required)
+                        && previous.deleterNodeIds().containsAll(search.deleterNodeIds()))) {
+            return false;
+        }
+        expiredNodeIds.addAll(placements.keySet());
+        expiredNodeIds.remove(localNodeId);
+        return true;
+    }
+
     /** Returns the latest membership that any report knows. */
     KnownVoters getMembers() {
         return reports.values().stream()
@@ -122,18 +161,10 @@ final class RejoinGate {
         if (isConfirmedNonVoter()) {
             return List.of();
         }
-        KnownVoters members = getMembers();
-        Set<Integer> awaited = new TreeSet<>(members.nodeIds());
-        // A sole voter changes the membership without any other member, so only the views of other nodes can tell.
-        boolean wasSoleVoter = members.soleVoterNodeIds().contains(localNodeId);
-        placements.forEach((nodeId, placedNodeIds) -> {
-            Report report = reports.get(nodeId);
-            if (wasSoleVoter || (report != null && report.unverified())) {
-                awaited.addAll(placedNodeIds);
-            }
-        });
-        awaited.removeAll(reports.keySet());
-        if (wasSoleVoter) {
+        Set<Integer> awaited = findRequiredNodeIds();
+        awaited.removeIf(
+                nodeId -> (reports.containsKey(nodeId) || hasLeft(nodeId)) && !expiredNodeIds.contains(nodeId));
+        if (wasSoleVoter()) {
             seedNodeIds.stream()
                     .filter(nodeId -> nodeId != localNodeId && !placements.containsKey(nodeId))
                     .forEach(awaited::add);
@@ -171,13 +202,18 @@ final class RejoinGate {
             return false;
         }
         phase = Phase.CATCHING_UP;
-        logFloor = computeLogFloor();
-        commitFloor = 0;
-        for (Report report : reports.values()) {
-            termFloor = Math.max(termFloor, report.term());
-            commitFloor = Math.max(commitFloor, Math.min(report.commitIndex(), logFloor.getIndex()));
-        }
+        termFloor = Math.max(
+                termFloor,
+                reports.values().stream().mapToInt(Report::term).max().orElse(0));
+        setLogFloor(computeLogFloor());
         return true;
+    }
+
+    /** Applies newer reports. The floor may have been an uncommitted entry whose only holder has since lost it. */
+    void tryLowerLogFloor() {
+        if (phase == Phase.CATCHING_UP && findObstacle() == null && Positions.isBefore(computeLogFloor(), logFloor)) {
+            setLogFloor(computeLogFloor());
+        }
     }
 
     /** Returns true once, when the log that ends at {@code last} completes the catch-up. */
@@ -200,6 +236,36 @@ final class RejoinGate {
     /** Returns the highest reported commit index. */
     long getCommitFloor() {
         return commitFloor;
+    }
+
+    private Set<Integer> findRequiredNodeIds() {
+        boolean followsAllViews = wasSoleVoter();
+        Set<Integer> required = new TreeSet<>(getMembers().nodeIds());
+        required.add(localNodeId);
+        for (int previousCount = 0; required.size() > previousCount; ) {
+            previousCount = required.size();
+            placements.entrySet().stream()
+                    .filter(entry ->
+                            followsAllViews || (required.contains(entry.getKey()) && mayHaveDeletedLog(entry.getKey())))
+                    .forEach(entry -> required.addAll(entry.getValue()));
+        }
+        return required;
+    }
+
+    /** A sole voter changes the membership without any other member, so only the views of other nodes can tell. */
+    private boolean wasSoleVoter() {
+        return getMembers().soleVoterNodeIds().contains(localNodeId);
+    }
+
+    private boolean mayHaveDeletedLog(int nodeId) {
+        Report report = reports.get(nodeId);
+        return report == null ? hasLeft(nodeId) : report.unverified();
+    }
+
+    /** Returns whether a node has no replica, and none is assigned to it in its own view. */
+    private boolean hasLeft(int nodeId) {
+        List<Integer> placedNodeIds = placements.getOrDefault(nodeId, List.of());
+        return absentNodeIds.contains(nodeId) && !placedNodeIds.isEmpty() && !placedNodeIds.contains(nodeId);
     }
 
     /**
@@ -226,13 +292,21 @@ final class RejoinGate {
         }
         Report local = reports.get(localNodeId);
         boolean hasLostOnlyLog = local != null
+                && wasSoleVoter()
                 && reports.values().stream()
                         .anyMatch(report -> report.voterNodeIds().equals(List.of(localNodeId))
-                                && report.members().index() == getMembers().index()
+                                && report.last().getIndex() >= getMembers().index()
                                 && report.commitIndex() > local.last().getIndex());
         return hasLostOnlyLog
                 ? "this node is the only voter, and its log lacks committed entries; restore its data or force recovery"
                 : null;
+    }
+
+    private void setLogFloor(RaftPosition floor) {
+        logFloor = floor;
+        commitFloor = Math.min(
+                floor.getIndex(),
+                reports.values().stream().mapToLong(Report::commitIndex).max().orElse(0));
     }
 
     /** Only the leader of a term commits its entries, so that leader's commit index is exact for the last term. */

@@ -16,16 +16,18 @@ import org.slf4j.LoggerFactory;
 final class RejoinProtocol {
     private static final Logger LOG = LoggerFactory.getLogger(RejoinProtocol.class);
     private static final long REQUEST_INTERVAL_MS = 100;
+    /** How often a replica that is catching up without a leader asks again. */
+    private static final long REFRESH_INTERVAL_MS = 1_000;
+
     private static final long WARNING_DELAY_MS = 10_000;
 
     private final RaftGroup group;
     private final HostContext host;
     private final RejoinGate gate;
-    private final long nonce;
     /** Nodes that have addressed this replica. They may be members that an old disk does not know. */
     private final Set<Integer> senderNodeIds = new TreeSet<>();
 
-    private final long startTimeMs;
+    private long nonce;
     private long nextRequestTimeMs;
     private long warningTimeMs;
     private volatile List<Integer> awaitedNodeIds = List.of();
@@ -36,8 +38,7 @@ final class RejoinProtocol {
         this.host = host;
         nonce = host.runtime().createUniqueId();
         gate = new RejoinGate(host.nodeId());
-        startTimeMs = host.loop().getTimeMs();
-        warningTimeMs = startTimeMs + WARNING_DELAY_MS;
+        warningTimeMs = host.loop().getTimeMs() + WARNING_DELAY_MS;
         GroupState stored = group.getLog().getState();
         stored.joining |= stored.getLastIndex() == 0;
     }
@@ -52,7 +53,8 @@ final class RejoinProtocol {
                 .enqueue(RaftEnvelope.newBuilder()
                         .setGroupId(request.getGroupId())
                         .setRejoinStatus(createStatus(host, request.getGroupId(), request.getRejoinNonce())
-                                .setNoReplica(true))
+                                .setNoReplica(true)
+                                .setNoLog(!host.logs().hasGroup(request.getGroupId())))
                         .build());
     }
 
@@ -77,19 +79,18 @@ final class RejoinProtocol {
         if (host.rejoin().lossAccepted) {
             gate.acceptLoss(host.rejoin().lostNodeIds);
         }
-        tryUnfence();
+        updateGate();
         long nowMs = host.loop().getTimeMs();
-        if (gate.getPhase() == RejoinGate.Phase.FENCED && nowMs >= nextRequestTimeMs) {
-            nextRequestTimeMs = nowMs + REQUEST_INTERVAL_MS;
-            Stream.of(gate.getMembers().nodeIds(), awaitedNodeIds, senderNodeIds)
-                    .flatMap(Collection::stream)
-                    .distinct()
-                    .filter(nodeId -> nodeId != host.nodeId())
-                    .forEach(this::requestReport);
-            if (nowMs >= warningTimeMs) {
-                warningTimeMs = Long.MAX_VALUE;
-                LOG.warn("Group {} cannot rejoin: {}", group.getId(), gate.findObstacle());
-            }
+        boolean isFenced = gate.getPhase() == RejoinGate.Phase.FENCED;
+        if (!isFenced && group.getState().leader() != null) {
+            nextRequestTimeMs = nowMs + REFRESH_INTERVAL_MS;
+        } else if (nowMs >= nextRequestTimeMs) {
+            nextRequestTimeMs = nowMs + (isFenced ? REQUEST_INTERVAL_MS : REFRESH_INTERVAL_MS);
+            requestReports();
+        }
+        if (isFenced && nowMs >= warningTimeMs) {
+            warningTimeMs = Long.MAX_VALUE;
+            LOG.warn("Group {} cannot rejoin: {}", group.getId(), gate.findObstacle());
         }
     }
 
@@ -98,18 +99,20 @@ final class RejoinProtocol {
         if (envelope.hasRejoinNonce()) {
             sendReport(senderNodeId, envelope.getRejoinNonce());
         }
-        if (gate.getPhase() != RejoinGate.Phase.FENCED) {
+        if (gate.getPhase() == RejoinGate.Phase.CAUGHT_UP) {
             return;
         }
         RaftEnvelope.RejoinStatus status = envelope.getRejoinStatus();
         if (envelope.hasRejoinStatus() && status.getNonce() == nonce) {
             gate.addPlacement(senderNodeId, status.getPlacedNodeIdsList());
-            if (!status.getNoReplica()) {
+            if (status.getNoLog()) {
+                gate.addAbsence(senderNodeId);
+            } else if (!status.getNoReplica()) {
                 gate.addReport(senderNodeId, decodeReport(envelope.getTerm(), status));
             }
             senderNodeIds.add(senderNodeId);
-            tryUnfence();
-        } else if (senderNodeIds.add(senderNodeId)) {
+            updateGate();
+        } else if (senderNodeIds.add(senderNodeId) && gate.getPhase() == RejoinGate.Phase.FENCED) {
             requestReport(senderNodeId);
         }
     }
@@ -122,21 +125,21 @@ final class RejoinProtocol {
         }
     }
 
-    private void tryUnfence() {
-        if (gate.getPhase() != RejoinGate.Phase.FENCED) {
-            return;
-        }
+    private void updateGate() {
         gate.addReport(host.nodeId(), createLocalReport());
         gate.addPlacement(host.nodeId(), host.rejoin().placement.apply(group.getId()));
         gate.setSeedNodeIds(host.rejoin().seedNodeIds);
-        for (int nodeId : awaitedNodeIds) {
-            if (host.peers().getStream(nodeId).wasUnboundSince(startTimeMs)) {
-                // Such a seed has no view, and can join only after this node serves.
-                gate.addPlacement(nodeId, List.of());
+        boolean hasMoved = gate.expireAnswersIfMoved();
+        boolean isFenced = gate.getPhase() == RejoinGate.Phase.FENCED;
+        awaitedNodeIds = isFenced ? gate.getAwaitedNodeIds() : List.of();
+        damagedNodeIds = isFenced ? gate.getDamagedMajority() : List.of();
+        if (hasMoved) {
+            nonce = host.runtime().createUniqueId();
+            if (!awaitedNodeIds.isEmpty()) {
+                requestReports();
             }
         }
-        awaitedNodeIds = gate.getAwaitedNodeIds();
-        damagedNodeIds = gate.getDamagedMajority();
+        gate.tryLowerLogFloor();
         if (gate.tryUnfence() && gate.getTermFloor() > group.getState().term()) {
             group.getNode().toFollower(gate.getTermFloor());
         }
@@ -158,6 +161,14 @@ final class RejoinProtocol {
                 gate.getPhase() == RejoinGate.Phase.CATCHING_UP ? members.merge(gate.getMembers()) : members,
                 group.getLastLedTerm(),
                 stored.joining && gate.getPhase() == RejoinGate.Phase.FENCED);
+    }
+
+    private void requestReports() {
+        Stream.of(gate.getMembers().nodeIds(), gate.getAwaitedNodeIds(), senderNodeIds)
+                .flatMap(Collection::stream)
+                .distinct()
+                .filter(nodeId -> nodeId != host.nodeId())
+                .forEach(this::requestReport);
     }
 
     private void requestReport(int nodeId) {

@@ -41,7 +41,10 @@ public interface Replica<R> {
     /** Returns the voters of the committed membership. */
     List<Integer> getMemberNodeIds();
 
-    /** On the leader, moves the membership to {@code nodeIds}, adding and catching up before it removes. */
+    /**
+     * On the leader, moves the membership to {@code nodeIds}, adding and catching up before it removes. A leader that is
+     * not among them transfers its leadership and fails with UNAVAILABLE. The caller then asks the new leader.
+     */
     CompletableFuture<Void> changeMembers(List<Integer> nodeIds);
 
     CompletableFuture<Void> transferLeadership(int nodeId);

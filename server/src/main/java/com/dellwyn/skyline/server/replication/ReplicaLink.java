@@ -242,7 +242,7 @@ final class ReplicaLink implements Transport {
     private void sendAppend(int followerNodeId, AppendEntriesRequest request) {
         long nowMs = host.loop().getTimeMs();
         Long lastAppendTimeMs = lastAppendTimesMs.get(followerNodeId);
-        List<LogEntry> sendable = withholdPromotion(followerNodeId, request.getLogEntries());
+        List<LogEntry> sendable = withholdRoleChange(followerNodeId, request.getLogEntries());
         boolean expectsResult = request.getFlowControlSequenceNumber() != 0
                 && sendable.isEmpty() == request.getLogEntries().isEmpty();
         PeerStream stream = host.peers().getStream(followerNodeId);
@@ -267,28 +267,34 @@ final class ReplicaLink implements Transport {
         }
     }
 
-    /**
-     * A learner receives its promotion only after a majority of the previous voters has stored it. A restarting voter
-     * can then learn of every possible candidate from the other voters, and need not wait for learners. Two voters
-     * are exempt, so that they can gain a third while one of them fails.
-     */
-    private List<LogEntry> withholdPromotion(int followerNodeId, List<LogEntry> entries) {
+    /** Returns the entries before a promotion or demotion of the follower that it must not receive yet. */
+    private List<LogEntry> withholdRoleChange(int followerNodeId, List<LogEntry> entries) {
+        long changeIndex = group.getState().effectiveGroupMembers().getLogIndex();
+        return mayReceiveMembership(followerNodeId, changeIndex)
+                ? entries
+                : entries.stream()
+                        .takeWhile(entry -> entry.getIndex() != changeIndex)
+                        .toList();
+    }
+
+    private boolean mayReceiveMembership(int followerNodeId, long changeIndex) {
         RaftState state = group.getState();
         RaftGroupMembersState previous = state.committedGroupMembers();
         NodeEndpoint follower = new NodeEndpoint(followerNodeId);
-        if (previous.isVotingMember(follower) || !state.isVotingMember(follower)) {
-            return entries;
+        if (previous.isVotingMember(follower)) {
+            // With a demotion that the leader then lost, the follower would neither campaign nor vote for the leader.
+            return state.isVotingMember(follower) || group.getMatchIndex(host.nodeId()) >= changeIndex;
         }
-        long promotionIndex = state.effectiveGroupMembers().getLogIndex();
+        // A restarting voter must learn of every possible candidate from the other voters. A pair is exempt, so that it
+        // can gain a third voter while one of the two fails.
         List<Integer> voterIds = NodeEndpoint.toNodeIds(previous.getVotingMembers());
-        long holderCount = voterIds.stream()
-                .filter(nodeId -> group.getMatchIndex(nodeId) >= promotionIndex)
-                .count();
-        return voterIds.size() == KnownVoters.PAIR_SIZE || 2 * holderCount > voterIds.size()
-                ? entries
-                : entries.stream()
-                        .takeWhile(entry -> entry.getIndex() != promotionIndex)
-                        .toList();
+        return !state.isVotingMember(follower)
+                || voterIds.size() == KnownVoters.PAIR_SIZE
+                || 2
+                                * voterIds.stream()
+                                        .filter(nodeId -> group.getMatchIndex(nodeId) >= changeIndex)
+                                        .count()
+                        > voterIds.size();
     }
 
     private void offerSnapshot(int followerNodeId, long querySequence, long flowSequence) {

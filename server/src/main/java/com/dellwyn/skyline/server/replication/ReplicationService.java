@@ -3,7 +3,6 @@ package com.dellwyn.skyline.server.replication;
 import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.proto.RaftEmpty;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
-import com.dellwyn.skyline.server.proto.RaftMembersRequest;
 import com.dellwyn.skyline.server.proto.RaftSnapshotPart;
 import com.dellwyn.skyline.server.proto.RaftSnapshotRequest;
 import com.dellwyn.skyline.server.proto.ReplicationGrpc;
@@ -12,9 +11,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 
 /** Passes the calls of other nodes to the local replicas, on the event loop. */
 final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
@@ -57,32 +54,12 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     @Override
     public void fetchSnapshot(RaftSnapshotRequest request, StreamObserver<RaftSnapshotPart> responses) {
         SnapshotSender sender = new SnapshotSender((ServerCallStreamObserver<RaftSnapshotPart>) responses);
-        callReplica(
-                request.getGroupId(),
-                responses,
-                replica -> replica.readSnapshot().thenAccept(sender::sendSnapshot));
-    }
-
-    @Override
-    public void changeMembers(RaftMembersRequest request, StreamObserver<RaftEmpty> responses) {
-        callReplica(
-                request.getGroupId(),
-                responses,
-                replica -> replica.changeMembers(request.getNodeIdsList()).thenRun(() -> {
-                    responses.onNext(RaftEmpty.getDefaultInstance());
-                    responses.onCompleted();
-                }));
-    }
-
-    /** Ends {@code responses} with an error if the group is not open or {@code handler} fails. */
-    private void callReplica(
-            int groupId, StreamObserver<?> responses, Function<RaftReplica<?>, CompletableFuture<Void>> handler) {
-        RaftReplica<?> replica = replicas.get(groupId);
+        RaftReplica<?> replica = replicas.get(request.getGroupId());
         if (replica == null) {
-            responses.onError(Failures.createNotLeader("group " + groupId + " is not open on this node"));
+            responses.onError(Failures.createNotLeader("group " + request.getGroupId() + " is not open on this node"));
             return;
         }
-        var unused = handler.apply(replica).exceptionally(error -> {
+        var unused = replica.readSnapshot().thenAccept(sender::sendSnapshot).exceptionally(error -> {
             responses.onError(Failures.translate(error));
             return null;
         });

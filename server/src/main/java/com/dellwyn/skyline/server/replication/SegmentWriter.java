@@ -37,8 +37,8 @@ final class SegmentWriter {
         this.disk = disk;
         this.metrics = metrics;
         this.runtime = runtime;
-        thread = Executors.newSingleThreadExecutor(
-                runtime.createThreadFactory("raft-log-" + nodeId, Thread.MAX_PRIORITY));
+        thread =
+                Executors.newFixedThreadPool(1, runtime.createThreadFactory("raft-log-" + nodeId, Thread.MAX_PRIORITY));
     }
 
     /** Stores {@code frame}, then runs {@code onSynced} on the writer's thread. Retries until the disk accepts it. */

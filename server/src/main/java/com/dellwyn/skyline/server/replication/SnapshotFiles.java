@@ -100,7 +100,11 @@ final class SnapshotFiles {
         Path temporaryFile = resolveFile(groupId, TEMPORARY_SUFFIX);
         try {
             writeFile(temporaryFile, snapshot);
-            Files.move(temporaryFile, resolveFile(groupId, SUFFIX), StandardCopyOption.ATOMIC_MOVE);
+            Files.move(
+                    temporaryFile,
+                    resolveFile(groupId, SUFFIX),
+                    StandardCopyOption.ATOMIC_MOVE,
+                    StandardCopyOption.REPLACE_EXISTING);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }

@@ -37,8 +37,8 @@ final class SnapshotStore {
         this.loop = loop;
         this.metrics = metrics;
         this.runtime = runtime;
-        thread = Executors.newSingleThreadExecutor(
-                runtime.createThreadFactory("raft-snapshot-" + nodeId, Thread.NORM_PRIORITY));
+        thread = Executors.newFixedThreadPool(
+                1, runtime.createThreadFactory("raft-snapshot-" + nodeId, Thread.NORM_PRIORITY));
     }
 
     boolean isIdle() {

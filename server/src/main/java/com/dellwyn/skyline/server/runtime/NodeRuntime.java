@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
  *
  * <p>Such a component may block without a timeout in any way, but waits with a timeout only through this interface. It
  * must not iterate over a hash table whose keys have identity hash codes, or over {@code Set.of} and {@code Map.of}.
+ * Nor may it use {@code Executors.newSingleThreadExecutor}, which the JVM's cleaner thread shuts down.
  */
 public interface NodeRuntime {
     long getMonotonicNs();

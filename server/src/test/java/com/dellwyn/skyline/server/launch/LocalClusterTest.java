@@ -45,13 +45,18 @@ final class LocalClusterTest {
 
     @Test
     void servesWithoutTheControlGroupAndThenRestoresItsState() {
-        try (ClusterFixture fixture = new ClusterFixture(directory, 2)) {
+        try (ClusterFixture fixture = new ClusterFixture(directory, 3)) {
             LocalCluster cluster = fixture.cluster;
-            cluster.updateSettings(1, settings -> settings.removeSeeds(2).addRoles(Roles.CONTROL));
             cluster.updateSettings(
-                    2,
-                    settings -> settings.removeSeeds(2)
-                            .addAllRoles(List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY)));
+                    1, settings -> settings.removeSeeds(2).removeSeeds(3).addRoles(Roles.CONTROL));
+            // Two replicas, because the only replica of a partition restarts only once its seeds answer.
+            for (int nodeId : List.of(2, 3)) {
+                cluster.updateSettings(
+                        nodeId,
+                        settings -> settings.removeSeeds(2)
+                                .removeSeeds(3)
+                                .addAllRoles(List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY)));
+            }
             cluster.startStoppedNodes();
             fixture.killNode(1);
             try (SkylineClient client = new SkylineClient(cluster.getNode(2).url());

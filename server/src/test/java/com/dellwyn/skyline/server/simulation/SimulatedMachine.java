@@ -1,0 +1,84 @@
+package com.dellwyn.skyline.server.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The machine of one node: its current process, its disk, and earlier copies of that disk. */
+public final class SimulatedMachine {
+    private final Simulation simulation;
+    private final SimulatedNetwork network;
+    private final int nodeId;
+    private final Consumer<SimulatedMachine> program;
+    private final List<SimulatedDisk.Image> backups = new ArrayList<>();
+    private SimulatedDisk.Image storedFiles = SimulatedDisk.Image.EMPTY;
+    private @Nullable SimulatedProcess process;
+    private @Nullable SimulatedDisk disk;
+
+    /** {@code program} runs on a thread of each new process. */
+    public SimulatedMachine(
+            Simulation simulation, SimulatedNetwork network, int nodeId, Consumer<SimulatedMachine> program) {
+        this.simulation = simulation;
+        this.network = network;
+        this.nodeId = nodeId;
+        this.program = program;
+    }
+
+    public int getNodeId() {
+        return nodeId;
+    }
+
+    public boolean isRunning() {
+        return process != null && process.isAlive();
+    }
+
+    /** Returns the latest process, which may have been killed. */
+    public SimulatedProcess getProcess() {
+        return requireNonNull(process);
+    }
+
+    public SimulatedDisk getDisk() {
+        return requireNonNull(disk);
+    }
+
+    /** Starts a process, unless one is running. */
+    public void start() {
+        if (!isRunning()) {
+            simulation.log("node %d starts", nodeId);
+            process = new SimulatedProcess(simulation, nodeId);
+            disk = new SimulatedDisk(simulation, process, storedFiles);
+            process.startThread(() -> program.accept(this));
+        }
+    }
+
+    public void stop(boolean isPowerLoss) {
+        if (isRunning()) {
+            simulation.log("node %d %s", nodeId, isPowerLoss ? "loses power" : "is killed");
+            getProcess().kill();
+            network.onProcessEnded(getProcess(), isPowerLoss);
+            if (isPowerLoss) {
+                getDisk().dropUnsyncedWrites();
+            }
+            storedFiles = getDisk().copyFiles();
+            backups.add(storedFiles);
+        }
+    }
+
+    /** Copies the disk of the running process in one instant, as a volume snapshot does. */
+    public void backUpDisk() {
+        if (isRunning()) {
+            backups.add(getDisk().copyFiles());
+            simulation.log("node %d has backup %d", nodeId, backups.size() - 1);
+        }
+    }
+
+    /** Empties the disk of the stopped node, or restores any earlier copy. */
+    public void loseDisk() {
+        int index = simulation.drawBoolean(0.3) ? -1 : simulation.getRandom().nextInt(-1, backups.size());
+        simulation.log("node %d gets %s", nodeId, index < 0 ? "an empty disk" : "backup " + index);
+        storedFiles = index < 0 ? SimulatedDisk.Image.EMPTY : backups.get(index);
+    }
+}

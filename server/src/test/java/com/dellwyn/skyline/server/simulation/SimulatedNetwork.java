@@ -1,0 +1,115 @@
+package com.dellwyn.skyline.server.simulation;
+
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import io.grpc.BindableService;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerMethodDefinition;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Carries the gRPC calls of simulated processes. See {@link SimulatedCall} for what a fault does to a call. */
+public final class SimulatedNetwork {
+    /** Sees each request message as it is sent. It must not block or inject a fault itself. */
+    public interface Observer {
+        void onRequest(int fromNodeId, int toNodeId, Object message);
+    }
+
+    record Server(SimulatedProcess process, Map<String, ServerMethodDefinition<?, ?>> methods) {}
+
+    private record Link(int fromNodeId, int toNodeId) {}
+
+    final Simulation simulation;
+    final Set<SimulatedCall<?, ?>> openCalls = new LinkedHashSet<>();
+    Observer observer = (_, _, _) -> {};
+
+    private final Map<Integer, Server> servers = new HashMap<>();
+    private final Set<Link> blockedLinks = new HashSet<>();
+    private final Set<Integer> poweredOffNodeIds = new HashSet<>();
+    private long maxLatencyNs = 1_000_000;
+
+    public SimulatedNetwork(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    public void setObserver(Observer observer) {
+        this.observer = observer;
+    }
+
+    public void setMaxLatency(Duration latency) {
+        maxLatencyNs = latency.toNanos();
+    }
+
+    public PeerChannels createChannels(SimulatedProcess client) {
+        poweredOffNodeIds.remove(client.getNodeId());
+        return (nodeId, lane) -> new Channel() {
+            @Override
+            public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+                return new SimulatedCall<>(SimulatedNetwork.this, client, nodeId, method, options);
+            }
+
+            @Override
+            public String authority() {
+                return "simulation";
+            }
+        };
+    }
+
+    public void startServer(SimulatedProcess process, List<BindableService> services) {
+        Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
+        services.forEach(service -> service.bindService()
+                .getMethods()
+                .forEach(method -> methods.put(method.getMethodDescriptor().getFullMethodName(), method)));
+        servers.put(process.getNodeId(), new Server(process, methods));
+    }
+
+    /** Ends the calls of a killed process. After a power loss its peers are not told. */
+    public void onProcessEnded(SimulatedProcess process, boolean isPowerLoss) {
+        servers.remove(process.getNodeId());
+        if (isPowerLoss) {
+            poweredOffNodeIds.add(process.getNodeId());
+        }
+        List.copyOf(openCalls).forEach(call -> call.onProcessEnded(process, isPowerLoss));
+    }
+
+    /** Resets the connections between two nodes. */
+    public void resetConnections(int firstNodeId, int secondNodeId) {
+        List.copyOf(openCalls).stream()
+                .filter(call -> call.connects(firstNodeId, secondNodeId) || call.connects(secondNodeId, firstNodeId))
+                .forEach(SimulatedCall::breakConnection);
+    }
+
+    public void blockLink(int fromNodeId, int toNodeId) {
+        blockedLinks.add(new Link(fromNodeId, toNodeId));
+    }
+
+    public void unblockLink(int fromNodeId, int toNodeId) {
+        blockedLinks.remove(new Link(fromNodeId, toNodeId));
+    }
+
+    public void healLinks() {
+        blockedLinks.clear();
+    }
+
+    public boolean isReachable(int fromNodeId, int toNodeId) {
+        return !poweredOffNodeIds.contains(toNodeId)
+                && (blockedLinks.isEmpty() || !blockedLinks.contains(new Link(fromNodeId, toNodeId)));
+    }
+
+    @Nullable
+    Server findServer(int nodeId) {
+        return servers.get(nodeId);
+    }
+
+    long drawLatencyNs() {
+        return simulation.getRandom().nextLong(maxLatencyNs / 10, maxLatencyNs);
+    }
+}
