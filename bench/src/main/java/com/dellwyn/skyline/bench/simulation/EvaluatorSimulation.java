@@ -44,7 +44,12 @@ public final class EvaluatorSimulation {
         maxQueryCount = random.nextInt(8) == 0 ? 40 : 8;
         WorkLimits limits = random.nextInt(5) == 0
                 ? WorkLimits.DEFAULT
-                : new WorkLimits(pick(0, 1, 4, 1_000), pick(0, 4, 16, 1_000), pick(0, 8, 16, 1_000), pick(0, 1, 1_000));
+                : new WorkLimits(
+                        pick(0, 1, 4, 1_000),
+                        pick(0, 4, 16, 1_000),
+                        pick(1, 1_000),
+                        pick(0, 8, 16, 1_000),
+                        pick(0, 1, 1_000));
         Parallelism parallelism = new Parallelism() {
             /** The reverse order shows a task that depends on an earlier one. */
             @Override

@@ -45,15 +45,18 @@ class PlantedFaultTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = ';', textBlock = """
-        part as a witness ; certificate/CertificateBuilder ; trucks.hasParts() ; false
+        part as a witness ; certificate/BoundFinder ; trucks.hasParts() ; false
         ignored change to equal criteria ; certificate/Recertifier ; (first == criteria) == (second == criteria) ; true
-        equal trucks that are no rivals ; certificate/CertificateBuilder ; trucks.isOwnRival(slot) ? -1 : slot ; slot
+        equal trucks that are no rivals ; certificate/BoundFinder ; trucks.isOwnRival(slot) ? -1 : slot ; slot
+        skipped rank of a new criterion ; index/KeyEncoder ; secondCost)) - 1L ; secondCost))
+        dropped deferred rival ; zone/PartProver ; deferredRivals.add(rival) ; deferredRivals.clear()
+        certain verdict despite a new rival ; certificate/Events ; changed | changed >>> TileBlock.WIDTH ; changed
         stale count of a group ; zone/TruckOwners ; group.slots.size() != group.publishedCount ; false
         removal that outlives an upsert ; zone/AnswerWriter ; !isUpserted(removedSlots.getInt(position)) ; true
         unwatched member ; zone/ProofEvaluator ; isMember ? liveSquaredChords[rank] ; false ? liveSquaredChords[rank]
-        unwatched proof ; zone/PartProver ; Math.max(unlistedSquaredChord, previousSquaredChord) ; WatchTable.NONE
+        unwatched proof ; zone/PartProver ; Math.max(unlistedSquaredChord, nearestDominated) ; WatchTable.NONE
         bound reused for a lower threshold ; zone/ProofEvaluator ; total < parameters.getCutoff() ; true
-        large negligible share ; zone/Probability ; NEGLIGIBLE_SHARE = 1e-13 ; NEGLIGIBLE_SHARE = 1e-4
+        large negligible share ; zone/PartProver ; NEGLIGIBLE_SHARE = 1e-13 ; NEGLIGIBLE_SHARE = 1e-4
         proofs assumed after a new build ; zone/AnswerTracker ; events == null || events.isRebuilt() ? null : events ; events
         """)
     void evaluatorSimulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
@@ -70,6 +73,8 @@ class PlantedFaultTest {
             urls.add(Path.of(entry).toUri().toURL());
         }
         try (var loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+            // An assertion would end the run before the answer is wrong.
+            loader.setDefaultAssertionStatus(false);
             Method runSeeds = loader.loadClass(simulation.getName()).getMethod("runSeeds", long.class, long.class);
 
             assertThatThrownBy(

@@ -50,6 +50,7 @@ public final class Certificate {
 
     private static final int PARTIAL_FLAG = 1;
     private static final int PART_FLAG = 2;
+    private static final int CROWDED_FLAG = 4;
     private static final int COLUMN_COUNT = 4;
     private static final int CAPACITY_STEP = BlockStore.UNIT / COLUMN_COUNT;
 
@@ -116,6 +117,16 @@ public final class Certificate {
 
     public boolean isPartial() {
         return ((int) data[trailer + FLAGS] & PARTIAL_FLAG) != 0;
+    }
+
+    /** Returns whether the certificate is partial because a complete one would exceed the {@link WorkLimits}. */
+    public boolean isCrowded() {
+        return ((int) data[trailer + FLAGS] & CROWDED_FLAG) != 0;
+    }
+
+    /** Returns whether the centre of {@code ball} is within the certified cloud. */
+    boolean isNear(Ball ball) {
+        return ball.computeChord(frame.centreX, frame.centreY, frame.centreZ) < data[start + RADIUS];
     }
 
     /** Returns whether the list alone gives the probability of a whole truck. */
@@ -212,8 +223,8 @@ public final class Certificate {
         data[trailer + FLAGS] = isPart ? PART_FLAG : 0;
     }
 
-    void markPartial(float searchedReach) {
-        data[trailer + FLAGS] += PARTIAL_FLAG;
+    void markPartial(boolean isCrowded, float searchedReach) {
+        data[trailer + FLAGS] += (float) (PARTIAL_FLAG | (isCrowded ? CROWDED_FLAG : 0));
         data[trailer + BASELINE] = searchedReach;
     }
 
@@ -285,6 +296,16 @@ public final class Certificate {
         return findRival(slot) >= 0;
     }
 
+    /** Removes the listed rivals from {@code slots[0, count)}, and returns the new count. */
+    int removeListed(int[] slots, int count) {
+        int keptCount = 0;
+        for (int position = 0; position < count; position++) {
+            slots[keptCount] = slots[position];
+            keptCount += findRival(slots[position]) >>> 31;
+        }
+        return keptCount;
+    }
+
     void extendInfluence(Box box) {
         setInfluence(getInfluence().unite(box));
     }
@@ -347,9 +368,10 @@ public final class Certificate {
         float u = plane.projectOnU(rival.x(), rival.y(), rival.z());
         float v = plane.projectOnV(rival.x(), rival.y(), rival.z());
         int box = trailer + INFLUENCE;
-        if (u < data[box] || u > data[box + 1] || v < data[box + 2] || v > data[box + 3]) {
-            extendInfluence(new Box(u, u, v, v));
-        }
+        data[box] = Math.min(data[box], u);
+        data[box + 1] = Math.max(data[box + 1], u);
+        data[box + 2] = Math.min(data[box + 2], v);
+        data[box + 3] = Math.max(data[box + 3], v);
     }
 
     /** Removes the rival at {@code index} of the list, and leaves its coefficients in {@code removed}. */

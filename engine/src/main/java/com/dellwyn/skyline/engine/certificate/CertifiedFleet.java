@@ -35,6 +35,9 @@ public final class CertifiedFleet {
     /** Divides both minimums while {@link Parallelism#sharesSmallBatches} holds. */
     private static final int SMALL_BATCH_DIVISOR = 16;
 
+    /** A batch with more events than this for each truck is cheaper from scratch, and their memory would have no bound. */
+    private static final int MAX_EVENTS_PER_TRUCK = 8;
+
     /** Bounds what workers hold back until they are flushed. */
     private static final int MAX_WAVE_SIZE = 512 * Prefetcher.GROUP_SIZE;
 
@@ -56,6 +59,16 @@ public final class CertifiedFleet {
 
         /** The truck in {@code rivalSlot} changed, and was or is near the influence of the watching {@code slot}. */
         default void onWatchedRivalChanged(int slot, int rivalSlot) {}
+
+        /** Returns whether there are standing pickups, from which those of the near future can be guessed. */
+        default boolean hasPickups() {
+            return false;
+        }
+
+        /** Returns the number of standing pickups for which {@code certificate} lists no witness, or any from {@code limit} on. */
+        default int countReachedPickups(Certificate certificate, int limit) {
+            return 0;
+        }
     }
 
     /** What a changed truck was before the batch. */
@@ -153,10 +166,18 @@ public final class CertifiedFleet {
                 || !index.getPlane().equals(certifiedPlane)
                 || 4 * listedTrucks.size() > getTrucks().getTruckCount() + 64
                 || 2 * changedSlots.size() > getTrucks().getTruckCount() + 64) {
-            replaceAll(listeners);
+            certifiedPlane = index.getPlane();
+            isListed.clear();
+            replaceWithUnchanged(listeners);
         } else {
-            applyChanges(listeners);
-            applyEvents(listeners);
+            replaceCertificates(changedSlots, listeners);
+            workers.forEach(worker -> worker.firedCount = 0);
+            if (!tryApplyEvents(listeners)) {
+                closedQueue.clear();
+                openQueue.clear();
+                changedSlots.clear();
+                replaceWithUnchanged(listeners);
+            }
         }
         isChanged.clear();
         hasNewCloud.clear();
@@ -168,7 +189,7 @@ public final class CertifiedFleet {
 
     /** Between batches, builds the certificate of {@code slot} again, which tightens its bounds. */
     public void tightenCertificate(int slot, Listener listener) {
-        workers.getFirst().replaceCertificate(slot, listener);
+        workers.getFirst().replaceCertificate(slot, false, listener);
         flushWorkers();
     }
 
@@ -224,9 +245,8 @@ public final class CertifiedFleet {
         changedSlots.add(slot);
     }
 
-    private void replaceAll(List<? extends Listener> listeners) {
-        certifiedPlane = index.getPlane();
-        isListed.clear();
+    /** Builds the certificates of {@code changedSlots} and of all unchanged trucks. */
+    private void replaceWithUnchanged(List<? extends Listener> listeners) {
         for (int slot = getTrucks().findNextSlot(0);
                 slot >= 0;
                 slot = getTrucks().findNextSlot(slot + 1)) {
@@ -234,28 +254,23 @@ public final class CertifiedFleet {
                 changedSlots.add(slot);
             }
         }
-        replaceChanged(listeners);
+        replaceCertificates(changedSlots, listeners);
     }
 
-    private void replaceChanged(List<? extends Listener> listeners) {
-        index.sortByLocality(changedSlots);
+    private void replaceCertificates(IntArrayList slots, List<? extends Listener> listeners) {
+        index.sortByLocality(slots);
         shareWork(
-                changedSlots,
+                slots,
                 MIN_CHANGES_PER_WORKER,
                 listeners,
-                (worker, listener, position) -> worker.replaceCertificate(changedSlots.getInt(position), listener));
+                (worker, listener, position) -> worker.replaceCertificate(slots.getInt(position), true, listener));
     }
 
-    /** Two passes, so that each finds its table of the index in the cache. */
-    private void applyChanges(List<? extends Listener> listeners) {
-        replaceChanged(listeners);
-        shareWork(changedSlots, 4 * MIN_CHANGES_PER_WORKER, listeners, (worker, listener, position) -> {
-            int slot = changedSlots.getInt(position);
-            worker.fireEvents(slot, listedTrucks.get(slot), listener);
-        });
-    }
-
-    private void applyEvents(List<? extends Listener> listeners) {
+    /** Returns false if there are too many events. The open certificates of unchanged trucks are then those of the last batch. */
+    private boolean tryApplyEvents(List<? extends Listener> listeners) {
+        if (!tryFireEvents(listeners)) {
+            return false;
+        }
         // Closed trucks go first: one that opens must reach the others before they are evaluated.
         closedQueue.groupBySlot();
         shareWork(closedQueue.slots, MIN_CHANGES_PER_WORKER, listeners, (worker, listener, position) -> {
@@ -270,11 +285,9 @@ public final class CertifiedFleet {
             worker.openedSlots.clear();
         }
         changedSlots.forEach(isChanged::set);
-        shareWork(
-                changedSlots,
-                4 * MIN_CHANGES_PER_WORKER,
-                listeners,
-                (worker, listener, position) -> worker.fireEvents(changedSlots.getInt(position), null, listener));
+        if (!tryFireEvents(listeners)) {
+            return false;
+        }
         openQueue.groupBySlot();
         shareWork(
                 openQueue.slots,
@@ -282,6 +295,19 @@ public final class CertifiedFleet {
                 listeners,
                 (worker, listener, position) -> worker.applyEvents(openQueue, position, listener));
         openQueue.clear();
+        return true;
+    }
+
+    /** A pass of its own, so that it finds its table of the index in the cache. */
+    private boolean tryFireEvents(List<? extends Listener> listeners) {
+        long maxCount = (long) MAX_EVENTS_PER_TRUCK * getTrucks().getTruckCount();
+        shareWork(changedSlots, 4 * MIN_CHANGES_PER_WORKER, listeners, (worker, listener, position) -> {
+            if (worker.firedCount <= maxCount) {
+                int slot = changedSlots.getInt(position);
+                worker.fireEvents(slot, listedTrucks.get(slot), listener);
+            }
+        });
+        return workers.stream().mapToLong(worker -> worker.firedCount).sum() <= maxCount;
     }
 
     private interface Step {

@@ -36,8 +36,10 @@ final class FoundRivals {
     /** The margin plus the slack: the offset of the line that a witness gives as a bound. */
     float[] boundOffsets = {};
 
-    /** Not 0 for the rivals that the certificate lists. */
-    int[] marks = {};
+    /** The indices of the rivals to list, the witnesses first. */
+    int[] selection = {};
+
+    private int[] marks = {};
 
     private float[] xs = {};
     private float[] ys = {};
@@ -114,6 +116,46 @@ final class FoundRivals {
         }
     }
 
+    /** Selects the rivals whose indices {@code witnesses} has for {@code guardedSectors}, and returns their number. */
+    int selectWitnesses(float[] witnesses, int guardedSectors) {
+        Arrays.fill(marks, 0, count, 0);
+        int selectedCount = 0;
+        for (int sectors = guardedSectors; sectors != 0; sectors &= sectors - 1) {
+            int rival = (int) witnesses[Integer.numberOfTrailingZeros(sectors)];
+            selection[selectedCount] = rival;
+            selectedCount += 1 - marks[rival];
+            marks[rival] = 1;
+        }
+        return selectedCount;
+    }
+
+    /** After the witnesses, selects the others that can matter within the bounds of {@code openSectors}. Returns the total. */
+    int selectOthers(float[] bounds, int openSectors, int witnessCount) {
+        Sectors.matchAllSomewhere(a, b, margins, count, bounds, openSectors, marks);
+        return selectMarked(witnessCount);
+    }
+
+    /** The same without parts, whose curves differ in a partial certificate. */
+    int selectOtherTrucks(float[] bounds, int openSectors, int witnessCount) {
+        Sectors.matchAllSomewhere(a, b, margins, count, bounds, openSectors, marks);
+        for (int rival = 0; rival < count; rival++) {
+            marks[rival] = margins[rival] < 0 ? 0 : marks[rival];
+        }
+        return selectMarked(witnessCount);
+    }
+
+    private int selectMarked(int witnessCount) {
+        for (int position = 0; position < witnessCount; position++) {
+            marks[selection[position]] = 0;
+        }
+        int selectedCount = witnessCount;
+        for (int rival = 0; rival < count; rival++) {
+            selection[selectedCount] = rival;
+            selectedCount += -marks[rival] >>> 31;
+        }
+        return selectedCount;
+    }
+
     Ball getBall(int index) {
         return new Ball(xs[index], ys[index], zs[index], radii[index]);
     }
@@ -123,6 +165,7 @@ final class FoundRivals {
             int capacity = 2 * minCapacity;
             slots = Arrays.copyOf(slots, capacity);
             marks = new int[capacity];
+            selection = new int[capacity];
             a = Arrays.copyOf(a, capacity);
             b = Arrays.copyOf(b, capacity);
             margins = Arrays.copyOf(margins, capacity);

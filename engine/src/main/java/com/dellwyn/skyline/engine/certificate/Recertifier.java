@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.certificate;
 
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet.Listener;
 import com.dellwyn.skyline.engine.geometry.Box;
+import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.index.TruckTable;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Recertifier {
     private static final int RETAINED_ELEMENT_COUNT = 1 << 15;
 
+    /** After a longer move, one box around both positions would meet more influences than a second search costs. */
+    private static final float MAX_JOINT_CHORD = (float) (3_000 * Direction.METRE);
+
     /** For the fleet: the closed trucks that this worker's events opened. */
     final IntArrayList openedSlots = new IntArrayList();
 
@@ -28,6 +32,9 @@ final class Recertifier {
 
     /** The events that changed a certificate so far. */
     long eventCount;
+
+    /** The events that this worker has fired in the current batch. */
+    long firedCount;
 
     private final CertifiedFleet fleet;
     private final TruckIndex index;
@@ -100,13 +107,13 @@ final class Recertifier {
     }
 
     /** Builds the certificate of a truck, or drops that of an absent one. */
-    void replaceCertificate(int slot, Listener listener) {
+    void replaceCertificate(int slot, boolean mayKeepWitnesses, Listener listener) {
         Certificate previous = certificates.contains(slot) ? before : null;
         if (previous != null) {
             certificates.view(slot, previous);
         }
         if (trucks.contains(slot)) {
-            builder.build(slot, previous, fleet.isChanged.get(slot), after);
+            builder.build(slot, previous, mayKeepWitnesses, listener, after);
             listener.onReplaced(slot, previous, after);
             storeNewCertificate(slot);
         } else {
@@ -130,34 +137,42 @@ final class Recertifier {
             return;
         }
         long newCriteria = trucks.getCriteria(rivalSlot);
-        long oldCriteria = previous != null ? previous.criteria() : newCriteria;
-        Box box = index.getPlane().enclose(previous != null ? previous.ball() : trucks.getBall(rivalSlot));
-        if (mayEnter) {
-            box = box.unite(index.getPlane().enclose(trucks.getBall(rivalSlot)));
+        Box newBox = index.getPlane().enclose(trucks.getBall(rivalSlot));
+        if (previous == null) {
+            index.collectInfluenced(frontier, newCriteria, newBox, hits);
+            fireAtHits(rivalSlot, false, true, listener);
+            return;
         }
-        hits.clear();
-        index.collectInfluenced(
-                frontier, mayEnter ? Criteria.selectBest(oldCriteria, newCriteria) : oldCriteria, box, hits);
-        boolean hasOnlyNewCriteria =
-                previous != null && !fleet.hasNewCloud.get(rivalSlot) && !(previous.isClosed() && mayEnter);
+        Box oldBox = index.getPlane().enclose(previous.ball());
+        if (!fleet.hasNewCloud.get(rivalSlot) && !(previous.isClosed() && mayEnter)) {
+            index.collectOvertaken(frontier, previous.criteria(), newCriteria, oldBox, hits);
+            hits.removeIf(slot -> hasSameEffect(previous.criteria(), newCriteria, trucks.getCriteria(slot)));
+            fireAtHits(rivalSlot, mayLeave, mayEnter, listener);
+        } else if (mayEnter && previous.ball().computeChord(trucks.getBall(rivalSlot)) < MAX_JOINT_CHORD) {
+            index.collectInfluenced(
+                    frontier, Criteria.selectBest(previous.criteria(), newCriteria), oldBox.unite(newBox), hits);
+            fireAtHits(rivalSlot, mayLeave, true, listener);
+        } else {
+            index.collectInfluenced(frontier, previous.criteria(), oldBox, hits);
+            fireAtHits(rivalSlot, mayLeave, false, listener);
+            fireEvents(rivalSlot, null, listener);
+        }
+    }
+
+    private void fireAtHits(int rivalSlot, boolean mayLeave, boolean mayEnter, Listener listener) {
         for (int position = 0; position < hits.size(); position++) {
             int slot = hits.getInt(position);
             boolean isOpen = !fleet.isClosed.get(slot);
             boolean mustEnter = mayEnter && isOpen && !fleet.isPartial.get(slot);
-            boolean hasEvent = mustEnter || (mayLeave && certificates.mayList(slot, rivalSlot));
-            boolean isWatching = fleet.isWatching.get(slot);
-            if ((!hasEvent && !isWatching)
-                    || fleet.isChanged.get(slot)
-                    || (hasOnlyNewCriteria && hasSameEffect(oldCriteria, newCriteria, trucks.getCriteria(slot)))) {
-                continue;
-            }
-            if (hasEvent) {
+            if ((mustEnter || (mayLeave && certificates.mayList(slot, rivalSlot))) && !fleet.isChanged.get(slot)) {
+                firedCount++;
                 (isOpen ? openEvents : closedEvents).addEvent(slot, rivalSlot, mayLeave, mustEnter);
             }
-            if (isWatching) {
+            if (fleet.isWatching.get(slot) && !fleet.isChanged.get(slot)) {
                 listener.onWatchedRivalChanged(slot, rivalSlot);
             }
         }
+        hits.clear();
     }
 
     /** Returns whether a rival with either of two criteria dominates the same fixes of a truck with {@code criteria}. */
@@ -212,7 +227,7 @@ final class Recertifier {
         }
         if (!after.isGuarded(lostSectors) || after.isOvergrown()) {
             events.commonRivalCount = -1;
-            builder.build(slot, before, false, after);
+            builder.build(slot, before, true, listener, after);
         }
         assert after.hasAllWitnesses() : "an event left a sector of slot " + slot + " unguarded";
         listener.onRivalsChanged(slot, before, after, events);

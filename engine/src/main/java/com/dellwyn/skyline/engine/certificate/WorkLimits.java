@@ -5,9 +5,11 @@ package com.dellwyn.skyline.engine.certificate;
  *
  * @param maxOverlapCount a certificate is partial if the clouds of more rivals overlap its truck's
  * @param maxRivalCount a certificate is partial if its complete list would be longer
+ * @param rivalsPerPickup a certificate is partial if that spares it this many rivals for each pickup within its bounds
  * @param maxProofCount no rival is added to a partial certificate that lists this many
  * @param minNeighboursPerPart a wide cloud is split if it covers this many narrow clouds for each resulting part
  */
-public record WorkLimits(int maxOverlapCount, int maxRivalCount, int maxProofCount, int minNeighboursPerPart) {
-    public static final WorkLimits DEFAULT = new WorkLimits(16, 256, 64, 48);
+public record WorkLimits(
+        int maxOverlapCount, int maxRivalCount, int rivalsPerPickup, int maxProofCount, int minNeighboursPerPart) {
+    public static final WorkLimits DEFAULT = new WorkLimits(16, 256, 16, 64, 48);
 }

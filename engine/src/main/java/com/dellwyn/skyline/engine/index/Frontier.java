@@ -22,7 +22,13 @@ public final class Frontier {
     /** The slots that a visitor gets at once. */
     final int[] group = new int[TruckIndex.MAX_GROUP_SIZE];
 
+    private boolean isSampled;
     private int[] spare = new int[KeyTable.WIDTH];
+
+    /** Returns whether the result of the last search is only a sample. */
+    public boolean isSampled() {
+        return isSampled;
+    }
 
     /** Returns the number of matching lanes. */
     int countMatches() {
@@ -39,6 +45,7 @@ public final class Frontier {
         if (matchCount <= maxCount) {
             return;
         }
+        isSampled = true;
         // The share of the matches so far, in fixed point, gives the number that is kept of each block.
         long share = ((long) maxCount << Integer.SIZE) / matchCount;
         long keptSum = 0;
@@ -53,6 +60,7 @@ public final class Frontier {
 
     /** Starts at the top block. */
     void reset() {
+        isSampled = false;
         items[0] = 0;
         size = 1;
     }

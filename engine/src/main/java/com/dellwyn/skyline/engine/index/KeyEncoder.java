@@ -61,6 +61,23 @@ final class KeyEncoder {
                 | encodeBox(box);
     }
 
+    /**
+     * Narrows a {@code bound} on reversed costs to the keys that are worse than both {@code first} and {@code second} wherever
+     * those differ. Returns -1 if no key is.
+     */
+    long lowerCostBounds(long bound, long first, long second) {
+        long narrowed = bound;
+        for (int index = 0; index < Criteria.COUNT; index++) {
+            int firstCost = Criteria.getCost(first, index);
+            int secondCost = Criteria.getCost(second, index);
+            if (firstCost != secondCost) {
+                long column = MAX_RANK - quantizers[index].findRank((float) Math.max(firstCost, secondCost)) - 1L;
+                narrowed = (narrowed & ~(0xFFL << (Byte.SIZE * index))) | column << (Byte.SIZE * index);
+            }
+        }
+        return Math.max(-1, narrowed);
+    }
+
     /** Returns {@code key} with another box. */
     long replaceBox(long key, Box box) {
         return (key & COST_COLUMNS) | encodeBox(box);

@@ -81,11 +81,19 @@ final class KeyTable {
 
     /** Leaves in {@code frontier} the leaves and masks of the items within {@code bound}, but not those within a {@code skippedBound} >= 0. */
     void search(Frontier frontier, long bound, long skippedBound) {
+        search(frontier, bound, skippedBound, Integer.MAX_VALUE);
+    }
+
+    /** The same within an even sample of at most {@code maxLeafCount} of the leaves that may have such items. */
+    void search(Frontier frontier, long bound, long skippedBound, int maxLeafCount) {
         frontier.reset();
         for (int depth = levels.length - 1; depth >= 0; depth--) {
             Arrays.fill(frontier.masks, 0, frontier.size, 0);
             toggleMatches(levels[depth], frontier, bound);
             if (depth > 0) {
+                if (depth == 1 && maxLeafCount < Integer.MAX_VALUE) {
+                    frontier.sampleResult(maxLeafCount);
+                }
                 frontier.descend();
             } else if (skippedBound >= 0) {
                 toggleMatches(levels[0], frontier, skippedBound);

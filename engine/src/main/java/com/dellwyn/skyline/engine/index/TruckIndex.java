@@ -122,11 +122,16 @@ public final class TruckIndex {
      * and a box inside this one.
      */
     public int searchDominators(Frontier frontier, long criteria, Box box, boolean skipsVisited) {
+        return sampleDominators(frontier, criteria, box, skipsVisited, Integer.MAX_VALUE);
+    }
+
+    /** The same, but reads at most {@code maxLeafCount} leaves of about 48 trucks, however many trucks share a position. */
+    public int sampleDominators(Frontier frontier, long criteria, Box box, boolean skipsVisited, int maxLeafCount) {
         frontier.bound = KeyEncoder.convertToBound(layout.encoder.encodeKey(criteria, box));
         if (skipsVisited && frontier.bound == frontier.visitedBound) {
             frontier.size = 0;
         } else {
-            layout.clouds.search(frontier, frontier.bound, skipsVisited ? frontier.visitedBound : -1);
+            layout.clouds.search(frontier, frontier.bound, skipsVisited ? frontier.visitedBound : -1, maxLeafCount);
         }
         return frontier.countMatches();
     }
@@ -176,8 +181,27 @@ public final class TruckIndex {
 
     /** Adds the slots of the trucks no better than {@code criteria} whose influence meets {@code box}, and a few more. */
     public void collectInfluenced(Frontier frontier, long criteria, Box box, IntArrayList result) {
-        long key = KeyEncoder.reverseCosts(layout.encoder.encodeKey(criteria, box));
-        layout.influences.search(frontier, KeyEncoder.convertToBound(key), -1);
+        layout.influences.search(frontier, encodeInfluenceBound(criteria, box), -1);
+        collectSlots(frontier, result);
+    }
+
+    /**
+     * The same for the better of each of two criteria, without most trucks that are worse than both in all that differ. A rival
+     * that changes from one to the other dominates those as before.
+     */
+    public void collectOvertaken(Frontier frontier, long first, long second, Box box, IntArrayList result) {
+        long bound = encodeInfluenceBound(Criteria.selectBest(first, second), box);
+        long skippedBound = layout.encoder.lowerCostBounds(bound, first, second);
+        layout.influences.search(frontier, bound, skippedBound);
+        collectSlots(frontier, result);
+    }
+
+    private long encodeInfluenceBound(long criteria, Box box) {
+        return KeyEncoder.convertToBound(KeyEncoder.reverseCosts(layout.encoder.encodeKey(criteria, box)));
+    }
+
+    private void collectSlots(Frontier frontier, IntArrayList result) {
+
         frontier.descend();
         for (int position = 0; position < frontier.size; position++) {
             frontier.items[position] = layout.slotsByItem[frontier.items[position]];

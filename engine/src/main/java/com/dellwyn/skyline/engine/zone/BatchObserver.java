@@ -17,6 +17,7 @@ final class BatchObserver implements CertifiedFleet.Listener {
     private final ZoneTrucks trucks;
     private final TruckOwners owners;
     private final PartTable parts;
+    private final QuerySet queries;
     private final VerdictMap verdictMap;
     private final StoredAnswers stored;
     private final DirtyPairs dirty = new DirtyPairs();
@@ -32,6 +33,7 @@ final class BatchObserver implements CertifiedFleet.Listener {
         trucks = owners.trucks;
         this.owners = owners;
         this.parts = parts;
+        this.queries = queries;
         this.verdictMap = verdictMap;
         this.stored = stored;
         tracker = new AnswerTracker(new Evaluator(owners, parts), queries, changes, dirty);
@@ -58,6 +60,16 @@ final class BatchObserver implements CertifiedFleet.Listener {
     public void onWatchedRivalChanged(int part, int rivalPart) {
         markWatches(part, parts.getOwner(rivalPart), true);
         markWatches(part, parts.getOwner(rivalPart), false);
+    }
+
+    @Override
+    public boolean hasPickups() {
+        return queries.getQueryCount() > 0;
+    }
+
+    @Override
+    public int countReachedPickups(Certificate certificate, int limit) {
+        return queries.getTree().countReachedPickups(0, certificate, scratch, limit);
     }
 
     /** Hands over the verdicts and the dirty pairs. Call it when no worker runs. */

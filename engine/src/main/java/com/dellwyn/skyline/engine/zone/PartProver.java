@@ -4,7 +4,6 @@ import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Verdict;
 import com.dellwyn.skyline.engine.geometry.Ball;
-import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
@@ -20,6 +19,12 @@ import java.util.Arrays;
  * a partial certificate, by those in the index, until the bound is low enough or exact. Mutable and reused.
  */
 final class PartProver implements TruckIndex.GroupVisitor {
+    /** A fix is <em>live</em> while it adds more than this to the probability. The others add at most 32 times as much. */
+    private static final double NEGLIGIBLE_SHARE = 1e-13;
+
+    /** Among thousands of rivals, those of a few leaves of the index usually make a proof. */
+    private static final int FIRST_LEAF_COUNT = 48;
+
     /** The rivals that the searches added to copies of certificates, which the stored certificates still lack. */
     final IntArrayList addedRivals = new IntArrayList();
 
@@ -32,8 +37,11 @@ final class PartProver implements TruckIndex.GroupVisitor {
     private final Frontier frontier = new Frontier();
     private final IntArrayList undecidedRivals = new IntArrayList();
 
-    /** The owners of several parts whose factors the bound has. */
-    private final IntOpenHashSet splitOwners = new IntOpenHashSet();
+    /** The rivals that may dominate a live fix, but none that matters for the target. */
+    private final IntArrayList deferredRivals = new IntArrayList();
+
+    /** The owners whose factors the bound has, if the list does not identify them: split ones, and unlisted ones. */
+    private final IntOpenHashSet appliedOwners = new IntOpenHashSet();
 
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private final long[] sortKeys = new long[TruckIndex.MAX_GROUP_SIZE];
@@ -42,12 +50,17 @@ final class PartProver implements TruckIndex.GroupVisitor {
     private Certificate certificate = new Certificate();
     private int owner;
     private long criteria;
-    private Point pickupPoint = new Point(0, 0, 0);
+    private Point pickup = new Point(0, 0, 0);
     private double bound;
     private double target;
     private Ball liveDisc = new Ball(0, 0, 0, 0);
     private long liveSquaredChord;
     private long unlistedSquaredChord;
+
+    /** A rival is applied only if it dominates a fix with more than this share. The squared chord is of the farthest. */
+    private double minShare;
+
+    private long neededSquaredChord;
 
     PartProver(CertifiedFleet fleet, TruckOwners owners, PartTable parts, int maxProofCount) {
         this.fleet = fleet;
@@ -58,21 +71,20 @@ final class PartProver implements TruckIndex.GroupVisitor {
     }
 
     /** Starts a proof with a copy of the certificate of {@code part}. Returns its bound, which is final once below {@code newTarget}. */
-    double applyListedRivals(
-            int part, Certificate copy, byte[] truck, QueryParameters parameters, Direction pickup, double newTarget) {
+    double applyListedRivals(int part, Certificate copy, byte[] truck, Query query, double newTarget) {
         undecidedRivals.clear();
-        if (copy.classify(pickup, undecidedRivals) == Verdict.PRUNED) {
+        if (copy.classify(query.getDirection(), undecidedRivals) == Verdict.PRUNED) {
             return 0;
         }
         certificate = copy;
         owner = parts.getOwner(part);
         criteria = TruckRecord.getCriteria(truck);
-        pickupPoint = parameters.pickup();
-        if (!splitOwners.isEmpty()) {
-            splitOwners.clear();
-            splitOwners.trim(maxProofCount);
+        pickup = query.parameters.pickup();
+        if (!appliedOwners.isEmpty()) {
+            appliedOwners.clear();
+            appliedOwners.trim(maxProofCount);
         }
-        probability.reset(truck, parts.getFixMask(part), parameters.pickup(), parameters.maxSquaredChord());
+        probability.reset(truck, parts.getFixMask(part), pickup, query.parameters.maxSquaredChord());
         if (TruckOwners.isGroup(owner)) {
             probability.addRivals(truck, owners.getTruckCount(owner, false) - 1);
         }
@@ -80,7 +92,7 @@ final class PartProver implements TruckIndex.GroupVisitor {
         for (int position = 0; position < undecidedRivals.size() && bound > 0 && bound >= newTarget; position++) {
             int rival = undecidedRivals.getInt(position);
             int rivalOwner = parts.getOwner(rival);
-            if (tryClaimOwner(rival, rivalOwner)) {
+            if (rivalOwner != owner && (!rows.isPart(rival) || appliedOwners.add(rivalOwner))) {
                 applyRival(rivalOwner, owners.readTruck(rivalOwner, false, buffer));
             }
         }
@@ -89,17 +101,23 @@ final class PartProver implements TruckIndex.GroupVisitor {
 
     /**
      * Continues a proof whose bound is positive and not below {@code newTarget} with the unlisted rivals, and adds those that
-     * lower it to the copy while that has room. Returns a bound below {@code newTarget}, or else the exact share.
+     * it applies to the copy while that has room. Returns a bound below {@code newTarget}, or else the exact share.
      */
     double applyUnlistedRivals(QueryParameters parameters, double newTarget) {
         target = newTarget;
         unlistedSquaredChord = WatchTable.NONE;
-        liveSquaredChord = probability.measureLiveFixes();
-        if (liveSquaredChord >= 0) {
-            liveDisc = parameters.encloseChord(liveSquaredChord);
-            TruckIndex index = fleet.getIndex();
-            index.searchDominators(frontier, criteria, index.getPlane().enclose(liveDisc), false);
-            index.visitDominatorGroups(frontier, criteria, this);
+        deferredRivals.clear();
+        // Rivals of fixes that are far below the target would fill the list, and shorten no proof.
+        setMinShare(Math.max(NEGLIGIBLE_SHARE, target / (2 * probability.getFixCount())));
+        if (isUndecided()) {
+            searchRivals(parameters, FIRST_LEAF_COUNT);
+        }
+        if (isUndecided() && frontier.isSampled()) {
+            searchRivals(parameters, Integer.MAX_VALUE);
+        }
+        setMinShare(NEGLIGIBLE_SHARE);
+        for (int position = 0; position < deferredRivals.size() && isUndecided(); position++) {
+            considerRival(deferredRivals.getInt(position));
         }
         return bound;
     }
@@ -127,39 +145,55 @@ final class PartProver implements TruckIndex.GroupVisitor {
             }
         }
         Arrays.sort(sortKeys, 0, nearCount);
-        for (int position = 0; position < nearCount && bound >= target && liveSquaredChord >= 0; position++) {
-            int rival = (int) sortKeys[position];
-            if (!certificate.listsRival(rival)) {
-                applyUnlistedRival(rival);
-            }
+        for (int position = 0; position < nearCount && isUndecided(); position++) {
+            considerRival((int) sortKeys[position]);
         }
+        return isUndecided();
+    }
+
+    private boolean isUndecided() {
         return bound >= target && liveSquaredChord >= 0;
     }
 
-    private void applyUnlistedRival(int rival) {
-        int rivalOwner = parts.getOwner(rival);
-        if (!tryClaimOwner(rival, rivalOwner)) {
-            return;
-        }
-        byte[] truck = owners.readTruck(rivalOwner, false, buffer);
-        if (!Probability.dominatesAt(truck, pickupPoint, liveSquaredChord, criteria)) {
-            return;
-        }
-        applyRival(rivalOwner, truck);
-        long previousSquaredChord = liveSquaredChord;
-        liveSquaredChord = probability.measureLiveFixes();
+    private void setMinShare(double share) {
+        minShare = share;
+        liveSquaredChord = probability.measureFarthestFix(NEGLIGIBLE_SHARE);
+        neededSquaredChord = probability.measureFarthestFix(share);
+    }
 
-        if (certificate.getRivalCount() < maxProofCount) {
+    private void searchRivals(QueryParameters parameters, int maxLeafCount) {
+        liveDisc = parameters.encloseChord(liveSquaredChord);
+        TruckIndex index = fleet.getIndex();
+        index.sampleDominators(frontier, criteria, index.getPlane().enclose(liveDisc), false, maxLeafCount);
+        index.visitDominatorGroups(frontier, criteria, this);
+    }
+
+    private void considerRival(int rival) {
+        int rivalOwner = parts.getOwner(rival);
+        byte[] truck = owners.readTruck(rivalOwner, false, buffer);
+        long nearestDominated = Probability.measureNearestDominated(truck, pickup, criteria);
+        if (nearestDominated > liveSquaredChord
+                || rivalOwner == owner
+                || certificate.listsRival(rival)
+                || appliedOwners.contains(rivalOwner)) {
+            return;
+        }
+        if (nearestDominated > neededSquaredChord) {
+            deferredRivals.add(rival);
+            return;
+        }
+        boolean isListed = certificate.getRivalCount() < maxProofCount;
+        if (isListed) {
             certificate.addRival(fleet.getIndex(), rival);
             addedRivals.add(rival);
         } else {
-            unlistedSquaredChord = Math.max(unlistedSquaredChord, previousSquaredChord);
+            unlistedSquaredChord = Math.max(unlistedSquaredChord, nearestDominated);
         }
-    }
-
-    /** Returns false if the proof has considered the owner of {@code rival} already. */
-    private boolean tryClaimOwner(int rival, int rivalOwner) {
-        return rivalOwner != owner && (!rows.isPart(rival) || splitOwners.add(rivalOwner));
+        if (!isListed || rows.isPart(rival)) {
+            appliedOwners.add(rivalOwner);
+        }
+        applyRival(rivalOwner, truck);
+        setMinShare(minShare);
     }
 
     private void applyRival(int rivalOwner, byte[] truck) {

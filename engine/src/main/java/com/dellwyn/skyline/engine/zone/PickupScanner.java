@@ -98,7 +98,7 @@ final class PickupScanner {
     }
 
     private void sendStoredDifference(Query query, boolean resends) {
-        Direction pickup = new Direction(query.x, query.y, query.z);
+        Direction pickup = query.getDirection();
         int keptCount = 0;
         for (int position = 0; position < storedParts.size(); position++) {
             certificates.prefetchCurves(prefetcher, storedParts, position);

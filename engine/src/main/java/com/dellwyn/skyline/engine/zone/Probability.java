@@ -2,7 +2,6 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Candidate;
-import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
@@ -16,9 +15,6 @@ import jdk.incubator.vector.VectorSpecies;
 final class Probability {
     static final int ALL_FIXES = -1;
 
-    /** A fix is <em>live</em> while it adds more than this to the probability. The others add at most 32 times as much. */
-    private static final double NEGLIGIBLE_SHARE = 1e-13;
-
     private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
 
@@ -26,7 +22,7 @@ final class Probability {
     private final double[] unbeatenWeights = new double[TruckRecord.MAX_FIX_COUNT];
     private final long[] rivalChords = new long[TruckRecord.MAX_FIX_COUNT];
     private final double[] rivalWeights = new double[TruckRecord.MAX_FIX_COUNT];
-    private final double[] factors = new double[TruckRecord.MAX_FIX_COUNT];
+    private final double[] groupFactors = new double[TruckRecord.MAX_FIX_COUNT];
     private Point pickup = new Point(0, 0, 0);
     private long criteria;
     private int fixCount;
@@ -72,43 +68,52 @@ final class Probability {
                         ownChords.lt(rivalChords[rivalFix] + tieBreak).cast(DOUBLES));
             }
             // Both sums run in the same order, so the factor is exactly 1 or 0 when no or every fix dominates.
-            harmlessWeights.div(rivalWeight).intoArray(factors, fix);
+            DoubleVector factors = harmlessWeights.div(rivalWeight);
+            if (count == 1) {
+                DoubleVector.fromArray(DOUBLES, unbeatenWeights, fix)
+                        .mul(factors)
+                        .intoArray(unbeatenWeights, fix);
+            } else {
+                factors.intoArray(groupFactors, fix);
+            }
         }
-        // The power by repeated squaring, whose bits are the same on each call.
-        for (int rest = count; rest != 0; rest >>>= 1) {
-            if ((rest & 1) != 0) {
-                multiplyByFactors(unbeatenWeights);
-            }
-            if (rest > 1) {
-                multiplyByFactors(factors);
-            }
+        for (int fix = 0; fix < fixCount && count != 1; fix++) {
+            unbeatenWeights[fix] *= raiseToPower(groupFactors[fix], count);
         }
     }
 
-    /** Returns whether a fix of {@code rival} dominates a fix with {@code criteria} at {@code squaredChord} from {@code pickup}. */
-    static boolean dominatesAt(byte[] rival, Point pickup, long squaredChord, long criteria) {
-        long rivalCriteria = TruckRecord.getCriteria(rival);
-        return Criteria.isNoWorse(rivalCriteria, criteria)
-                && Candidate.measureNearestFix(rival, pickup) + (rivalCriteria == criteria ? 1 : 0) <= squaredChord;
+    /** Unlike {@link Math#pow}, repeated squaring gives the same bits on each call. */
+    private static double raiseToPower(double base, int exponent) {
+        double power = 1;
+        double square = base;
+        for (int rest = exponent; rest != 0; rest >>>= 1) {
+            power *= (rest & 1) != 0 ? square : 1;
+            square *= square;
+        }
+        return power;
     }
 
-    /** Returns the squared chord of the farthest live fix, or -1 if there is none. */
-    long measureLiveFixes() {
+    /**
+     * Returns the least squared chord from {@code pickup} at which {@code rival} dominates a fix with {@code criteria}. The
+     * rival must be no worse on those.
+     */
+    static long measureNearestDominated(byte[] rival, Point pickup, long criteria) {
+        return Candidate.measureNearestFix(rival, pickup) + (TruckRecord.getCriteria(rival) == criteria ? 1 : 0);
+    }
+
+    /** Returns the squared chord of the farthest fix that adds more than {@code share} to the value, or -1 if there is none. */
+    long measureFarthestFix(double share) {
         long farthest = -1;
         for (int fix = 0; fix < fixCount; fix++) {
-            if (unbeatenWeights[fix] > NEGLIGIBLE_SHARE * totalWeight) {
+            if (unbeatenWeights[fix] > share * totalWeight) {
                 farthest = Math.max(farthest, chords[fix]);
             }
         }
         return farthest;
     }
 
-    private void multiplyByFactors(double[] values) {
-        for (int fix = 0; fix < fixCount; fix += DOUBLES.length()) {
-            DoubleVector.fromArray(DOUBLES, values, fix)
-                    .mul(DoubleVector.fromArray(DOUBLES, factors, fix))
-                    .intoArray(values, fix);
-        }
+    int getFixCount() {
+        return fixCount;
     }
 
     double getValue() {

@@ -3,7 +3,6 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
-import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -74,7 +73,7 @@ final class ProofEvaluator {
             return 0;
         }
         if (!canReuseTotal(parameters)) {
-            computeTotal(parameters, new Direction(query.x, query.y, query.z));
+            computeTotal(query);
             lastParameters = parameters;
         }
         boolean isMember = total >= query.cutoff;
@@ -103,12 +102,12 @@ final class ProofEvaluator {
                 && (total >= lastParameters.getCutoff() || total < parameters.getCutoff());
     }
 
-    private void computeTotal(QueryParameters parameters, Direction pickup) {
-        double cutoff = parameters.getCutoff();
+    private void computeTotal(Query query) {
+        double cutoff = query.cutoff;
         boolean isSplit = ownParts.size() > 1;
         total = 0;
         for (int rank = 0; rank < ownParts.size(); rank++) {
-            bounds[rank] = applyListedRivals(rank, parameters, pickup, isSplit ? 0 : cutoff);
+            bounds[rank] = applyListedRivals(rank, query, isSplit ? 0 : cutoff);
             total += bounds[rank];
             unlistedSquaredChords[rank] = WatchTable.NONE;
             liveSquaredChords[rank] = WatchTable.NONE;
@@ -116,19 +115,19 @@ final class ProofEvaluator {
         for (int rank = 0; rank < ownParts.size() && total >= cutoff; rank++) {
             if (bounds[rank] > 0 && copies.get(rank).isPartial()) {
                 if (isSplit) {
-                    applyListedRivals(rank, parameters, pickup, 0);
+                    applyListedRivals(rank, query, 0);
                 }
                 double others = isSplit ? Math.max(0, total - bounds[rank]) : 0;
                 // The search stops just below the cutoff, so that the rounding of the sum cannot pass a bound off as
                 // exact.
-                total = others + prover.applyUnlistedRivals(parameters, cutoff - others - Math.ulp(1.0));
+                total = others + prover.applyUnlistedRivals(query.parameters, cutoff - others - Math.ulp(1.0));
                 recordSearch(rank);
             }
         }
     }
 
-    private double applyListedRivals(int rank, QueryParameters parameters, Direction pickup, double target) {
-        return prover.applyListedRivals(ownParts.getInt(rank), copies.get(rank), truck, parameters, pickup, target);
+    private double applyListedRivals(int rank, Query query, double target) {
+        return prover.applyListedRivals(ownParts.getInt(rank), copies.get(rank), truck, query, target);
     }
 
     private void recordSearch(int rank) {

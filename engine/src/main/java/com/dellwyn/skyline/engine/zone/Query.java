@@ -47,6 +47,10 @@ public final class Query {
         }
     }
 
+    Direction getDirection() {
+        return new Direction(x, y, z);
+    }
+
     void setParameters(QueryParameters newParameters) {
         parameters = newParameters;
         Direction direction = newParameters.pickup().toDirection();

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.FLOAT_COUNT;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.WIDTH;
 
+import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.index.Selection;
@@ -101,6 +102,25 @@ final class TileTree {
             TileBlock.enlargeTile(balls, tile, pickup);
         }
         return true;
+    }
+
+    /** Returns the number of pickups below {@code block} for which {@code certificate} lists no witness, or any from {@code limit} on. */
+    int countReachedPickups(int block, Certificate certificate, TileBlock scratch, int limit) {
+        int lanes = usedLanes[block] & certificate.projectTiles(scratch, balls, block * FLOAT_COUNT);
+        if (lanes == 0) {
+            return 0;
+        }
+        int verdicts = certificate.classifyTiles(scratch, certificate.getRivalCount(), lanes);
+        lanes &= ~verdicts;
+        int count = Integer.bitCount(lanes & (~innerLanes[block] | verdicts >>> WIDTH));
+        for (lanes &= innerLanes[block]; lanes != 0 && count < limit; lanes &= lanes - 1) {
+            count += countReachedPickups(
+                    childBlocks[block * WIDTH + Integer.numberOfTrailingZeros(lanes)],
+                    certificate,
+                    scratch,
+                    limit - count);
+        }
+        return count;
     }
 
     /** Uses as few tiles as keep the blocks of single pickups full, but all lanes of a block above those. */

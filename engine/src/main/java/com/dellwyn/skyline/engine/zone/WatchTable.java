@@ -17,7 +17,20 @@ final class WatchTable {
     /** The squared chord of no disc. */
     static final long NONE = -1;
 
-    private record Watch(Query query, Point pickup, long squaredChord) {}
+    private static final class Watch {
+        final Query query;
+        final Point pickup;
+        final long squaredChord;
+
+        /** Whether the pair is dirty, so that this batch replaces the watch. Concurrent writes are harmless. */
+        boolean isReached;
+
+        Watch(Query query, long squaredChord) {
+            this.query = query;
+            this.squaredChord = squaredChord;
+            pickup = query.parameters.pickup();
+        }
+    }
 
     private final CertifiedFleet fleet;
     private final Int2ObjectOpenHashMap<List<Watch>> watchesByPart = new Int2ObjectOpenHashMap<>();
@@ -32,9 +45,7 @@ final class WatchTable {
         }
         if (squaredChord != NONE) {
             query.watchingParts.add(part);
-            watchesByPart
-                    .computeIfAbsent(part, _ -> new ArrayList<>(1))
-                    .add(new Watch(query, query.parameters.pickup(), squaredChord));
+            watchesByPart.computeIfAbsent(part, _ -> new ArrayList<>(1)).add(new Watch(query, squaredChord));
             fleet.watchRivals(part, query.parameters.encloseChord(squaredChord));
         }
     }
@@ -42,7 +53,7 @@ final class WatchTable {
     void removePart(int part) {
         List<Watch> watches = watchesByPart.remove(part);
         if (watches != null) {
-            watches.forEach(watch -> watch.query().watchingParts.remove(part));
+            watches.forEach(watch -> watch.query.watchingParts.remove(part));
             fleet.stopWatching(part);
         }
     }
@@ -60,15 +71,17 @@ final class WatchTable {
             return;
         }
         for (Watch watch : watchesByPart.get(part)) {
-            if (Probability.dominatesAt(rival, watch.pickup(), watch.squaredChord(), criteria)) {
-                dirty.addPairs(owner, watch.query().treeIndex, watch.query().treeIndex + 1);
+            if (!watch.isReached
+                    && Probability.measureNearestDominated(rival, watch.pickup, criteria) <= watch.squaredChord) {
+                watch.isReached = true;
+                dirty.addPairs(owner, watch.query.treeIndex, watch.query.treeIndex + 1);
             }
         }
     }
 
     private void removeWatch(int part, Query query) {
         List<Watch> watches = watchesByPart.get(part);
-        watches.removeIf(watch -> watch.query().equals(query));
+        watches.removeIf(watch -> watch.query.equals(query));
         if (watches.isEmpty()) {
             removePart(part);
         }

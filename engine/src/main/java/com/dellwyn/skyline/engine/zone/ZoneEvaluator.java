@@ -177,7 +177,7 @@ public final class ZoneEvaluator {
         return queries.getQueryCount();
     }
 
-    long countEvents() {
+    public long countEvents() {
         return partFleet.countEvents();
     }
 }

@@ -1,0 +1,188 @@
+package com.dellwyn.skyline.bench.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.api.Truck;
+import com.dellwyn.skyline.bench.oracle.Oracle;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.zone.ZoneEvaluator;
+import com.dellwyn.skyline.server.model.Messages;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Fleets that are too large or too particular for the simulations. Each would need gigabytes if lists were complete. */
+class CrowdedFleetTest {
+    private static final int TRUCK_COUNT = 20_000;
+    private static final double LAT = 39;
+    private static final double LON = -96;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final ZoneEvaluator evaluator = new ZoneEvaluator(new Tile(0, -0.02, 0.02, -0.02, 0.02), Parallelism.NONE);
+    private final Oracle oracle = new Oracle();
+    private final List<SimulatedQuery> queries = new ArrayList<>();
+
+    @Test
+    void equalTrucksCauseNoEvents() {
+        IntStream.range(0, TRUCK_COUNT).forEach(slot -> putTruck(slot, 2, createFix(LAT, LON)));
+        verifyBatch();
+        openQuery(LAT + 0.1, LON, 0.5);
+        assertThat(queries.getFirst().getProbabilities()).hasSize(TRUCK_COUNT);
+
+        removeTruck(0);
+        putTruck(TRUCK_COUNT, 2, createFix(LAT, LON));
+        verifyBatch();
+
+        assertThat(evaluator.countEvents()).isZero();
+    }
+
+    @Test
+    void aChangeInAYardReachesFewCertificates() {
+        IntStream.range(0, TRUCK_COUNT).forEach(this::parkTruck);
+        verifyBatch();
+        openQuery(LAT, LON, 0.05);
+        openQuery(LAT + 0.5, LON, 0.01);
+
+        random.ints(200, 0, TRUCK_COUNT).forEach(this::parkTruck);
+        verifyBatch();
+
+        assertThat(evaluator.countEvents()).isBetween(1L, 200L * 64);
+    }
+
+    @Test
+    void aDistantFixReachesFewCertificates() {
+        IntStream.range(0, TRUCK_COUNT).forEach(slot -> scatterTruck(slot, slot % 10 == 0));
+        verifyBatch();
+        openQuery(LAT, LON, 0.3);
+
+        IntStream.range(0, 200).forEach(rank -> scatterTruck(10 * rank, true));
+        verifyBatch();
+
+        assertThat(evaluator.countEvents()).isBetween(1L, 200L * 64);
+    }
+
+    /** Each arrival is a new rival of each earlier truck. */
+    @Test
+    void anArrivalOfManyStrongTrucksIsNotAppliedAsEvents() {
+        for (int slot = 0; slot < 3_000; slot++) {
+            putTruck(
+                    slot,
+                    createTruck(slot).setPricePerMile(2 + slot / 1_000.0).setHoursLeft(slot / 100.0),
+                    createFix(LAT, LON));
+        }
+        verifyBatch();
+        openQuery(LAT, LON + 0.1, 0.5);
+
+        for (int slot = 3_000; slot < 3_500; slot++) {
+            putTruck(
+                    slot,
+                    createTruck(slot).setPricePerMile(1).setHoursLeft(50),
+                    createFix(LAT + slot * 1e-6, LON + 0.5));
+        }
+        verifyBatch();
+
+        assertThat(evaluator.countEvents()).isZero();
+    }
+
+    /** Truck 1 is closed, and so unlisted, until its price falls below that of its witness. */
+    @Test
+    void aRivalThatItsPriceOpensIsListed() {
+        IntStream.range(10, 100).forEach(slot -> putTruck(slot, 9 + slot, createFix(LAT, LON - 50)));
+        putTruck(0, 2, createFix(LAT, LON + 3));
+        putTruck(2, 4, createFix(LAT, LON - 3));
+        verifyBatch();
+        openQuery(LAT, LON + 1, 0.5);
+        putTruck(1, 3, createFix(LAT, LON + 3.2));
+        verifyBatch();
+        putTruck(1, 1, createFix(LAT, LON + 3.2));
+        verifyBatch();
+
+        // Truck 0 moves too little to cost truck 2 its bounds.
+        putTruck(0, 2, createFix(LAT, LON + 3.001));
+        verifyBatch();
+        queries.forEach(SimulatedQuery::close);
+        queries.clear();
+        for (double offset = -1; offset <= 1; offset += 0.05) {
+            openQuery(LAT, LON + offset, 0.5);
+        }
+    }
+
+    private void parkTruck(int slot) {
+        putTruck(
+                slot,
+                drawCriteria(slot),
+                drawFix(LAT, LON, 0.001),
+                drawFix(LAT, LON, 0.001),
+                createFix(LAT, LON + 0.001));
+    }
+
+    private void scatterTruck(int slot, boolean hasDistantFix) {
+        Fix fix = drawFix(LAT, LON, 1);
+        putTruck(
+                slot,
+                drawCriteria(slot),
+                fix,
+                hasDistantFix ? drawFix(48, 2, 5) : drawFix(fix.getLat(), fix.getLon(), 0.001));
+    }
+
+    private Truck.Builder drawCriteria(int slot) {
+        return createTruck(slot)
+                .setPricePerMile(random.nextInt(1_000, 4_000) / 1_000.0)
+                .setRating(random.nextInt(500) / 100.0)
+                .setHoursLeft(random.nextInt(1_100) / 100.0);
+    }
+
+    private Fix drawFix(double lat, double lon, double degrees) {
+        return createFix(lat + random.nextDouble(-degrees, degrees), lon + random.nextDouble(-degrees, degrees));
+    }
+
+    private static Fix createFix(double lat, double lon) {
+        Pickup rounded = Scenario.toPickup(lat, lon);
+        return Fix.newBuilder()
+                .setLat(rounded.getLat())
+                .setLon(rounded.getLon())
+                .setWeight(1)
+                .build();
+    }
+
+    private static Truck.Builder createTruck(int slot) {
+        return Truck.newBuilder().setTruckId("T" + slot).setRating(4).setHoursLeft(8);
+    }
+
+    private void putTruck(int slot, double price, Fix... fixes) {
+        putTruck(slot, createTruck(slot).setPricePerMile(price), fixes);
+    }
+
+    private void putTruck(int slot, Truck.Builder builder, Fix... fixes) {
+        Truck truck = builder.addAllFixes(List.of(fixes)).build();
+        oracle.putTruck(truck);
+        evaluator.putTruck(slot, Candidate.fromRecord(Messages.toRecord(truck)));
+    }
+
+    private void removeTruck(int slot) {
+        oracle.removeTruck("T" + slot);
+        evaluator.putTruck(slot, null);
+    }
+
+    private void openQuery(double lat, double lon, double threshold) {
+        Subscribe request = Subscribe.newBuilder()
+                .setPickup(Scenario.toPickup(lat, lon))
+                .setThreshold(threshold)
+                .build();
+        queries.add(new SimulatedQuery(
+                request, query -> evaluator.openQueries(List.of(query)), evaluator::moveQuery, evaluator::closeQuery));
+        queries.getLast().verifyAnswer(oracle);
+    }
+
+    private void verifyBatch() {
+        evaluator.updateAnswers();
+        queries.forEach(query -> query.verifyAnswer(oracle));
+    }
+}

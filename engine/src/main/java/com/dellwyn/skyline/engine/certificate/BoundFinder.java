@@ -1,0 +1,263 @@
+package com.dellwyn.skyline.engine.certificate;
+
+import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Box;
+import com.dellwyn.skyline.engine.geometry.Direction;
+import com.dellwyn.skyline.engine.index.Frontier;
+import com.dellwyn.skyline.engine.index.TruckIndex;
+import com.dellwyn.skyline.engine.index.TruckTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the bounds of one truck's sectors, and the rivals that it meets on the way. It searches the index in growing rings,
+ * until the witnesses found leave no rival outside. Mutable and reused.
+ */
+final class BoundFinder implements TruckIndex.GroupVisitor {
+    /** In a partition, a smaller reach would ship to the same zones and expire more often. */
+    static final float MIN_PARTITION_REACH = (float) (3_000 * Direction.METRE);
+
+    private static final float FIRST_RING_FACTOR = 1.15f;
+    private static final float RING_GROWTH = 3;
+
+    /** A first ring with this many times the expected trucks is replaced by a smaller one before any is read. */
+    private static final int MAX_FIRST_RING_EXCESS = 3;
+
+    private static final int MIN_EXPECTED_COUNT = 32;
+
+    /** With fewer dominators found than this, the ring grows twice as fast. */
+    private static final int FEW_DOMINATORS = 4;
+
+    /** A partition stops after this many: the truck is at the edge of its region, and loose bounds are only wasteful. */
+    private static final int ENOUGH_DOMINATORS = 40;
+
+    /** A ring around a rural truck can take in a whole city, of which a sample gives nearly the same bounds. */
+    private static final int PARTITION_SAMPLE_COUNT = 128;
+
+    private static final int ZONE_SAMPLE_COUNT = 48;
+    private static final int MAX_SAMPLED_LEAF_COUNT = 192;
+
+    /** A search for all rivals gives up after this many. */
+    private static final int MAX_VISIT_COUNT = 4_096;
+
+    final Frame frame = new Frame();
+    final FoundRivals rivals = new FoundRivals();
+    final float[] bounds = new float[Sectors.BOUNDS_SIZE];
+
+    /** By sector, the index of its witness in {@code rivals}, or -1 if it is not guarded. */
+    final float[] witnesses = new float[Sectors.COUNT];
+
+    int openSectors;
+
+    private final Scope scope;
+    private final TruckIndex index;
+    private final TruckTable trucks;
+    private final SearchRings rings = new SearchRings();
+    private final Frontier frontier = new Frontier();
+    private final IntArrayList listedSlots = new IntArrayList();
+    private final float[] negatedEntries = new float[Sectors.BOUNDS_SIZE];
+
+    /** By open sector the floor of its bound, and infinity for the others, whose bounds are final. */
+    private final float[] floors = new float[Sectors.COUNT];
+
+    // The truck.
+    private long criteria;
+    private float ownRadius;
+
+    /** The slot that is no rival, or -1. */
+    private int ownSlot;
+
+    /** The limit of a search for all rivals that is in progress. */
+    private int maxOverlapCount = Integer.MAX_VALUE;
+
+    /** The certificate whose rivals a search in progress omits. */
+    private @Nullable Certificate skipped;
+
+    /** Among recent searches, as the first ring of a new truck. */
+    private float typicalExtent;
+
+    BoundFinder(Scope scope, TruckIndex index) {
+        this.scope = scope;
+        this.index = index;
+        trucks = index.getTrucks();
+    }
+
+    /** Starts with the truck in {@code slot}, and no rivals. */
+    void reset(int slot) {
+        Ball ball = trucks.getBall(slot);
+        criteria = trucks.getCriteria(slot);
+        ownSlot = trucks.isOwnRival(slot) ? -1 : slot;
+        ownRadius = ball.radius() + scope.getMargin(ball);
+        frame.centreOn(ball.x(), ball.y(), ball.z());
+        clearRivals();
+    }
+
+    void clearRivals() {
+        // Far below any real nearness, yet above what an overlapping rival would guard.
+        Arrays.fill(bounds, -1e20f);
+        if (scope instanceof Scope.Inside inside) {
+            Arrays.fill(negatedEntries, -Float.MAX_VALUE);
+            frame.clipTo(inside.area(), bounds, negatedEntries);
+        } else {
+            Arrays.fill(negatedEntries, -1.001f / MIN_PARTITION_REACH);
+        }
+        Sectors.roundDown(bounds);
+        Sectors.roundDown(negatedEntries);
+        Sectors.computeFloors(bounds, floors);
+        Arrays.fill(witnesses, -1);
+        openSectors = Sectors.ALL;
+        closeSectors();
+        rivals.clear();
+    }
+
+    /** Starts with those that {@code previous} lists and that are still rivals. */
+    void visitListed(Certificate previous) {
+        listedSlots.clear();
+        for (int listIndex = 0; listIndex < previous.getRivalCount(); listIndex++) {
+            listedSlots.add(previous.getRivalSlot(listIndex));
+        }
+        index.visitDominatorsAmong(frontier, listedSlots, criteria, this);
+    }
+
+    /** After {@link #visitListed}, adds a sample of the other rivals that are as near as those. */
+    void sampleNeighbours(Certificate previous) {
+        resetRings(previous);
+        rings.updateNeeded(bounds, floors, ownRadius);
+        index.sampleDominators(frontier, criteria, rings.selectRing(), false, MAX_SAMPLED_LEAF_COUNT);
+        frontier.sampleResult(ZONE_SAMPLE_COUNT);
+        skipped = previous;
+        index.visitDominatorGroups(frontier, criteria, this);
+        skipped = null;
+    }
+
+    /** Starts with enough witnesses for a partition. {@code previous} suggests the first ring. */
+    void sampleWitnesses(@Nullable Certificate previous) {
+        searchRings(previous, PARTITION_SAMPLE_COUNT);
+    }
+
+    /** Starts with the witnesses in samples of the rings. The first holds just the cloud, whose rivals would crowd the others. */
+    void sampleWitnessesOutsideCloud() {
+        rings.reset(index.getPlane(), frame, ownRadius);
+        visitRings(0, ZONE_SAMPLE_COUNT);
+    }
+
+    /**
+     * Starts with every rival that can matter, unless the truck is closed. Returns false if there are too many, or more than
+     * {@code newMaxOverlapCount} that overlap the cloud.
+     */
+    boolean tryFindAllRivals(@Nullable Certificate previous, int newMaxOverlapCount) {
+        maxOverlapCount = newMaxOverlapCount;
+        searchRings(previous, Integer.MAX_VALUE);
+        boolean isComplete = openSectors == 0 || !hasTooManyRivals();
+        maxOverlapCount = Integer.MAX_VALUE;
+        return isComplete;
+    }
+
+    /** After {@link #tryFindAllRivals} for an open truck, returns a box that meets every cloud that can matter. */
+    Box getNeededBox() {
+        return rings.getNeededBox();
+    }
+
+    /** Returns the guarded sectors, and moves the bounds of the closed ones among them out to the first pickup of interest. */
+    int completeBounds() {
+        int guardedSectors = Sectors.matchNonNegative(witnesses);
+        for (int closed = guardedSectors & ~openSectors; closed != 0; closed &= closed - 1) {
+            int sector = Integer.numberOfTrailingZeros(closed);
+            bounds[sector] = -negatedEntries[sector];
+            bounds[Sectors.COUNT + sector] = -negatedEntries[Sectors.COUNT + sector];
+        }
+        return guardedSectors;
+    }
+
+    float computeReach() {
+        // Negative floors are out of order as integers, but each of them gives the same chord.
+        int lowestBits = Integer.MAX_VALUE;
+        for (float floor : floors) {
+            lowestBits = Math.min(lowestBits, Float.floatToRawIntBits(floor));
+        }
+        return Sectors.convertToChord(Float.intBitsToFloat(lowestBits));
+    }
+
+    @Override
+    public boolean visitDominators(int[] slots, int count) {
+        int first = rivals.count;
+        rivals.addRivals(trucks, slots, skipped == null ? count : skipped.removeListed(slots, count), ownSlot);
+        rivals.fitCurves(first, frame, ownRadius);
+        if (trucks.hasParts()) {
+            rivals.markParts(trucks, first);
+        }
+        Sectors.raiseBounds(rivals.a, rivals.b, rivals.boundOffsets, first, rivals.count, bounds, floors, witnesses);
+        Sectors.roundDown(bounds);
+        Sectors.roundDown(floors);
+        closeSectors();
+        return openSectors != 0 && !hasTooManyRivals();
+    }
+
+    private boolean hasTooManyRivals() {
+        return maxOverlapCount < Integer.MAX_VALUE
+                && (rivals.overlapCount > maxOverlapCount || rivals.count > MAX_VISIT_COUNT);
+    }
+
+    private void searchRings(@Nullable Certificate previous, int sampleCount) {
+        boolean isInside = resetRings(previous);
+        int expectedCount = MIN_EXPECTED_COUNT + (previous != null ? 2 * previous.getRivalCount() : 0);
+        visitRings(isInside ? expectedCount : 0, sampleCount);
+        typicalExtent = Math.min(rings.getSearchedExtent(), 1.5f * Math.max(0, typicalExtent) + Ball.MARGIN);
+    }
+
+    /** Chooses the first ring, and returns whether the truck may be among the pickups of interest. */
+    private boolean resetRings(@Nullable Certificate previous) {
+        float zoneChord = scope instanceof Scope.Inside inside
+                ? (float) (inside.area().getCentre().computeChord(frame.centreX, frame.centreY, frame.centreZ)
+                        - inside.area().getRadius())
+                : 0;
+        // Nearly all trucks of a zone's fleet that can matter to a distant truck lie toward the zone.
+        rings.reset(index.getPlane(), frame, Math.max(typicalExtent, 3 * zoneChord));
+        if (previous != null && !previous.isClosed() && (previous.getRivalCount() > 0 || !previous.isPartial())) {
+            rings.limitTo(previous.getInfluence(), FIRST_RING_FACTOR);
+        }
+        return zoneChord <= 0;
+    }
+
+    /** Shrinks the first ring if it has far more trucks than a positive {@code expectedCount}. */
+    private void visitRings(int expectedCount, int sampleCount) {
+        int maxLeafCount = sampleCount < Integer.MAX_VALUE ? MAX_SAMPLED_LEAF_COUNT : Integer.MAX_VALUE;
+        for (boolean isFirst = true; openSectors != 0 && !hasTooManyRivals(); isFirst = false) {
+            rings.updateNeeded(bounds, floors, ownRadius);
+            if (rings.isComplete() || isGoodEnough()) {
+                break;
+            }
+            int count = index.sampleDominators(frontier, criteria, rings.selectRing(), !isFirst, maxLeafCount);
+            if (isFirst && expectedCount > 0 && count > MAX_FIRST_RING_EXCESS * expectedCount) {
+                rings.shrinkRing((float) Math.sqrt((double) expectedCount / count));
+                index.sampleDominators(frontier, criteria, rings.selectRing(), false, maxLeafCount);
+            }
+
+            if (count > sampleCount) {
+                frontier.sampleResult(sampleCount);
+            }
+            index.visitDominatorGroups(frontier, criteria, this);
+            rings.growRing(countSeparateRivals() < FEW_DOMINATORS ? RING_GROWTH * RING_GROWTH : RING_GROWTH);
+        }
+    }
+
+    /** Returns how many of the rivals found are witnesses for some pickups. */
+    private int countSeparateRivals() {
+        return rivals.count - rivals.overlapCount;
+    }
+
+    private boolean isGoodEnough() {
+        return scope instanceof Scope.Everywhere
+                && countSeparateRivals() > ENOUGH_DOMINATORS
+                && rings.getSearchedExtent() > 4 * MIN_PARTITION_REACH;
+    }
+
+    private void closeSectors() {
+        int closedSectors = openSectors & ~Sectors.matchNegativeSum(bounds, negatedEntries);
+        openSectors ^= closedSectors;
+        for (; closedSectors != 0; closedSectors &= closedSectors - 1) {
+            floors[Integer.numberOfTrailingZeros(closedSectors)] = Float.POSITIVE_INFINITY;
+        }
+    }
+}
