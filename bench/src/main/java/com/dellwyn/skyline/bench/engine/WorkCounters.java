@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.engine;
 
+import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.Map;
 import java.util.SortedMap;
@@ -11,10 +12,19 @@ final class WorkCounters {
 
     /** Returns the totals since the start of {@code cluster}, by name. */
     static SortedMap<String, Long> readCounts(EngineCluster cluster) {
+        DenseWork dense = cluster.getZones().stream().map(Zone::getDenseWork).reduce(DenseWork.NONE, DenseWork::add);
         return new TreeMap<>(Map.of(
-                "shipped", cluster.countShippedChanges(),
-                "refetches", cluster.countRefetches(),
+                "dense_plans",
+                dense.planCount(),
+                "dense_proofs",
+                dense.cellProofCount() + dense.pairProofCount(),
+                "dense_factors",
+                dense.factorCount(),
+                "shipped",
+                cluster.countShippedChanges(),
+                "refetches",
+                cluster.countRefetches(),
                 "events",
-                        cluster.getZones().stream().mapToLong(Zone::countEvents).sum()));
+                cluster.getZones().stream().mapToLong(Zone::countEvents).sum()));
     }
 }

@@ -29,10 +29,10 @@ final class CrowdedScenario {
 
     private final List<Truck> tariffs;
 
-    CrowdedScenario(SplittableRandom random) {
+    CrowdedScenario(SplittableRandom random, boolean overlaps) {
         this.random = random;
-        base = new Scenario(random);
-        parkedShare = pick(List.of(0.0, 0.3, 0.9));
+        base = new Scenario(random, overlaps ? Scenario.Emphasis.OVERLAP : Scenario.Emphasis.NONE);
+        parkedShare = pick(overlaps ? List.of(0.0, 0.0, 0.3) : List.of(0.0, 0.3, 0.9));
         wideShare = pick(List.of(0.0, 0.1, 0.5));
         distantShare = pick(List.of(0.0, 0.03, 0.3));
         jitterDegrees = pick(List.of(0.0, 0.0, 2e-7, 1e-4));

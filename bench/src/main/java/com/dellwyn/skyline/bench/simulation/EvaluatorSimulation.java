@@ -34,22 +34,26 @@ public final class EvaluatorSimulation {
     private final Oracle oracle = new Oracle();
     private final List<SimulatedQuery> queries = new ArrayList<>();
     private final int maxQueryCount;
+    private final boolean isDense;
     private long verifiedCount;
 
-    private EvaluatorSimulation(long seed) {
+    private EvaluatorSimulation(long seed, boolean isDense) {
+        this.isDense = isDense;
         random = new SplittableRandom(seed).split();
-        scenario = new CrowdedScenario(random);
+        scenario = new CrowdedScenario(random, isDense && seed % 4 != 0);
         tile = scenario.drawTile();
         trucks = new Truck[random.nextInt(20) == 0 ? 600 : random.nextInt(3, 120)];
-        maxQueryCount = random.nextInt(8) == 0 ? 40 : 8;
-        WorkLimits limits = random.nextInt(5) == 0
+        maxQueryCount = random.nextInt(8) == 0 || isDense ? 40 : 8;
+        WorkLimits limits = random.nextInt(5) == 0 && !isDense
                 ? WorkLimits.DEFAULT
                 : new WorkLimits(
                         pick(0, 1, 4, 1_000),
                         pick(0, 4, 16, 1_000),
                         pick(1, 1_000),
                         pick(0, 8, 16, 1_000),
-                        pick(0, 1, 1_000));
+                        pick(0, 1, 1_000),
+                        isDense ? pick(0, 0, 5_000) : WorkLimits.DEFAULT.maxTruckWork(),
+                        isDense ? pick(4, 40, 640) : 16);
         Parallelism parallelism = new Parallelism() {
             /** The reverse order shows a task that depends on an earlier one. */
             @Override
@@ -65,16 +69,29 @@ public final class EvaluatorSimulation {
         evaluator = new ZoneEvaluator(tile, parallelism, limits);
     }
 
-    /** Runs the seeds from the first argument to before the second, on all cores. */
+    /** Runs both kinds of seeds from the first argument to before the second, on all cores. */
     public static void main(String[] arguments) {
         System.out.println(runSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
+        System.out.println(runDenseSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
     }
 
     /** Runs each seed in [firstSeed, endSeed), and returns the number of verified answers. An AssertionError names a seed. */
     public static long runSeeds(long firstSeed, long endSeed) {
+        return runSeeds(firstSeed, endSeed, false);
+    }
+
+    /**
+     * The same with more queries, mostly overlapping clouds, and trucks that are soon delegated to the dense evaluator. It
+     * counts only the answers that were verified while there were such trucks.
+     */
+    public static long runDenseSeeds(long firstSeed, long endSeed) {
+        return runSeeds(firstSeed, endSeed, true);
+    }
+
+    private static long runSeeds(long firstSeed, long endSeed, boolean isDense) {
         return LongStream.range(firstSeed, endSeed)
                 .parallel()
-                .map(seed -> Simulation.nameFailingSeed(seed, () -> new EvaluatorSimulation(seed).run()))
+                .map(seed -> Simulation.nameFailingSeed(seed, () -> new EvaluatorSimulation(seed, isDense).run()))
                 .sum();
     }
 
@@ -143,7 +160,7 @@ public final class EvaluatorSimulation {
 
     private void verifyAnswer(SimulatedQuery query) {
         query.verifyAnswer(oracle);
-        verifiedCount++;
+        verifiedCount += !isDense || evaluator.getDenseTruckCount() > 0 ? 1 : 0;
     }
 
     private int pick(int... values) {

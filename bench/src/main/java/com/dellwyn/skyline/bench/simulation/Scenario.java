@@ -16,6 +16,14 @@ import java.util.SplittableRandom;
  * scale (centimetres to the whole globe), in how coarse the values are, and in how much the clouds overlap.
  */
 final class Scenario {
+    enum Emphasis {
+        NONE,
+        /** Small zones lie among distant trucks with small clouds, which filters can hide. */
+        FEEDBACK,
+        /** Clouds have several fixes, and are about as wide as the area of all trucks. */
+        OVERLAP
+    }
+
     private static final List<String> EQUIPMENT = List.of("", "reefer", "reefer", "flatbed");
 
     private final SplittableRandom random;
@@ -30,20 +38,21 @@ final class Scenario {
     private final boolean favoursFeedback;
 
     Scenario(SplittableRandom random) {
-        this(random, false);
+        this(random, Emphasis.NONE);
     }
 
-    /** With {@code favoursFeedback}, small zones lie among distant trucks with small clouds, which filters can hide. */
-    Scenario(SplittableRandom random, boolean favoursFeedback) {
+    Scenario(SplittableRandom random, Emphasis emphasis) {
         this.random = random;
-        this.favoursFeedback = favoursFeedback;
+        favoursFeedback = emphasis == Emphasis.FEEDBACK;
+        boolean overlaps = emphasis == Emphasis.OVERLAP;
         centreLat = pick(40, 40, 0, 90, -89.9, random.nextDouble(-90, 90));
         centreLon = pick(-96, -96, 180, random.nextDouble(-180, 180));
         extentDegrees = favoursFeedback ? pick(1, 10, 30) : pick(1e-6, 1e-4, 0.003, 0.05, 0.05, 1, 1, 10, 10, 90);
         latticeDegrees = pick(1e-7, 1e-7, extentDegrees / 3, extentDegrees / 20);
-        cloudDegrees = extentDegrees * (favoursFeedback ? 0.002 : pick(0, 0.002, 0.02, 0.02, 0.1, 0.5));
+        cloudDegrees = extentDegrees
+                * (favoursFeedback ? 0.002 : overlaps ? pick(0.2, 0.6, 1.5) : pick(0, 0.002, 0.02, 0.02, 0.1, 0.5));
         valueCount = (int) pick(1, 2, 4, 10, 100, 400);
-        maxFixCount = (int) pick(1, 3, 3, 8, 32);
+        maxFixCount = (int) (overlaps ? pick(4, 12, 32) : pick(1, 3, 3, 8, 32));
         isAnticorrelated = random.nextBoolean();
     }
 

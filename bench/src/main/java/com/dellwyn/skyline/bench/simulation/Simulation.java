@@ -42,7 +42,7 @@ public final class Simulation implements Upstream {
     private Simulation(long seed) {
         random = new SplittableRandom(seed).split();
         boolean favoursFeedback = random.nextInt(3) == 0;
-        scenario = new Scenario(random, favoursFeedback);
+        scenario = new Scenario(random, favoursFeedback ? Scenario.Emphasis.FEEDBACK : Scenario.Emphasis.NONE);
         idCount = random.nextInt(25) == 0 ? 1_500 : random.nextInt(4, 160);
         logs = new SimulatedLogs(random, scenario, random.nextInt(1, favoursFeedback ? 10 : 6), idCount);
     }

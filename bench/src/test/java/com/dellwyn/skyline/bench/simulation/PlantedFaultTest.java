@@ -40,7 +40,7 @@ class PlantedFaultTest {
         """)
     void simulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
             throws Exception {
-        assertFaultIsFound(Simulation.class, fault, className, correctCode, faultyCode);
+        assertFaultIsFound(Simulation.class, "runSeeds", fault, className, correctCode, faultyCode);
     }
 
     @ParameterizedTest(name = "{0}")
@@ -61,12 +61,41 @@ class PlantedFaultTest {
         """)
     void evaluatorSimulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
             throws Exception {
-        assertFaultIsFound(EvaluatorSimulation.class, fault, className, correctCode, faultyCode);
+        assertFaultIsFound(EvaluatorSimulation.class, "runSeeds", fault, className, correctCode, faultyCode);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = ';', textBlock = """
+        cell without a radius ; dense/BoundProver ; startLevels(x, y, z, 2 * radius) ; startLevels(x, y, z, 0)
+        distant cell without a radius ; dense/BoundProver ; startDistantBall(x, y, z, radius, ; startDistantBall(x, y, z, 0,
+        overstated mass ; dense/Cloud ; 0.999 * 2 * weight ; 3 * weight
+        witness by its centre ; dense/RivalColumns ; = rival.radius ; = rival.radius / 2
+        bound without a margin ; dense/BoundProver ; - Lengths.getMargin(centreDistance + distance) ; + Lengths.getMargin(centreDistance + distance)
+        undercharged event ; dense/RivalEvents ; weight.neg() ; weight.mul(-0.25f)
+        ignored arrival ; dense/RivalEvents ; if (after != null) { ; if (after != null && before != null) {
+        ignored change to equal criteria ; dense/RivalEvents ; (before.criteria == own.criteria) == (after.criteria == own.criteria) ; true
+        unwatched rivals outside the list ; dense/DenseTruck ; proof.extent > watchedRadius ; false
+        sample taken for a complete list ; dense/PairProver ; list.isComplete && ; true &&
+        ceiling rounded down ; dense/Cell ; 1 << CODE_SHIFT) - CODE_BASE ; 1 << CODE_SHIFT) - CODE_BASE - 32
+        ceiling that outlives its proof ; dense/DenseTruck ; cell.setCeiling(index, Float.POSITIVE_INFINITY) ; cell.hashCode()
+        truncation that is not checked again ; dense/ExactProduct ; !isTruncated || survivals ; true || survivals
+        large suppressed change ; dense/DenseEvaluator ; SUPPRESSED_CHANGE = 2e-10 ; SUPPRESSED_CHANGE = 2e-8
+        delegated truck that is not listed ; certificate/Recertifier ; (after.isClosed() && !fleet.isDelegated.get(slot)) ; after.isClosed()
+        """)
+    void denseSimulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
+            throws Exception {
+        assertFaultIsFound(EvaluatorSimulation.class, "runDenseSeeds", fault, className, correctCode, faultyCode);
     }
 
     private void assertFaultIsFound(
-            Class<?> simulation, String fault, String className, String correctCode, String faultyCode)
+            Class<?> simulation,
+            String methodName,
+            String fault,
+            String className,
+            String correctCode,
+            String faultyCode)
             throws Exception {
+        int seedCount = methodName.equals("runSeeds") ? SimulationTest.SEED_COUNT : SimulationTest.DENSE_SEED_COUNT;
         compileWithFault(className, correctCode, faultyCode);
         List<URL> urls = new ArrayList<>(List.of(outputDirectory.toUri().toURL()));
         for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {
@@ -75,11 +104,11 @@ class PlantedFaultTest {
         try (var loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
             // An assertion would end the run before the answer is wrong.
             loader.setDefaultAssertionStatus(false);
-            Method runSeeds = loader.loadClass(simulation.getName()).getMethod("runSeeds", long.class, long.class);
+            Method runSeeds = loader.loadClass(simulation.getName()).getMethod(methodName, long.class, long.class);
 
             assertThatThrownBy(
                             () -> {
-                                for (long seed = 0; seed < SimulationTest.SEED_COUNT; seed++) {
+                                for (long seed = 0; seed < seedCount; seed++) {
                                     runSeeds.invoke(null, seed, seed + 1);
                                 }
                             },

@@ -6,10 +6,16 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
     static final int SEED_COUNT = 400;
+    static final int DENSE_SEED_COUNT = 120;
 
     @Test
     void everyAnswerOverACrowdedFleetIsExact() {
         assertThat(EvaluatorSimulation.runSeeds(0, SEED_COUNT)).isGreaterThan(50_000);
+    }
+
+    @Test
+    void everyAnswerWithDenseTrucksIsExact() {
+        assertThat(EvaluatorSimulation.runDenseSeeds(0, DENSE_SEED_COUNT)).isGreaterThan(50_000);
     }
 
     @Test

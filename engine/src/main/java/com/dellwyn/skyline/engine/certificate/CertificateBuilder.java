@@ -24,6 +24,8 @@ final class CertificateBuilder {
     /** A list with fewer rivals besides its witnesses is always complete. */
     private static final int MIN_OMITTED_COUNT = 2;
 
+    private static final float[] NO_BOUNDS = new float[Sectors.BOUNDS_SIZE];
+
     private final Scope scope;
     private final TruckIndex index;
     private final TruckTable trucks;
@@ -67,6 +69,13 @@ final class CertificateBuilder {
             finder.sampleWitnesses(previous);
             writeWitnesses(result);
         }
+    }
+
+    /** Loads the certificate of a delegated truck into {@code result}: no rivals, and no open or guarded sector. */
+    void buildEmpty(int slot, Certificate result) {
+        Ball ball = trucks.getBall(slot);
+        result.reset(trucks.getCriteria(slot), ball, false, scope.getMargin(ball), 0);
+        result.setBounds(NO_BOUNDS, 0, 0, 0, index.getPlane().enclose(ball));
     }
 
     /** Returns false if the previous rivals, which the finder has, do not bound the reach well enough. */

@@ -45,7 +45,7 @@ public final class CertificateStore {
         return 1L << hash | 1L << (hash >>> 18) | 1L << (hash >>> 26);
     }
 
-    boolean contains(int slot) {
+    public boolean contains(int slot) {
         return blocks.getLength(slot) > 0;
     }
 

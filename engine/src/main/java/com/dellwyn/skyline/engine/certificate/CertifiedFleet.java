@@ -88,6 +88,9 @@ public final class CertifiedFleet {
     final BitSet isClosed = new BitSet();
     final BitSet isPartial = new BitSet();
 
+    /** See {@link #setDelegated}. */
+    final BitSet isDelegated = new BitSet();
+
     private final Scope scope;
     private final Parallelism parallelism;
     private final TruckIndex index = new TruckIndex();
@@ -152,7 +155,23 @@ public final class CertifiedFleet {
 
     public void remove(int slot) {
         markCloudChanged(slot);
+        isDelegated.clear(slot);
         index.remove(slot);
+    }
+
+    /**
+     * Makes a present truck only a rival of others, or ends that. A <em>delegated</em> truck is evaluated elsewhere. Its
+     * certificate is sufficient and closed although it lists nothing, and other certificates list it like an open truck.
+     */
+    public void setDelegated(int slot, boolean isNowDelegated) {
+        if (isDelegated.get(slot) != isNowDelegated) {
+            markCloudChanged(slot);
+            isDelegated.set(slot, isNowDelegated);
+        }
+    }
+
+    public boolean isDelegated(int slot) {
+        return isDelegated.get(slot);
     }
 
     /**
@@ -195,7 +214,7 @@ public final class CertifiedFleet {
 
     /** Returns whether the certificate of {@code slot} is {@link Certificate#isSufficient}, between batches. */
     public boolean isSufficient(int slot) {
-        return !isPartial.get(slot) && !getTrucks().isPart(slot);
+        return !isPartial.get(slot) && (!getTrucks().isPart(slot) || isDelegated.get(slot));
     }
 
     /** Between batches, adds to the partial certificate of {@code slot} those of {@code rivalSlots} that it lacks. */

@@ -113,7 +113,11 @@ final class Recertifier {
             certificates.view(slot, previous);
         }
         if (trucks.contains(slot)) {
-            builder.build(slot, previous, mayKeepWitnesses, listener, after);
+            if (fleet.isDelegated.get(slot)) {
+                builder.buildEmpty(slot, after);
+            } else {
+                builder.build(slot, previous, mayKeepWitnesses, listener, after);
+            }
             listener.onReplaced(slot, previous, after);
             storeNewCertificate(slot);
         } else {
@@ -162,6 +166,9 @@ final class Recertifier {
     private void fireAtHits(int rivalSlot, boolean mayLeave, boolean mayEnter, Listener listener) {
         for (int position = 0; position < hits.size(); position++) {
             int slot = hits.getInt(position);
+            if (fleet.isDelegated.get(slot)) {
+                continue;
+            }
             boolean isOpen = !fleet.isClosed.get(slot);
             boolean mustEnter = mayEnter && isOpen && !fleet.isPartial.get(slot);
             if ((mustEnter || (mayLeave && certificates.mayList(slot, rivalSlot))) && !fleet.isChanged.get(slot)) {
@@ -286,7 +293,7 @@ final class Recertifier {
         for (int listIndex = 0; listIndex < after.getRivalCount(); listIndex++) {
             markListed(after.getRivalSlot(listIndex));
         }
-        if (fleet.isClosed.get(slot) != after.isClosed()) {
+        if (fleet.isClosed.get(slot) != (after.isClosed() && !fleet.isDelegated.get(slot))) {
             flippedSlots.add(slot);
         }
         if (fleet.isPartial.get(slot) != after.isPartial()) {

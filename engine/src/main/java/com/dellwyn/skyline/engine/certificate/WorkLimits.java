@@ -8,8 +8,16 @@ package com.dellwyn.skyline.engine.certificate;
  * @param rivalsPerPickup a certificate is partial if that spares it this many rivals for each pickup within its bounds
  * @param maxProofCount no rival is added to a partial certificate that lists this many
  * @param minNeighboursPerPart a wide cloud is split if it covers this many narrow clouds for each resulting part
+ * @param maxTruckWork a truck is delegated once its recent exact products have cost more, in units of about 2 ns
+ * @param maxDenseRivalCount a delegated truck with more rivals near it lists only a sample of them
  */
 public record WorkLimits(
-        int maxOverlapCount, int maxRivalCount, int rivalsPerPickup, int maxProofCount, int minNeighboursPerPart) {
-    public static final WorkLimits DEFAULT = new WorkLimits(16, 256, 16, 64, 48);
+        int maxOverlapCount,
+        int maxRivalCount,
+        int rivalsPerPickup,
+        int maxProofCount,
+        int minNeighboursPerPart,
+        int maxTruckWork,
+        int maxDenseRivalCount) {
+    public static final WorkLimits DEFAULT = new WorkLimits(16, 256, 16, 64, 48, 50_000, 640);
 }

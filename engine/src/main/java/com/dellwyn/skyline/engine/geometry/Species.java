@@ -12,6 +12,14 @@ public final class Species {
             ? FloatVector.SPECIES_512
             : FloatVector.SPECIES_PREFERRED;
 
+    /** Has as many lanes as {@link #FLOATS}. */
+    public static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
+
+    /** These have half as many. */
+    public static final VectorSpecies<Double> DOUBLES = FLOATS.withLanes(double.class);
+
+    public static final VectorSpecies<Long> LONGS = FLOATS.withLanes(long.class);
+
     private Species() {}
 
     /** Returns the bits of the first {@code count} lanes of {@link #FLOATS}, or of all lanes if there are fewer. */

@@ -29,14 +29,20 @@ final class BatchObserver implements CertifiedFleet.Listener {
     private final IntArrayList unwatchedParts = new IntArrayList();
 
     /** The tree of {@code queries} must be built before each batch. */
-    BatchObserver(TruckOwners owners, PartTable parts, QuerySet queries, VerdictMap verdictMap, StoredAnswers stored) {
+    BatchObserver(
+            TruckOwners owners,
+            PartTable parts,
+            QuerySet queries,
+            VerdictMap verdictMap,
+            StoredAnswers stored,
+            WorkMeter meter) {
         trucks = owners.trucks;
         this.owners = owners;
         this.parts = parts;
         this.queries = queries;
         this.verdictMap = verdictMap;
         this.stored = stored;
-        tracker = new AnswerTracker(new Evaluator(owners, parts), queries, changes, dirty);
+        tracker = new AnswerTracker(new Evaluator(owners, parts, meter), queries, changes, dirty);
     }
 
     @Override

@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 final class Evaluator {
     private final TruckOwners owners;
     private final PartTable parts;
+    private final WorkMeter meter;
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private final Probability probability = new Probability();
     private final IntArrayList rivals = new IntArrayList();
 
-    Evaluator(TruckOwners owners, PartTable parts) {
+    Evaluator(TruckOwners owners, PartTable parts, WorkMeter meter) {
+        this.meter = meter;
         this.owners = owners;
         this.parts = parts;
     }
@@ -61,6 +63,7 @@ final class Evaluator {
                 value = probability.getValue();
             }
         }
+        meter.addWork(owner, probability.takeWork());
         return value >= parameters.getCutoff() ? value : 0;
     }
 

@@ -122,6 +122,11 @@ final class PartProver implements TruckIndex.GroupVisitor {
         return bound;
     }
 
+    /** See {@link Probability#takeWork}. */
+    int takeWork() {
+        return probability.takeWork();
+    }
+
     /** Returns the disc that holds a fix of each rival that the last search applied but could not list. */
     long getUnlistedSquaredChord() {
         return unlistedSquaredChord;

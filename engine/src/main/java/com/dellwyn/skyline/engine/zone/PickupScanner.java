@@ -31,6 +31,7 @@ final class PickupScanner {
     private final VerdictMap verdictMap;
     private final Evaluator evaluator;
     private final ProofEvaluator proofs;
+    private final DenseDelegate dense;
     private final AnswerWriter writer;
     private final Prefetcher prefetcher = new Prefetcher();
     private final Certificate certificate = new Certificate();
@@ -45,7 +46,14 @@ final class PickupScanner {
     private final IntArrayList verdicts = new IntArrayList();
 
     PickupScanner(
-            CertifiedFleet fleet, TruckOwners owners, PartTable parts, VerdictMap verdictMap, ProofEvaluator proofs) {
+            CertifiedFleet fleet,
+            TruckOwners owners,
+            PartTable parts,
+            VerdictMap verdictMap,
+            ProofEvaluator proofs,
+            DenseDelegate dense,
+            WorkMeter meter) {
+        this.dense = dense;
         this.fleet = fleet;
         trucks = owners.trucks;
         this.owners = owners;
@@ -53,7 +61,7 @@ final class PickupScanner {
         this.verdictMap = verdictMap;
         this.proofs = proofs;
         certificates = fleet.getCertificates();
-        evaluator = new Evaluator(owners, parts);
+        evaluator = new Evaluator(owners, parts, meter);
         writer = new AnswerWriter(trucks);
     }
 
@@ -83,7 +91,7 @@ final class PickupScanner {
             }
         }
         sendStoredDifference(query, resends);
-        writer.completeChanges(query.sink);
+        completeChanges(query);
     }
 
     /** Sends only the stored part of a new query's answer, under the conditions of {@link #sendDifference}. */
@@ -94,6 +102,11 @@ final class PickupScanner {
         verdictMap.collectUndecided(tile, pickup, tile, pickup, slots);
         separateStoredParts();
         sendStoredDifference(query, false);
+        completeChanges(query);
+    }
+
+    private void completeChanges(Query query) {
+        dense.drainResults(query, (slot, value) -> sendChange(query, slot, value));
         writer.completeChanges(query.sink);
     }
 
@@ -141,16 +154,16 @@ final class PickupScanner {
         }
     }
 
-    /** Moves the parts whose certificates are not sufficient from {@code slots} to {@code storedParts}. */
+    /** Moves the parts whose certificates are not sufficient from {@code slots} to {@code storedParts}, and drops delegated ones. */
     private void separateStoredParts() {
         storedParts.clear();
         int keptCount = 0;
         for (int position = 0; position < slots.size(); position++) {
             int part = slots.getInt(position);
-            if (fleet.isSufficient(part)) {
-                slots.set(keptCount++, part);
-            } else {
+            if (!fleet.isSufficient(part)) {
                 storedParts.add(part);
+            } else if (!fleet.isDelegated(part)) {
+                slots.set(keptCount++, part);
             }
         }
         slots.size(keptCount);

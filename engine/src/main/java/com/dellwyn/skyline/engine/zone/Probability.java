@@ -27,6 +27,7 @@ final class Probability {
     private long criteria;
     private int fixCount;
     private double totalWeight;
+    private int work;
 
     /** Starts with no rivals. Fixes beyond {@code maxSquaredChord} add nothing. */
     void reset(byte[] truck, Point newPickup, long maxSquaredChord) {
@@ -41,6 +42,7 @@ final class Probability {
         Arrays.fill(unbeatenWeights, 0, fixCount, 0);
         fixCount = Candidate.measureFixes(truck, pickup, chords, unbeatenWeights);
         totalWeight = sumWeights(unbeatenWeights, fixCount);
+        work += 2 * fixCount + 16;
         for (int fix = 0; fix < fixCount; fix++) {
             if (chords[fix] > maxSquaredChord || (fixMask >>> fix & 1) == 0) {
                 unbeatenWeights[fix] = 0;
@@ -57,6 +59,7 @@ final class Probability {
     void addRivals(byte[] rival, int count) {
         int rivalFixCount = Candidate.measureFixes(rival, pickup, rivalChords, rivalWeights);
         double rivalWeight = sumWeights(rivalWeights, rivalFixCount);
+        work += rivalFixCount * (2 + fixCount / 8) + 8;
         // With equal static criteria, an equal distance is harmless too.
         long tieBreak = TruckRecord.getCriteria(rival) == criteria ? 1 : 0;
         for (int fix = 0; fix < fixCount; fix += DOUBLES.length()) {
@@ -114,6 +117,13 @@ final class Probability {
 
     int getFixCount() {
         return fixCount;
+    }
+
+    /** Returns the work since the last call, in units of about 2 ns. */
+    int takeWork() {
+        int result = work;
+        work = 0;
+        return result;
     }
 
     double getValue() {

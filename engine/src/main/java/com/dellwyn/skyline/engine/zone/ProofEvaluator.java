@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * may work at once: each holds back the rivals and the watches that its proofs need until {@link #flush}.
  */
 final class ProofEvaluator {
+    /** What a proof costs besides its products, in the units of {@link Probability#takeWork}. */
+    private static final int WORK_PER_PROOF = 400;
+
     private record Extension(int part, IntList rivals) {}
 
     private record Watch(int part, Query query, long squaredChord) {}
@@ -24,6 +27,7 @@ final class ProofEvaluator {
     private final TruckOwners owners;
     private final PartTable parts;
     private final PartProver prover;
+    private final WorkMeter meter;
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private final List<Extension> extensions = new ArrayList<>();
     private final List<Watch> watches = new ArrayList<>();
@@ -34,6 +38,7 @@ final class ProofEvaluator {
     private final double[] bounds = new double[TruckRecord.MAX_FIX_COUNT];
     private final long[] unlistedSquaredChords = new long[TruckRecord.MAX_FIX_COUNT];
     private final long[] liveSquaredChords = new long[TruckRecord.MAX_FIX_COUNT];
+    private int loadedOwner;
     private byte[] truck = buffer;
 
     /** The last evaluation of the loaded owner, whose total is exact unless it is below the cutoff of those parameters. */
@@ -41,7 +46,8 @@ final class ProofEvaluator {
 
     private double total;
 
-    ProofEvaluator(CertifiedFleet fleet, TruckOwners owners, PartTable parts, WorkLimits limits) {
+    ProofEvaluator(CertifiedFleet fleet, TruckOwners owners, PartTable parts, WorkLimits limits, WorkMeter meter) {
+        this.meter = meter;
         this.fleet = fleet;
         this.owners = owners;
         this.parts = parts;
@@ -50,6 +56,7 @@ final class ProofEvaluator {
 
     /** Selects the owner to evaluate. One that is absent or has a sufficient certificate is in no answer here. */
     void loadOwner(int owner) {
+        loadedOwner = owner;
         ownParts.clear();
         lastParameters = null;
         int firstPart = parts.getFirstPart(owner);
@@ -75,6 +82,7 @@ final class ProofEvaluator {
         if (!canReuseTotal(parameters)) {
             computeTotal(query);
             lastParameters = parameters;
+            meter.addWork(loadedOwner, WORK_PER_PROOF + prover.takeWork());
         }
         boolean isMember = total >= query.cutoff;
         for (int rank = 0; rank < ownParts.size(); rank++) {

@@ -1,8 +1,10 @@
 package com.dellwyn.skyline.engine.zone;
 
+import com.dellwyn.skyline.engine.dense.DenseQuery;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import org.jspecify.annotations.Nullable;
 
 /** A standing query of a {@link Zone}. Most of its answer is not stored: it follows from the certificates. */
 public final class Query {
@@ -12,6 +14,10 @@ public final class Query {
 
     /** The parts that have a watch for this query in the {@link WatchTable}. */
     final IntOpenHashSet watchingParts = new IntOpenHashSet(0);
+
+    /** Null while the query is not open. */
+    @Nullable
+    DenseQuery dense;
 
     QueryParameters parameters;
 

@@ -32,10 +32,15 @@ final class StoredAnswers {
     private final DirtyPairs dirty = new DirtyPairs();
 
     StoredAnswers(
-            CertifiedFleet fleet, TruckOwners owners, PartTable parts, WorkLimits limits, Parallelism parallelism) {
+            CertifiedFleet fleet,
+            TruckOwners owners,
+            PartTable parts,
+            WorkLimits limits,
+            WorkMeter meter,
+            Parallelism parallelism) {
         this.parallelism = parallelism;
         watches = new WatchTable(fleet);
-        evaluators = Stream.generate(() -> new ProofEvaluator(fleet, owners, parts, limits))
+        evaluators = Stream.generate(() -> new ProofEvaluator(fleet, owners, parts, limits, meter))
                 .limit(CertifiedFleet.MAX_WORKER_COUNT)
                 .toList();
     }

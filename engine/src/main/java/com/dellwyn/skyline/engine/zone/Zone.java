@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
@@ -114,6 +115,11 @@ public final class Zone {
 
     public int getQueryCount() {
         return evaluator.getQueryCount();
+    }
+
+    /** Returns the work of the evaluator of dense trucks so far. */
+    public DenseWork getDenseWork() {
+        return evaluator.getDenseWork();
     }
 
     /** Returns how many dominance-change events have changed a certificate. */

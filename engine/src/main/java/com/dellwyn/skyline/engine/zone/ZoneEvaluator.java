@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.Scope;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
+import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class ZoneEvaluator {
     private final QuerySet queries = new QuerySet();
     private final VerdictMap verdictMap;
     private final StoredAnswers stored;
+    private final DenseDelegate dense;
     private final List<PickupScanner> scanners;
     private final List<BatchObserver> observers;
     private final AnswerWriter writer = new AnswerWriter(trucks);
@@ -48,12 +50,14 @@ public final class ZoneEvaluator {
         partFleet = new CertifiedFleet(new Scope.Inside(new Area(tile), limits), parallelism);
         parts = new PartTable(partFleet, owners, limits);
         verdictMap = new VerdictMap(tile, partFleet.getTrucks());
-        stored = new StoredAnswers(partFleet, owners, parts, limits, parallelism);
-        observers = Stream.generate(() -> new BatchObserver(owners, parts, queries, verdictMap, stored))
+        WorkMeter meter = new WorkMeter(limits.maxTruckWork());
+        stored = new StoredAnswers(partFleet, owners, parts, limits, meter, parallelism);
+        dense = new DenseDelegate(partFleet, owners, parts, meter, limits, parallelism);
+        observers = Stream.generate(() -> new BatchObserver(owners, parts, queries, verdictMap, stored, meter))
                 .limit(CertifiedFleet.MAX_WORKER_COUNT)
                 .toList();
         scanners = stored.evaluators.stream()
-                .map(proofs -> new PickupScanner(partFleet, owners, parts, verdictMap, proofs))
+                .map(proofs -> new PickupScanner(partFleet, owners, parts, verdictMap, proofs, dense, meter))
                 .toList();
     }
 
@@ -69,9 +73,11 @@ public final class ZoneEvaluator {
         owners.regroupTrucks();
         owners.departures.forEach(member -> reportDeparture(member, tree));
         parts.updateParts();
+        dense.reassignTrucks(tree.queries);
         partFleet.recertify(observers, verdictMap.startBatch() || !usesEvents);
         observers.forEach(BatchObserver::flush);
         stored.updateValues(tree.queries, log);
+        dense.updateAnswers(tree.queries, log);
         owners.arrivals.forEach(member -> reportMemberships(member, tree, false));
         resendDetails(tree);
         ChangeLog.sendChanges(
@@ -98,6 +104,7 @@ public final class ZoneEvaluator {
         newQueries.forEach(queries::addQuery);
         for (int first = 0; first < newQueries.size(); first += OPENINGS_PER_ROUND) {
             List<Query> round = newQueries.subList(first, Math.min(newQueries.size(), first + OPENINGS_PER_ROUND));
+            dense.evaluateQueries(round);
             int workerCount = Math.min(Math.ceilDiv(round.size(), OPENINGS_PER_WORKER), scanners.size());
             parallelism.runAll(workerCount, worker -> {
                 for (int index = worker; index < round.size(); index += workerCount) {
@@ -110,9 +117,11 @@ public final class ZoneEvaluator {
 
     public void moveQuery(Query query, QueryParameters parameters) {
         QueryParameters previous = query.parameters;
-        closeQuery(query);
+        queries.removeQuery(query);
+        stored.watches.removeQuery(query);
         query.setParameters(parameters);
         queries.addQuery(query);
+        dense.evaluateQueries(List.of(query));
         scanners.getFirst().sendDifference(previous, query);
         stored.flushProofs();
     }
@@ -120,6 +129,16 @@ public final class ZoneEvaluator {
     public void closeQuery(Query query) {
         queries.removeQuery(query);
         stored.watches.removeQuery(query);
+        dense.closeQuery(query);
+    }
+
+    /** Returns how many trucks the dense evaluator has. */
+    public int getDenseTruckCount() {
+        return dense.getTruckCount();
+    }
+
+    public DenseWork getDenseWork() {
+        return dense.getWork();
     }
 
     /** Must precede the changes of the parts. */

@@ -1,0 +1,255 @@
+package com.dellwyn.skyline.engine.dense;
+
+import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.certificate.WorkLimits;
+import com.dellwyn.skyline.engine.dense.DenseQuery.Request;
+import com.dellwyn.skyline.engine.index.TruckIndex;
+import com.dellwyn.skyline.engine.storage.TruckStore;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the answers exact for the <em>dense</em> trucks of a zone: those whose clouds overlap so many rivals' that a
+ * certificate would be too costly. All trucks of the zone count as their rivals. Not thread-safe.
+ *
+ * <p>A dense truck proves that it is below the thresholds for a whole ball of pickups at once where it can, and otherwise
+ * for one query at a time. Each proof has headroom, so most changes of rivals cost one subtraction, and only members need
+ * exact products. See {@link ProofTable} and journal/dense-overlap.md.
+ *
+ * <p>{@link #applyChanges} and {@link #evaluateNewRequests} each leave results, which the caller must take with
+ * {@link #drainResults} for every query, or for every new or moved one, before any other call.
+ */
+public final class DenseEvaluator {
+    /** A member is not sent again until its probability differs by more than this from the last value sent. */
+    private static final double SUPPRESSED_CHANGE = 2e-10;
+
+    /** The rival lists outlast the last query by this many batches, so that one-shot queries find them. */
+    private static final int MAX_IDLE_BATCH_COUNT = 300;
+
+    private static final int TRUCKS_PER_GROUP = 256;
+    private static final int MIN_GROUPS_PER_WORKER = 2;
+
+    /** Receives a changed entry of an answer. A probability of 0 is a removal. */
+    public interface EntryConsumer {
+        void accept(int slot, double probability);
+    }
+
+    private final TruckIndex index;
+    private final RowSlots rowSlots;
+    private final int maxListSize;
+    private final Parallelism parallelism;
+    private final CloudCache clouds;
+    private final QueryTable queries = new QueryTable();
+    private final List<TruckWorker> workers = new ArrayList<>();
+    private final PickupTree tree = new PickupTree(queries);
+    private final DenseFleet fleet = new DenseFleet();
+    private final IntArrayList newHandles = new IntArrayList();
+    private final BitSet isRecordChanged = new BitSet();
+    private ResultLog.Sorted results = ResultLog.Sorted.EMPTY;
+    private int idleBatchCount = MAX_IDLE_BATCH_COUNT;
+
+    /** {@code index} must be current for the trucks of {@code store} whenever answers are computed. */
+    public DenseEvaluator(
+            TruckStore store, TruckIndex index, RowSlots rowSlots, WorkLimits limits, Parallelism parallelism) {
+        maxListSize = limits.maxDenseRivalCount();
+        this.rowSlots = rowSlots;
+        this.index = index;
+        this.parallelism = parallelism;
+        clouds = new CloudCache(store);
+        addWorker();
+    }
+
+    public DenseWork getWork() {
+        return workers.stream().map(TruckWorker::getWork).reduce(DenseWork.NONE, DenseWork::add);
+    }
+
+    /** Evaluates the truck in {@code slot} from the next {@link #applyChanges} on. */
+    public void adoptTruck(int slot) {
+        fleet.addTruck(slot);
+    }
+
+    /** Ends the memberships of the truck in {@code slot} at the next {@link #applyChanges}. */
+    public void releaseTruck(int slot) {
+        fleet.releaseTruck(slot);
+    }
+
+    /**
+     * Ends a batch, and returns whether it has results. {@code previousTrucks} gives what each of {@code changedSlots} held
+     * before it, or null.
+     */
+    public boolean applyChanges(IntList changedSlots, IntFunction<byte @Nullable []> previousTrucks) {
+        fleet.removeReleasedTrucks(workers.getFirst()::endMemberships);
+        isRecordChanged.clear();
+        idleBatchCount = queries.getQueryCount() > 0 ? 0 : Math.min(idleBatchCount + 1, MAX_IDLE_BATCH_COUNT);
+        if (fleet.order.isEmpty() || idleBatchCount == MAX_IDLE_BATCH_COUNT) {
+            dropState();
+        } else {
+            clouds.reserveSlots();
+            changedSlots.forEach(isRecordChanged::set);
+            changedSlots.forEach(fleet::markChanged);
+            ChangeSet changes = new ChangeSet(changedSlots, previousTrucks, clouds);
+            // Each truck would meet a large share of its rivals as events, which costs more than new proofs.
+            boolean plansAll = 3 * changes.changes.size() > index.getTrucks().getTruckCount() + 64;
+            prepareTrucks();
+            shareTrucks((worker, truckIndex) -> {
+                DenseTruck truck = fleet.getTruck(truckIndex);
+                truck.isPlanned &= !plansAll;
+                worker.applyChanges(truck, changes, isRecordChanged.get(truck.slot));
+            });
+        }
+        collectResults();
+        return results.slots().length > 0;
+    }
+
+    /** Adds a query, whose first answer {@link #evaluateNewRequests} computes. */
+    public DenseQuery openQuery(Request request) {
+        DenseQuery query = new DenseQuery(request);
+        assignHandle(query);
+        return query;
+    }
+
+    /** Replaces the request of {@code query}. {@link #evaluateNewRequests} computes the difference. */
+    public void moveQuery(DenseQuery query, Request request) {
+        query.resendsMembers |= request.includesDetails()
+                && !(query.request.includesDetails() && query.request.pickup().equals(request.pickup()));
+        query.request = request;
+        queries.retireHandle(query.handle);
+        assignHandle(query);
+    }
+
+    public void closeQuery(DenseQuery query) {
+        queries.retireHandle(query.handle);
+    }
+
+    /** Evaluates the queries that were opened or moved since the last call. A call costs less per query with more of them. */
+    public void evaluateNewRequests() {
+        newHandles.removeIf(handle -> !queries.contains(handle));
+        boolean releasesHandles = queries.getRetiredCount() > queries.getQueryCount() / 2 + 64;
+        if (!fleet.order.isEmpty()) {
+            idleBatchCount = 0;
+            clouds.reserveSlots();
+            prepareTrucks();
+            long[][] exclusions =
+                    newHandles.intStream().mapToObj(tree::findExcludedTrucks).toArray(long[][]::new);
+            shareTrucks((worker, truckIndex) -> {
+                if (releasesHandles) {
+                    fleet.getTruck(truckIndex).removeRetiredPairs(queries);
+                }
+                addQueries(worker, truckIndex, exclusions);
+            });
+        }
+        if (releasesHandles) {
+            queries.releaseRetiredHandles();
+        }
+        newHandles.clear();
+        collectResults();
+    }
+
+    /** Passes the changed entries of {@code query} to {@code consumer}. Calls for different queries may be concurrent. */
+    public void drainResults(DenseQuery query, EntryConsumer consumer) {
+        int first = results.getOffset(query.handle);
+        int end = results.getOffset(query.handle + 1);
+        Int2DoubleOpenHashMap sent = query.members;
+        if (first == end && (sent == null || !query.isReplaced)) {
+            query.isReplaced = false;
+            query.resendsMembers = false;
+            return;
+        }
+        Int2DoubleOpenHashMap members =
+                sent == null || query.isReplaced ? new Int2DoubleOpenHashMap(end - first) : sent;
+        boolean isReplaced = query.isReplaced && sent != null;
+        for (int position = first; position < end; position++) {
+            int slot = results.slots()[position];
+            double probability = results.probabilities()[position];
+            double previous = sent == null ? 0 : isReplaced || probability == 0 ? sent.remove(slot) : sent.get(slot);
+            boolean resends = query.isReplaced
+                    ? query.resendsMembers
+                    : query.request.includesDetails() && isRecordChanged.get(slot);
+            boolean isSent = isChange(previous, probability) || (resends && probability > 0);
+            if (isSent) {
+                consumer.accept(slot, probability);
+            }
+            if (probability > 0 && (isSent || isReplaced)) {
+                members.put(slot, isSent ? probability : previous);
+            }
+        }
+        if (isReplaced && sent != null) {
+            sent.keySet().forEach(slot -> consumer.accept(slot, 0));
+        }
+        query.members = members.isEmpty() ? null : members;
+        query.isReplaced = false;
+        query.resendsMembers = false;
+    }
+
+    /** A client can rely on a probability of exactly 1, so a change to or from it is always sent. */
+    private static boolean isChange(double previous, double probability) {
+        return Math.abs(probability - previous) > SUPPRESSED_CHANGE || (probability == 1) != (previous == 1);
+    }
+
+    private void assignHandle(DenseQuery query) {
+        query.handle = queries.addRequest(query.request);
+        query.isReplaced = true;
+        newHandles.add(query.handle);
+    }
+
+    /** {@code exclusions} has the excluded trucks of each new handle. A truck that is not planned has no ceilings. */
+    private void addQueries(TruckWorker worker, int truckIndex, long[][] exclusions) {
+        worker.uncoveredHandles.clear();
+        for (int position = 0; position < exclusions.length; position++) {
+            if ((exclusions[position][truckIndex / Long.SIZE] & 1L << truckIndex) == 0) {
+                worker.uncoveredHandles.add(newHandles.getInt(position));
+            }
+        }
+        if (!worker.uncoveredHandles.isEmpty()) {
+            worker.addQueries(fleet.getTruck(truckIndex));
+        }
+    }
+
+    private void addWorker() {
+        workers.add(new TruckWorker(new RivalSearch(index, rowSlots, clouds, maxListSize), clouds, queries, tree));
+    }
+
+    private void prepareTrucks() {
+        fleet.sortIfDegraded(clouds);
+        tree.refresh(fleet.getIndexLimit());
+    }
+
+    /** Frees the lists, proofs and clouds. No query has a dense member. */
+    private void dropState() {
+        if (clouds.getSlotLimit() > 0) {
+            clouds.clear();
+            tree.clear();
+            fleet.resetTrucks();
+        }
+    }
+
+    private void collectResults() {
+        results = ResultLog.drainLogs(
+                workers.stream().map(worker -> worker.results).toList(), queries.getHandleLimit());
+    }
+
+    /** Runs {@code step} for the index of each truck. Workers take groups in turns, since costly trucks cluster. */
+    private void shareTrucks(ObjIntConsumer<TruckWorker> step) {
+        int groupCount = Math.ceilDiv(fleet.order.size(), TRUCKS_PER_GROUP);
+        int workerCount = Math.clamp(groupCount / MIN_GROUPS_PER_WORKER, 1, CertifiedFleet.MAX_WORKER_COUNT);
+        while (workers.size() < workerCount) {
+            addWorker();
+        }
+        parallelism.runAll(workerCount, task -> {
+            for (int group = task; group < groupCount; group += workerCount) {
+                int end = Math.min(fleet.order.size(), (group + 1) * TRUCKS_PER_GROUP);
+                for (int position = group * TRUCKS_PER_GROUP; position < end; position++) {
+                    step.accept(workers.get(task), fleet.order.getInt(position));
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,128 @@
+package com.dellwyn.skyline.engine.dense;
+
+import com.dellwyn.skyline.engine.dense.DenseQuery.Request;
+import com.dellwyn.skyline.engine.geometry.Point;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides one truck for one query, with a bound if that suffices and otherwise with the exact product. Each method sets a
+ * proof, and returns the probability of a member or else 0. The {@link BoundProver} must have started the truck.
+ */
+final class PairProver {
+    /** Up to this many rivals, the exact product costs no more than a bound. */
+    private static final int MAX_DIRECT_RIVAL_COUNT = 2;
+
+    /** A product of fewer factors is computed again after each change, which saves its memory. */
+    private static final int MIN_STORED_FACTOR_COUNT = 8;
+
+    /** The exact product stops below this share of the cutoff. */
+    private static final double STOP_SHARE = 0.25;
+
+    /** A product above this share of the cutoff is stored, since a proof with so little headroom would soon expire. */
+    private static final double STORED_SHARE = 0.7;
+
+    /** A stored product is dropped below this share of the cutoff. */
+    private static final double DROPPED_SHARE = 0.4;
+
+    /** This near the cutoff the product is neither truncated nor stored, so that membership does not depend on history. */
+    private static final double DECISIVE_DISTANCE = 4 * ExactProduct.MAX_TRUNCATION_ERROR;
+
+    private static final int RIVALS_PER_CHECK = 4;
+
+    private final CloudCache clouds;
+    private final RivalSearch search;
+    private final BoundProver bounds;
+    final ExactProduct product = new ExactProduct();
+
+    PairProver(CloudCache clouds, RivalSearch search, BoundProver bounds) {
+        this.clouds = clouds;
+        this.search = search;
+        this.bounds = bounds;
+    }
+
+    /** Decides from all rivals. With {@code isLikelyMember} it tries no bound. */
+    double provePair(DenseTruck truck, Request request, boolean isLikelyMember, Proof proof) {
+        Cloud own = truck.getCloud();
+        Point pickup = request.pickup();
+        if (!isLikelyMember && truck.rivals.size > MAX_DIRECT_RIVAL_COUNT) {
+            bounds.startPickup(pickup.x() - own.centreX, pickup.y() - own.centreY, pickup.z() - own.centreZ);
+            if (bounds.proveBelow(request.cutoff(), proof)) {
+                return 0;
+            }
+        }
+        return computeProduct(truck, request, true, proof);
+    }
+
+    /** Decides from a stored product and the rivals that have changed since. */
+    double updatePair(DenseTruck truck, Request request, double[] stored, RivalEvents events, Proof proof) {
+        product.reset(truck.getCloud(), request.pickup(), request.maxSquaredChord(), true);
+        product.load(stored);
+        if (!product.finishUpdate(events.applyEvents(product))) {
+            return computeProduct(truck, request, true, proof);
+        }
+        double probability = product.computeProbability();
+        if (probability < DROPPED_SHARE * request.cutoff()) {
+            return provePair(truck, request, false, proof);
+        }
+        return Math.abs(probability - request.cutoff()) < DECISIVE_DISTANCE
+                ? computeProduct(truck, request, false, proof)
+                : setExactProof(truck, request, probability, product.store(stored), proof);
+    }
+
+    private double computeProduct(DenseTruck truck, Request request, boolean mayTruncate, Proof proof) {
+        Cloud own = truck.getCloud();
+        Point pickup = request.pickup();
+        double cutoff = request.cutoff();
+        RivalList list = truck.rivals;
+        double distance = own.measureDistance(pickup.x(), pickup.y(), pickup.z());
+        long firstFactorCount = product.factorCount;
+        product.reset(own, pickup, request.maxSquaredChord(), mayTruncate);
+        int prefix = addRivals(list.slots, list.size, STOP_SHARE * cutoff);
+        double probability = product.computeProbability();
+        if (probability >= STORED_SHARE * cutoff && !(list.isComplete && distance + product.getReach() < list.radius)) {
+            IntArrayList unlisted = search.findUnlistedRivals(truck, pickup, product.getReach());
+            addRivals(unlisted.elements(), unlisted.size(), STOP_SHARE * cutoff);
+            prefix = ProofTable.UNLISTED_PREFIX;
+            probability = product.computeProbability();
+        }
+        if (mayTruncate && Math.abs(probability - cutoff) < DECISIVE_DISTANCE) {
+            return computeProduct(truck, request, false, proof);
+        }
+        boolean isStored = mayTruncate
+                && probability >= STORED_SHARE * cutoff
+                && product.factorCount - firstFactorCount >= MIN_STORED_FACTOR_COUNT;
+        if (isStored || probability >= cutoff) {
+            return setExactProof(truck, request, probability, isStored ? product.store(null) : null, proof);
+        }
+        product.truncateBelow((cutoff - probability) / 8);
+        proof.setValues(distance, product.getReach(), cutoff / product.computeProbability(), prefix);
+        return 0;
+    }
+
+    private double setExactProof(
+            DenseTruck truck, Request request, double probability, double @Nullable [] stored, Proof proof) {
+        Point pickup = request.pickup();
+        boolean isMember = probability >= request.cutoff();
+        proof.setValues(
+                truck.getCloud().measureDistance(pickup.x(), pickup.y(), pickup.z()),
+                product.getReach(),
+                1,
+                isMember ? ProofTable.MEMBER_PREFIX : ProofTable.PRODUCT_PREFIX);
+        proof.product = stored;
+        return isMember ? Math.min(1, probability) : 0;
+    }
+
+    /** Returns how many of the {@code count} slots it read before the probability fell below {@code stopProbability}. */
+    private int addRivals(int[] slots, int count, double stopProbability) {
+        for (int position = 0; position < count; position++) {
+            if (slots[position] != RivalList.GAP) {
+                product.addRival(clouds.getCloud(slots[position]));
+            }
+            if (position % RIVALS_PER_CHECK == RIVALS_PER_CHECK - 1 && product.computeProbability() < stopProbability) {
+                return position + 1;
+            }
+        }
+        return count;
+    }
+}

@@ -1,0 +1,177 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.certificate.Certificate;
+import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.certificate.WorkLimits;
+import com.dellwyn.skyline.engine.dense.DenseEvaluator;
+import com.dellwyn.skyline.engine.dense.DenseQuery;
+import com.dellwyn.skyline.engine.dense.DenseWork;
+import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.model.Candidate;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+
+/**
+ * Passes trucks between their certificates and the {@link DenseEvaluator}, so that exactly one of them evaluates each.
+ * A truck is delegated once its certificate has recently cost about as much as the dense proofs would. It returns when an
+ * update leaves it with few pickups or a far smaller cloud. One side removes its entries, the other upserts them, and the
+ * {@link AnswerWriter} cancels the removals.
+ */
+final class DenseDelegate {
+    /** Bounds the time that one batch spends on the first proofs of delegated trucks. */
+    private static final int MAX_DELEGATIONS_PER_BATCH = 6_000;
+
+    /** A delegated truck returns if fewer pickups are within the reach that its certificate had. */
+    private static final int MIN_PICKUP_COUNT = 8;
+
+    /** It also returns if its cloud shrinks to this share. */
+    private static final float MIN_RADIUS_SHARE = 1 / 8f;
+
+    /** What a truck's cloud and certificate were when it was delegated. */
+    private record Delegation(float radius, float reach) {}
+
+    private final DenseEvaluator evaluator;
+    private final CertifiedFleet fleet;
+    private final TruckOwners owners;
+    private final ZoneTrucks trucks;
+    private final PartTable parts;
+    private final WorkMeter meter;
+    private final Int2ObjectOpenHashMap<Delegation> delegations = new Int2ObjectOpenHashMap<>();
+    private final Certificate view = new Certificate();
+    private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
+
+    DenseDelegate(
+            CertifiedFleet fleet,
+            TruckOwners owners,
+            PartTable parts,
+            WorkMeter meter,
+            WorkLimits limits,
+            Parallelism parallelism) {
+        this.fleet = fleet;
+        this.owners = owners;
+        this.parts = parts;
+        this.meter = meter;
+        trucks = owners.trucks;
+        evaluator = new DenseEvaluator(trucks.current, fleet.getIndex(), this::visitSlots, limits, parallelism);
+    }
+
+    int getTruckCount() {
+        return delegations.size();
+    }
+
+    DenseWork getWork() {
+        return evaluator.getWork();
+    }
+
+    /** Must follow the batch's changes of the parts, and precede its certificates. */
+    void reassignTrucks(Query[] queries) {
+        for (int position = 0; position < owners.changedOwners.size() && !delegations.isEmpty(); position++) {
+            int slot = owners.changedOwners.getInt(position);
+            Delegation delegation = delegations.get(slot);
+            if (delegation != null) {
+                boolean stays = owners.exists(slot) && isStillDense(slot, delegation, queries);
+                // The truck may have new parts.
+                setDelegated(slot, stays);
+                if (!stays) {
+                    delegations.remove(slot);
+                    evaluator.releaseTruck(slot);
+                }
+            }
+        }
+        IntArrayList costlySlots = meter.takeCostlySlots(trucks.current.getSlotLimit(), MAX_DELEGATIONS_PER_BATCH);
+        for (int position = 0; position < costlySlots.size(); position++) {
+            int slot = costlySlots.getInt(position);
+            if (owners.exists(slot) && !delegations.containsKey(slot)) {
+                delegations.put(slot, new Delegation(getBall(slot).radius(), measureReach(slot)));
+                setDelegated(slot, true);
+                evaluator.adoptTruck(slot);
+            }
+        }
+    }
+
+    /** Must follow the batch's certificates, and precede the publication of the trucks. */
+    void updateAnswers(Query[] queries, ChangeLog log) {
+        if (evaluator.applyChanges(trucks.changedSlots, slot -> owners.findTruck(slot, true, buffer))) {
+            for (Query query : queries) {
+                drainResults(query, (slot, value) -> log.addChange(query.treeIndex, slot, value));
+            }
+        }
+    }
+
+    /** Evaluates queries that are new or have new parameters. {@link #drainResults} must follow for each. */
+    void evaluateQueries(List<Query> queries) {
+        for (Query query : queries) {
+            QueryParameters parameters = query.parameters;
+            DenseQuery.Request request = new DenseQuery.Request(
+                    parameters.pickup(),
+                    parameters.getCutoff(),
+                    parameters.worstCriteria(),
+                    parameters.maxSquaredChord(),
+                    parameters.includesDetails());
+            if (query.dense == null) {
+                query.dense = evaluator.openQuery(request);
+            } else {
+                evaluator.moveQuery(query.dense, request);
+            }
+        }
+        evaluator.evaluateNewRequests();
+    }
+
+    /** Calls for different queries may be concurrent. */
+    void drainResults(Query query, DenseEvaluator.EntryConsumer consumer) {
+        evaluator.drainResults(Objects.requireNonNull(query.dense), consumer);
+    }
+
+    void closeQuery(Query query) {
+        evaluator.closeQuery(Objects.requireNonNull(query.dense));
+        query.dense = null;
+    }
+
+    private void visitSlots(int part, IntConsumer visitor) {
+        int owner = parts.getOwner(part);
+        if (!TruckOwners.isGroup(owner)) {
+            visitor.accept(owner);
+            return;
+        }
+        for (int slot : owners.listSlots(owner, false)) {
+            visitor.accept(slot);
+        }
+    }
+
+    private void setDelegated(int slot, boolean isDelegated) {
+        for (int part = parts.getFirstPart(slot); part != PartTable.NONE; part = parts.getNextPart(part)) {
+            fleet.setDelegated(part, isDelegated);
+        }
+    }
+
+    private boolean isStillDense(int slot, Delegation delegation, Query[] queries) {
+        Ball ball = getBall(slot);
+        float limit = delegation.reach() + ball.radius();
+        int pickupCount = 0;
+        for (int index = 0; index < queries.length && pickupCount < MIN_PICKUP_COUNT; index++) {
+            Query query = queries[index];
+            pickupCount += ball.computeChord((float) query.x, (float) query.y, (float) query.z) <= limit ? 1 : 0;
+        }
+        return pickupCount == MIN_PICKUP_COUNT && ball.radius() >= MIN_RADIUS_SHARE * delegation.radius();
+    }
+
+    /** Returns the reach that the truck's certificates had before the batch. A new part has none yet. */
+    private float measureReach(int slot) {
+        float reach = 0;
+        for (int part = parts.getFirstPart(slot); part != PartTable.NONE; part = parts.getNextPart(part)) {
+            if (fleet.getCertificates().contains(part)) {
+                fleet.getCertificates().view(part, view);
+                reach = Math.max(reach, view.getReach());
+            }
+        }
+        return reach;
+    }
+
+    private Ball getBall(int slot) {
+        return Candidate.getBall(trucks.current.readTruck(slot, buffer));
+    }
+}
