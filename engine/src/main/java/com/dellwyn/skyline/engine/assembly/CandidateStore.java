@@ -35,7 +35,6 @@ final class CandidateStore {
         void onTruckChanged(int slot, byte @Nullable [] truck);
     }
 
-    private final TruckStore publishedTrucks;
     private final Listener listener;
     private final Int2IntOpenCustomHashMap slotsById = new Int2IntOpenCustomHashMap(new IdStrategy());
     private final Int2ObjectOpenHashMap<Long2ObjectMap<byte[]>> extraCopies = new Int2ObjectOpenHashMap<>();
@@ -48,6 +47,7 @@ final class CandidateStore {
     /** The last copy of each changed slot. A slot without an origin keeps its id until the cut is published. */
     private Int2ObjectLinkedOpenHashMap<byte[]> changedTrucks = new Int2ObjectLinkedOpenHashMap<>();
 
+    private TruckStore publishedTrucks;
     private byte[] probe = {};
     private int probeHash;
 
@@ -64,6 +64,15 @@ final class CandidateStore {
 
     static int getPartition(long origin) {
         return (int) (origin >> 32);
+    }
+
+    /** Replaces the store of the published trucks with an equal one. */
+    void setPublishedTrucks(TruckStore trucks) {
+        publishedTrucks = trucks;
+    }
+
+    int getSlotLimit() {
+        return origins.size();
     }
 
     int getTruckCount() {
@@ -170,16 +179,9 @@ final class CandidateStore {
                 cut, Arrays.copyOf(slots, count), Arrays.copyOf(trucks, count), Arrays.copyOf(changedOrigins, count));
     }
 
-    /** Returns an entry that leads from no trucks to those of the published {@code cut}. */
-    ZoneLogEntry createCheckpoint(long[] cut) {
-        int[] slots = IntStream.range(0, origins.size())
-                .filter(slot -> publishedOrigins.getLong(slot) != NO_ORIGIN)
-                .toArray();
-        return new ZoneLogEntry(
-                cut,
-                slots,
-                Arrays.stream(slots).mapToObj(publishedTrucks::copyTruck).toArray(byte[][]::new),
-                Arrays.stream(slots).mapToLong(publishedOrigins::getLong).toArray());
+    /** Returns the entry that sets the trucks of a range of slots at the published {@code cut}. */
+    ZoneLogEntry createCheckpoint(long[] cut, int firstSlot, int endSlot) {
+        return ZoneTable.copyRange(cut, publishedTrucks, publishedOrigins, firstSlot, endSlot);
     }
 
     /** Records the origins of another zone's entry. {@link #indexRestoredTrucks} must follow the last. */

@@ -46,6 +46,7 @@ public final class ZoneAssembler {
     }
 
     private final Area area;
+    private final TruckStore publishedTrucks;
     private final Upstream upstream;
     private final BatchQueues queues;
     private final ZoneFeedback feedback;
@@ -61,6 +62,7 @@ public final class ZoneAssembler {
 
     private long @Nullable [] publishedCut;
     private boolean hasUnindexedTrucks;
+    private boolean hasUncheckedBatches;
 
     private int referenceTruckCount;
     private long refetchCount;
@@ -69,6 +71,7 @@ public final class ZoneAssembler {
     public ZoneAssembler(
             Area area, int partitionCount, Settings settings, TruckStore publishedTrucks, Upstream upstream) {
         this.area = area;
+        this.publishedTrucks = publishedTrucks;
         this.upstream = upstream;
         queues = new BatchQueues(partitionCount);
         feedback = new ZoneFeedback(area, settings.filterDepth());
@@ -96,6 +99,20 @@ public final class ZoneAssembler {
         hasUnindexedTrucks = true;
     }
 
+    /**
+     * Restores {@code entries}, of which the first is a checkpoint, with a private copy of their trucks. Until
+     * {@link #assembleCut}, another thread may therefore apply them to the published trucks.
+     */
+    public void restoreCopy(List<ZoneLogEntry> entries) {
+        ZoneTable copy = new ZoneTable();
+        for (ZoneLogEntry entry : entries) {
+            restoreEntry(entry);
+            copy.applyEntry(entry);
+        }
+        store.setPublishedTrucks(copy.trucks);
+        indexRestoredTrucks();
+    }
+
     /** Queues a batch for {@link #assembleCut}. The batches of one stream must arrive in order and without gaps. */
     public void receiveBatch(CandidateBatch batch) {
         StreamId stream = batch.stream();
@@ -112,32 +129,32 @@ public final class ZoneAssembler {
 
     /** Applies the queued batches that form a closed cut, sends feedback, and returns the next entry if there is one. */
     public @Nullable ZoneLogEntry assembleCut() {
-        if (hasUnindexedTrucks && !awaitsInventory.isEmpty()) {
-            indexRestoredTrucks();
-        }
-        boolean hasNewBatches =
-                queues.releaseBatches(batch -> mirrors[batch.stream().partition()].applyBatch(batch));
-        if (store.getTruckCount() > 2 * referenceTruckCount) {
-            reviewReference();
-        }
-        boolean isDue = hasNewBatches && queues.isComplete();
-
-        if (!isDue) {
-            feedback.updateFilters();
-        }
-        boolean isSupported = isDue && checkSupport();
-        loadOrder.advanceWave(queues::hasSnapshot);
-        sendFeedback();
-        if (!isSupported) {
+        store.setPublishedTrucks(publishedTrucks);
+        if (!exchangeMessages(true)) {
             return null;
         }
         publishedCut = queues.copyCut();
         return store.drainChanges(publishedCut);
     }
 
+    /** Does what {@link #assembleCut} does, but leaves the changes for its next call. */
+    public void advanceStreams() {
+        exchangeMessages(false);
+    }
+
     /** Returns an entry that leads from no trucks to the last entry's, or null before the first. */
     public @Nullable ZoneLogEntry createCheckpoint() {
-        return publishedCut == null ? null : store.createCheckpoint(publishedCut);
+        return createCheckpoint(0, getSlotLimit());
+    }
+
+    /** The same for the slots in [{@code firstSlot}, {@code endSlot}). */
+    public @Nullable ZoneLogEntry createCheckpoint(int firstSlot, int endSlot) {
+        return publishedCut == null ? null : store.createCheckpoint(publishedCut, firstSlot, endSlot);
+    }
+
+    /** Returns a number above every slot in use, which never decreases. */
+    public int getSlotLimit() {
+        return store.getSlotLimit();
     }
 
     public int getCandidateCount() {
@@ -161,6 +178,28 @@ public final class ZoneAssembler {
     /** Returns how often refetches followed each other for so long that all filters were suspended. */
     public long getSuspensionCount() {
         return feedback.getSuspensionCount();
+    }
+
+    /** Returns whether a cut is due and supported, which is tested only if it {@code mayPublish}. */
+    private boolean exchangeMessages(boolean mayPublish) {
+        if (hasUnindexedTrucks && !awaitsInventory.isEmpty()) {
+            indexRestoredTrucks();
+        }
+        hasUncheckedBatches |=
+                queues.releaseBatches(batch -> mirrors[batch.stream().partition()].applyBatch(batch));
+        if (store.getTruckCount() > 2 * referenceTruckCount) {
+            reviewReference();
+        }
+        boolean isDue = mayPublish && hasUncheckedBatches && queues.isComplete();
+        if (isDue) {
+            hasUncheckedBatches = false;
+        } else {
+            feedback.updateFilters();
+        }
+        boolean isSupported = isDue && checkSupport();
+        loadOrder.advanceWave(queues::hasSnapshot);
+        sendFeedback();
+        return isSupported;
     }
 
     private boolean checkSupport() {

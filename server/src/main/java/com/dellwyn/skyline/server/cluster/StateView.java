@@ -157,6 +157,29 @@ public final class StateView implements ClusterView {
     }
 
     @Override
+    public List<Integer> findStandbyNodeIds(ZoneKey zone, int ownerId) {
+        Stream<Integer> fallbackId = findRoute(zone).stream()
+                .flatMap(route -> route.nodeIds().stream())
+                .filter(nodeId -> nodeId != ownerId)
+                .limit(1);
+        Stream<Integer> successorIds = state.getWarmingZonesList().stream()
+                .filter(successor -> ZoneKeys.covers(zone, successor.getZone()))
+                .filter(successor -> !successor.equals(createAssignment(zone, ownerId)))
+                .map(ZoneAssignment::getNodeId);
+        return Stream.concat(successorIds, fallbackId).distinct().toList();
+    }
+
+    /** Returns the route of {@code zone} for the empty equipment, if the zone is in the current map. */
+    public Optional<ZoneRoute> findRoute(ZoneKey zone) {
+        Tile tile = ZoneKeys.getTile(zone);
+        Leaf leaf = zones.findLeaf(
+                new FacePoint(tile.face(), (tile.minU() + tile.maxU()) / 2, (tile.minV() + tile.maxV()) / 2));
+        return leaf.tile().equals(tile) && zone.getShard() < leaf.values().size()
+                ? Optional.of(getRoutes(leaf).get(zone.getShard()))
+                : Optional.empty();
+    }
+
+    @Override
     public List<ZoneKey> getWarmingZones(int nodeId) {
         return state.getWarmingZonesList().stream()
                 .filter(assignment -> assignment.getNodeId() == nodeId)

@@ -24,12 +24,12 @@ public final class ZoneKeys {
     }
 
     public static boolean isInUs(Tile tile) {
-        Tile us = CONTINENTAL_US;
-        return tile.face() == us.face()
-                && tile.minU() >= us.minU()
-                && tile.maxU() <= us.maxU()
-                && tile.minV() >= us.minV()
-                && tile.maxV() <= us.maxV();
+        return contains(CONTINENTAL_US, tile);
+    }
+
+    /** Returns whether the trucks of {@code zone} are enough to answer the queries of {@code other}. */
+    public static boolean covers(ZoneKey zone, ZoneKey other) {
+        return zone.getEquipment().equals(other.getEquipment()) && contains(getTile(zone), getTile(other));
     }
 
     /** Returns a name such as {@code 0:-0.5200..0.0312,-0.2700..0.2700/reefer#1}: face, u, v, equipment and shard. */
@@ -45,5 +45,13 @@ public final class ZoneKeys {
                 tile.maxV(),
                 zone.getEquipment().isEmpty() ? "" : "/" + zone.getEquipment(),
                 zone.getShard() == 0 ? "" : "#" + zone.getShard());
+    }
+
+    private static boolean contains(Tile outer, Tile inner) {
+        return inner.face() == outer.face()
+                && inner.minU() >= outer.minU()
+                && inner.maxU() <= outer.maxU()
+                && inner.minV() >= outer.minV()
+                && inner.maxV() <= outer.maxV();
     }
 }

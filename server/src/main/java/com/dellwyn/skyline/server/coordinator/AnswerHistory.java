@@ -9,7 +9,6 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +41,13 @@ final class AnswerHistory {
     /** A query that continues a held answer, and the changes from that answer to the latest cut. */
     record Resumption(ServedQuery served, ByteString missedChanges) {}
 
+    /** Observes the multiset of the specs of the attached and the detached queries. */
+    interface SpecListener {
+        void onSpecChanged(QuerySpec spec, boolean isAdded);
+    }
+
     private final Consumer<Query> queryCloser;
+    private final SpecListener specListener;
     private final LongSupplier nanoClock;
     private final DeltaLog log = new DeltaLog();
     private final List<LoggedCut> cuts = new ArrayList<>();
@@ -55,7 +60,8 @@ final class AnswerHistory {
     private int peakAttachedCount;
 
     /** {@code queryCloser} ends the evaluation of a query. */
-    AnswerHistory(Consumer<Query> queryCloser, LongSupplier nanoClock) {
+    AnswerHistory(Consumer<Query> queryCloser, LongSupplier nanoClock, SpecListener specListener) {
+        this.specListener = specListener;
         this.queryCloser = queryCloser;
         this.nanoClock = nanoClock;
     }
@@ -68,11 +74,26 @@ final class AnswerHistory {
         return List.copyOf(attached.keys());
     }
 
-    /** Returns the specs of the attached and the detached queries. */
-    Set<QuerySpec> listRetainedSpecs() {
-        Set<QuerySpec> specs = new LinkedHashSet<>(attached.keySet());
-        specs.addAll(detached.keySet());
-        return specs;
+    /**
+     * Closes the detached queries whose specs are not among {@code specs}, and keeps the others for another retention time.
+     * Returns a new detached query for each spec that has no query. The caller must open those.
+     */
+    List<Query> replaceDetached(Set<QuerySpec> specs) {
+        List.copyOf(detached.values()).stream()
+                .filter(served -> !specs.contains(served.spec))
+                .forEach(this::closeQuery);
+        long expiryNs = nanoClock.getAsLong() + RETENTION_NS;
+        detached.values().forEach(served -> served.expiryNs = expiryNs);
+        List<Query> newQueries = new ArrayList<>();
+        for (QuerySpec spec : specs) {
+            if (!attached.containsKey(spec) && !detached.containsKey(spec)) {
+                ServedQuery served = addQuery(spec);
+                detachQuery(served);
+                newQueries.add(served.query);
+            }
+        }
+        peakAttachedCount = Math.max(peakAttachedCount, detached.size());
+        return newQueries;
     }
 
     /** Records that the deltas so far lead to {@code cut}. */
@@ -87,6 +108,7 @@ final class AnswerHistory {
     ServedQuery addQuery(QuerySpec spec) {
         ServedQuery served = new ServedQuery(spec, log, cuts.getLast().number());
         attached.put(spec, served);
+        specListener.onSpecChanged(spec, true);
         peakAttachedCount = Math.max(peakAttachedCount, attached.size());
         return served;
     }
@@ -116,10 +138,12 @@ final class AnswerHistory {
     /** Begins the history of another spec for an attached query. */
     void moveQuery(ServedQuery served, QuerySpec spec) {
         attached.remove(served.spec, served);
+        specListener.onSpecChanged(served.spec, false);
         served.spec = spec;
         served.firstCutNumber = cuts.getLast().number();
         served.buffer.lastAddress = DeltaLog.NO_RECORD;
         attached.put(spec, served);
+        specListener.onSpecChanged(spec, true);
     }
 
     void detachQuery(ServedQuery served) {
@@ -132,6 +156,7 @@ final class AnswerHistory {
     void closeQuery(ServedQuery served) {
         attached.remove(served.spec, served);
         detached.remove(served.spec, served);
+        specListener.onSpecChanged(served.spec, false);
         queryCloser.accept(served.query);
     }
 

@@ -54,8 +54,6 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
                 ZoneActor zone =
                         zonesByQueryKey.computeIfAbsent(open.getQueryKey(), key -> acquireZone(open.getZone()));
                 zone.openQuery(sender, open);
-            } else if (command.hasStandbyZone()) {
-                zones.requestStandby(command.getStandbyZone());
             } else if (command.hasDetachQueryKey()) {
                 closeQuery(command.getDetachQueryKey(), true);
             } else {

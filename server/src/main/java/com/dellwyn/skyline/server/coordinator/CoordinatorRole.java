@@ -2,12 +2,10 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.model.EnginePools;
-import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.model.EngineTicks;
 import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
-import com.dellwyn.skyline.server.proto.ProbeMessage;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
@@ -19,57 +17,54 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToIntFunction;
 
-/** Serves the zones that gateways ask for. All of its state is rebuilt from the partitions. */
+/** Serves the zones that gateways ask for. Its state is rebuilt from a standby, or from the partitions. */
 public final class CoordinatorRole implements AutoCloseable {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(80);
 
     /** A gateway must get several heartbeats within its timeout. */
     private static final int MAX_HEARTBEAT_FACTOR = 2;
 
-    private final Supplier<ClusterView> views;
+    private final ZoneServices services;
     private final PartitionLinks links;
     private final ZoneRegistry zones;
-    private final Set<AnswerStream> streams = ConcurrentHashMap.newKeySet();
+    private final Queue<AnswerStream> streams = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isTrimming = new AtomicBoolean();
 
     /** Apart from the engine pools, so that zones that are loading cannot delay heartbeats. */
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform()
-            .name("coordinator-timer")
-            .daemon()
-            .priority(Thread.MAX_PRIORITY)
-            .factory());
+    private final ScheduledExecutorService timer;
 
-    private final Future<?> maintenance;
     private long maintenanceCount;
 
-    public CoordinatorRole(
-            PeerChannels channels,
-            Supplier<ClusterView> views,
-            int nodeId,
-            EnginePools pools,
-            StandbyBudget standbyBudget,
-            MeterRegistry registry) {
-        this.views = views;
-        links = new PartitionLinks(channels);
-        zones = new ZoneRegistry(nodeId, views, channels, links, pools, timer, standbyBudget, registry);
-        Gauge.builder("skyline.standby.zones", zones::countStandbyZones).register(registry);
+    /** The standbys of other coordinators' zones take at most {@code standbyLimitBytes}. */
+    public CoordinatorRole(ZoneServices services, long standbyLimitBytes) {
+        this.services = services;
+        MeterRegistry registry = services.meters();
+        links = new PartitionLinks(services.channels(), services.runtime());
+        zones = new ZoneRegistry(services, links, standbyLimitBytes);
+        Gauge.builder("skyline.standby.zones", zones.getStandbys()::countReadyStandbys)
+                .register(registry);
         registerGauge(registry, "skyline.zones", load -> 1);
         registerGauge(registry, "skyline.zone.queries", ZoneLoad::getQueryCount);
         registerGauge(registry, "skyline.zone.candidates", ZoneLoad::getCandidateCount);
         registerGauge(registry, "skyline.zone.filters", ZoneLoad::getFilterCount);
-        maintenance = TaskGuard.repeatTask(timer, MAINTENANCE_INTERVAL, this::runMaintenance);
+        timer = services.runtime().createUrgentScheduler("coordinator-timer");
+        TaskGuard.repeatTask(timer, MAINTENANCE_INTERVAL, this::runMaintenance);
+        var unused = TaskGuard.repeatAtFixedRate(
+                timer,
+                EngineTicks.computeZoneDelayNanos(services.runtime()),
+                EngineTicks.PERIOD,
+                () -> zones.listZones().forEach(ZoneActor::onTimer));
     }
 
     public List<BindableService> getServices() {
-        return List.of(new Service());
+        return List.of(new Service(), zones.getStandbys());
     }
 
     public List<ZoneLoad> getLoads() {
@@ -78,7 +73,6 @@ public final class CoordinatorRole implements AutoCloseable {
 
     @Override
     public void close() {
-        maintenance.cancel(false);
         timer.shutdownNow();
         streams.forEach(AnswerStream::onCompleted);
         links.close();
@@ -93,9 +87,15 @@ public final class CoordinatorRole implements AutoCloseable {
         if (++maintenanceCount % Math.min(Ticks.FACTOR, MAX_HEARTBEAT_FACTOR) == 0) {
             streams.removeIf(stream -> !stream.sendHeartbeat(links.getUnreachableNodeIds()));
         }
-        ClusterView view = views.get();
+        ClusterView view = services.views().get();
         zones.reconcile(view);
         links.reconcile(view);
+        if (isTrimming.compareAndSet(false, true)) {
+            services.zonePool().execute(() -> {
+                TaskGuard.runLogged(zones.getStandbys()::trimTails);
+                isTrimming.set(false);
+            });
+        }
     }
 
     private final class Service extends CoordinatorGrpc.CoordinatorImplBase {
@@ -104,12 +104,6 @@ public final class CoordinatorRole implements AutoCloseable {
             AnswerStream stream = new AnswerStream(zones, frames);
             streams.add(stream);
             return stream;
-        }
-
-        @Override
-        public void probe(ProbeMessage request, StreamObserver<ProbeMessage> observer) {
-            observer.onNext(request);
-            observer.onCompleted();
         }
 
         @Override

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The queries that one gateway has in one zone. Used on the zone's thread. */
 final class GatewayQueries {
@@ -96,6 +97,12 @@ final class GatewayQueries {
             }
         }
         return hasTakenAny;
+    }
+
+    Stream<List<Long>> streamHeldCuts() {
+        return waitingCommands.values().stream()
+                .filter(OpenQuery::hasHeld)
+                .map(command -> command.getHeld().getCutList());
     }
 
     boolean hasWaitingCommands() {

@@ -23,10 +23,9 @@ import java.util.function.LongSupplier;
 /** One call from this coordinator to a node with partitions. It carries a subscription for each zone. Thread-safe. */
 final class PartitionLink implements StreamObserver<SealedBatches> {
     private final LongSupplier subscriptionIds;
-    private final Map<Long, ZoneActor> zones = new ConcurrentHashMap<>();
+    private final Map<Long, ZoneFeed> zones = new ConcurrentHashMap<>();
     private final CallStreamObserver<SubscriptionCommands> commands;
     private volatile boolean isClosed;
-    private volatile boolean hasReceivedBatch;
 
     PartitionLink(Channel channel, LongSupplier subscriptionIds) {
         this.subscriptionIds = subscriptionIds;
@@ -38,17 +37,13 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
         return isClosed;
     }
 
-    boolean hasReceivedBatch() {
-        return hasReceivedBatch;
-    }
-
     boolean isConnected() {
         return !isClosed && commands.isReady();
     }
 
-    synchronized void subscribe(Collection<ZoneActor> newZones) {
+    synchronized void subscribe(Collection<ZoneFeed> newZones) {
         SubscriptionCommands.Builder message = SubscriptionCommands.newBuilder();
-        for (ZoneActor zone : newZones) {
+        for (ZoneFeed zone : newZones) {
             long id = subscriptionIds.getAsLong();
             zones.put(id, zone);
             message.addSubscribe(
@@ -57,7 +52,7 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
         send(message);
     }
 
-    synchronized void unsubscribe(ZoneActor zone) {
+    synchronized void unsubscribe(ZoneFeed zone) {
         zones.forEach((id, subscribed) -> {
             if (subscribed.equals(zone)) {
                 zones.remove(id);
@@ -68,7 +63,7 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
 
     /** Replaces the subscription with {@code id}, if it is one of this link's. */
     synchronized void resubscribe(long id) {
-        ZoneActor zone = zones.remove(id);
+        ZoneFeed zone = zones.remove(id);
         if (zone != null) {
             subscribe(List.of(zone));
             send(SubscriptionCommands.newBuilder().addUnsubscribe(id));
@@ -98,7 +93,6 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
 
     @Override
     public void onNext(SealedBatches sealed) {
-        hasReceivedBatch = true;
         Map<Long, ZoneBatch> batches = new HashMap<>();
         sealed.getBatchesList().forEach(batch -> batches.put(batch.getSubscription(), batch));
         zones.forEach((id, zone) -> {

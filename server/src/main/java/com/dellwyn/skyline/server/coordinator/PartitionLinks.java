@@ -3,8 +3,10 @@ package com.dellwyn.skyline.server.coordinator;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,19 +22,18 @@ final class PartitionLinks {
     /** Longer than a gateway counts a dead node as a leader. */
     private static final long UNREACHABLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    private static final long FAILOVER_DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
-
     private final PeerChannels channels;
+    private final NodeRuntime runtime;
     private final AtomicLong lastSubscriptionId = new AtomicLong();
     private final Map<Integer, PartitionLink> links = new ConcurrentHashMap<>();
-    private final Set<ZoneActor> zones = new HashSet<>();
+    private final Set<ZoneFeed> zones = new LinkedHashSet<>();
     private final Set<Integer> nodeIds = new HashSet<>();
     private final Map<Integer, Long> disconnectTimesNanos = new HashMap<>();
     private volatile List<Integer> unreachableNodeIds = List.of();
     private long viewVersion = -1;
-    private volatile long failoverEndNanos = System.nanoTime();
 
-    PartitionLinks(PeerChannels channels) {
+    PartitionLinks(PeerChannels channels, NodeRuntime runtime) {
+        this.runtime = runtime;
         this.channels = channels;
     }
 
@@ -44,9 +45,6 @@ final class PartitionLinks {
             for (int partition = 0; partition < view.getPartitionCount(); partition++) {
                 nodeIds.addAll(view.getReplicaNodeIds(partition));
             }
-        }
-        if (links.values().stream().anyMatch(link -> link.isClosed() && link.hasReceivedBatch())) {
-            failoverEndNanos = System.nanoTime() + FAILOVER_DURATION_NANOS;
         }
         updateUnreachableNodes();
         links.forEach((nodeId, link) -> {
@@ -65,21 +63,16 @@ final class PartitionLinks {
         }
     }
 
-    /** Returns whether the connection to a node that led partitions has just failed. */
-    boolean isFailingOver() {
-        return System.nanoTime() - failoverEndNanos < 0;
-    }
-
     List<Integer> getUnreachableNodeIds() {
         return unreachableNodeIds;
     }
 
-    synchronized void subscribe(ZoneActor zone) {
+    synchronized void subscribe(ZoneFeed zone) {
         zones.add(zone);
         links.values().forEach(link -> link.subscribe(List.of(zone)));
     }
 
-    synchronized void unsubscribe(ZoneActor zone) {
+    synchronized void unsubscribe(ZoneFeed zone) {
         zones.remove(zone);
         links.values().forEach(link -> link.unsubscribe(zone));
     }
@@ -97,7 +90,7 @@ final class PartitionLinks {
     }
 
     private void updateUnreachableNodes() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = runtime.getMonotonicNs();
         disconnectTimesNanos.keySet().retainAll(links.keySet());
         links.forEach((nodeId, link) -> {
             if (link.isConnected()) {

@@ -1,13 +1,12 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -20,12 +19,14 @@ final class ZoneMeter {
     private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
     private static final int PICKUP_SAMPLE_COUNT = 32;
 
-    private final AtomicLong loadCpuNs = new AtomicLong();
+    private final NodeRuntime runtime;
     private final AtomicLong busyNs = new AtomicLong();
-    private long windowStartNs = System.nanoTime();
+    private long windowStartNs;
     private volatile ZoneLoad load;
 
-    ZoneMeter(ZoneKey key) {
+    ZoneMeter(ZoneKey key, NodeRuntime runtime) {
+        this.runtime = runtime;
+        windowStartNs = runtime.getMonotonicNs();
         load = ZoneLoad.newBuilder().setZone(key).build();
     }
 
@@ -40,34 +41,28 @@ final class ZoneMeter {
         return load;
     }
 
-    /** Returns the CPU time that the zone took until it was ready, on all threads. */
-    long getLoadCpuNs() {
-        return loadCpuNs.get();
-    }
-
     void runMetered(Runnable task) {
-        AtomicLong cpuNs = load.getReady() ? busyNs : loadCpuNs;
-        cpuNs.addAndGet(measureCpuNs(task));
+        busyNs.addAndGet(measureCpuNs(task));
     }
 
-    void updateLoad(Zone zone, ZoneQueries queries) {
-        long elapsedNs = System.nanoTime() - windowStartNs;
+    void updateLoad(ZoneLifecycle lifecycle) {
+        long elapsedNs = runtime.getMonotonicNs() - windowStartNs;
         ZoneLoad.Builder newLoad = load.toBuilder();
         if (elapsedNs >= WINDOW_NS) {
             newLoad.setUtilization(Math.min(1, (double) busyNs.getAndSet(0) / elapsedNs))
                     .clearPickupLatE7()
                     .clearPickupLonE7();
-            List<QuerySpec> specs = queries.listSpecs();
+            List<QuerySpec> specs = lifecycle.queries.listSpecs();
             for (int count = Math.min(PICKUP_SAMPLE_COUNT, specs.size()); count > 0; count--) {
-                QuerySpec spec = specs.get(ThreadLocalRandom.current().nextInt(specs.size()));
+                QuerySpec spec = specs.get(runtime.getRandom().nextInt(specs.size()));
                 newLoad.addPickupLatE7(spec.getLatE7()).addPickupLonE7(spec.getLonE7());
             }
             windowStartNs += elapsedNs;
         }
-        load = newLoad.setReady(zone.isConsistent())
-                .setQueryCount(queries.getQueryCount())
-                .setCandidateCount(zone.getAssembler().getCandidateCount())
-                .setFilterCount(zone.getAssembler().getFilterCount())
+        load = newLoad.setReady(lifecycle.zone.isConsistent())
+                .setQueryCount(lifecycle.queries.getQueryCount())
+                .setCandidateCount(lifecycle.getCandidateCount())
+                .setFilterCount(lifecycle.getFilterCount())
                 .build();
     }
 }

@@ -8,10 +8,9 @@ import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +18,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -31,23 +29,26 @@ import java.util.stream.IntStream;
 final class ZoneQueries {
     private final Zone zone;
     private final Executor executor;
+    private final NodeRuntime runtime;
     private final AnswerHistory history;
     /** In the order in which they get their turn at openings. */
     private final SequencedMap<BoundedSender<ZoneFrames>, GatewayQueries> gateways = new LinkedHashMap<>();
 
-    private final Map<CompletableFuture<ExplainResponse>, ExplainRecordRequest> explanations = new HashMap<>();
+    private final Map<CompletableFuture<ExplainResponse>, ExplainRecordRequest> explanations = new LinkedHashMap<>();
     /** The zone instance and the published cut, which is empty before the first. */
-    private ZoneFrame header = ZoneFrame.newBuilder()
-            .setZoneInstance(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
-            .build();
+    private ZoneFrame header;
 
     private boolean isGroupQueued;
 
     /** {@code executor} queues a task behind the zone's other tasks. */
-    ZoneQueries(Zone zone, Executor executor, LongSupplier nanoClock) {
+    ZoneQueries(Zone zone, Executor executor, NodeRuntime runtime, AnswerHistory.SpecListener specListener) {
         this.zone = zone;
         this.executor = executor;
-        history = new AnswerHistory(zone::closeQuery, nanoClock);
+        this.runtime = runtime;
+        history = new AnswerHistory(zone::closeQuery, runtime::getMonotonicNs, specListener);
+        header = ZoneFrame.newBuilder()
+                .setZoneInstance(runtime.getRandom().nextLong(1, Long.MAX_VALUE))
+                .build();
     }
 
     /** Returns the number of open queries that have a client. */
@@ -59,19 +60,24 @@ final class ZoneQueries {
         return history.listAttachedSpecs();
     }
 
-    /** Returns the specs of the answers that clients may hold. */
-    Set<QuerySpec> listRetainedSpecs() {
-        return history.listRetainedSpecs();
+    /** Returns whether a query or an explanation is open or waits. */
+    boolean hasClients() {
+        return !gateways.isEmpty() || !explanations.isEmpty();
+    }
+
+    /** Returns the cuts from which the waiting openings resume. */
+    Set<List<Long>> listHeldCuts() {
+        return gateways.values().stream()
+                .flatMap(GatewayQueries::streamHeldCuts)
+                .collect(Collectors.toSet());
     }
 
     /**
-     * Evaluates {@code specs} as detached queries from the published cut on, so that the clients of another coordinator
-     * can resume from that cut or a later one. The zone must be consistent.
+     * Makes {@code specs} the detached queries from the published cut on, so that the clients of another coordinator can
+     * resume from that cut or a later one. The zone must be consistent.
      */
-    void restoreQueries(Collection<QuerySpec> specs) {
-        List<ServedQuery> restored = specs.stream().map(history::addQuery).toList();
-        zone.resumeQueries(restored.stream().map(served -> served.query).toList());
-        restored.forEach(history::detachQuery);
+    void restoreQueries(Set<QuerySpec> specs) {
+        zone.resumeQueries(history.replaceDetached(specs));
     }
 
     /** Opens or moves a query, at the first cut that reaches the command's min_cut. */
@@ -94,17 +100,21 @@ final class ZoneQueries {
         runExplanations();
     }
 
-    /**
-     * Sends the changes that led to {@code cut}, and runs the commands that waited for it. In a lagging zone the next tick
-     * is already queued, and may block the cut again. So openings first get as much time as this tick has taken.
-     */
-    void publishCut(long[] cut, long tickDurationNs) {
+    /** Sends the changes that led to {@code cut}. */
+    void publishCut(long[] cut) {
         history.addCut(cut);
         header = header.toBuilder()
                 .clearCut()
                 .addAllCut(Arrays.stream(cut).boxed().toList())
                 .build();
         gateways.values().forEach(queries -> queries.publishCut(header));
+    }
+
+    /**
+     * Runs the commands that waited for the published cut. In a lagging zone the next tick is already queued, and may block
+     * the cut again. So openings first get as much time as this tick has taken.
+     */
+    void runCommands(long tickDurationNs) {
         gateways.values().forEach(queries -> queries.runMoves(this::isReached, header));
         openGroups(tickDurationNs);
     }
@@ -136,9 +146,9 @@ final class ZoneQueries {
 
     /** Opens one group, and more until {@code durationNs} has passed. Queues a task for the rest. */
     private void openGroups(long durationNs) {
-        long startNs = System.nanoTime();
+        long startNs = runtime.getMonotonicNs();
         while (openGroup().isFull()) {
-            if (System.nanoTime() - startNs >= durationNs) {
+            if (runtime.getMonotonicNs() - startNs >= durationNs) {
                 gateways.values().forEach(this::queueGroupIfWaiting);
                 return;
             }

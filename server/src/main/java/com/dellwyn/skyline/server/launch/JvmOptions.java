@@ -69,7 +69,6 @@ public final class JvmOptions {
      */
     private static final List<String> PRIORITY_FLAGS = List.of(
             "-XX:ThreadPriorityPolicy=1",
-            "-XX:JavaPriority%d_To_OSPriority=15".formatted(EnginePools.BACKGROUND_PRIORITY),
             "-XX:JavaPriority%d_To_OSPriority=8".formatted(EnginePools.LOADING_PRIORITY),
             "-XX:JavaPriority5_To_OSPriority=5",
             "-XX:JavaPriority9_To_OSPriority=0",

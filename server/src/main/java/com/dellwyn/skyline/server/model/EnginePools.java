@@ -15,11 +15,8 @@ import java.util.concurrent.TimeUnit;
  * With separate pools the operating system preempts them, by priority. See journal/rebalancing.md.
  */
 public final class EnginePools implements AutoCloseable {
-    /** The Java priority of the threads that load zones. */
+    /** The Java priority of the threads that load zones or warm up the engines. */
     public static final int LOADING_PRIORITY = 4;
-
-    /** The Java priority of the threads that load standby zones and warm up the engines. */
-    public static final int BACKGROUND_PRIORITY = 3;
 
     private static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 16);
 
@@ -27,8 +24,7 @@ public final class EnginePools implements AutoCloseable {
             new ScheduledThreadPoolExecutor(THREAD_COUNT, createFactory("engine-partition-", Thread.NORM_PRIORITY));
     private final ThreadPoolExecutor zonePool = createPool("engine-zone-", Thread.NORM_PRIORITY);
     private final ThreadPoolExecutor loadingPool = createPool("engine-loading-", LOADING_PRIORITY);
-    private final ThreadPoolExecutor backgroundPool = createPool("engine-background-", BACKGROUND_PRIORITY);
-    private final List<ThreadPoolExecutor> pools = List.of(partitionPool, zonePool, loadingPool, backgroundPool);
+    private final List<ThreadPoolExecutor> pools = List.of(partitionPool, zonePool, loadingPool);
 
     /** Starts all threads: one that a loading thread started could not raise its inherited priority without privilege. */
     public void startThreads() {
@@ -39,12 +35,12 @@ public final class EnginePools implements AutoCloseable {
         return partitionPool;
     }
 
-    /** Returns the pool for a zone's next task. */
-    public Executor selectZonePool(boolean isLoaded, boolean isStandby) {
-        if (isLoaded) {
-            return zonePool;
-        }
-        return isStandby ? backgroundPool : loadingPool;
+    public Executor getZonePool() {
+        return zonePool;
+    }
+
+    public Executor getLoadingPool() {
+        return loadingPool;
     }
 
     @Override

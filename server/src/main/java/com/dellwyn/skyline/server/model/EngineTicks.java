@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.model;
 
 import com.dellwyn.skyline.server.peer.Ticks;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.common.util.concurrent.RateLimiter;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -33,8 +34,8 @@ public final class EngineTicks {
         return Ticks.computeDelayNanos(PERIOD, SEAL_PHASE);
     }
 
-    public static long computeZoneDelayNanos() {
-        return Ticks.computeDelayNanos(PERIOD, ZONE_PHASE);
+    public static long computeZoneDelayNanos(NodeRuntime runtime) {
+        return Ticks.computeDelayNanos(runtime, PERIOD, ZONE_PHASE);
     }
 
     /** Logs some of the ticks that end over a second after they were due. The times are from {@link System#nanoTime}. */

@@ -6,7 +6,7 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.LocalRoles;
 import com.dellwyn.skyline.server.control.ViewStore;
 import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
-import com.dellwyn.skyline.server.coordinator.StandbyBudget;
+import com.dellwyn.skyline.server.coordinator.ZoneServices;
 import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.partition.PartitionRole;
 import com.dellwyn.skyline.server.peer.PeerChannels;
@@ -17,13 +17,11 @@ import com.dellwyn.skyline.server.replication.RaftHost;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.StateMachine;
-import com.sun.management.ThreadMXBean;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,8 +76,17 @@ final class BackendRoles implements LocalRoles {
         services.addAll(candidateRole.getServices());
         services.addAll(partitionRole.getServices());
         if (config.hasRole(Roles.COORDINATOR)) {
+            NodeSettings settings = config.getSettings();
             coordinatorRole = resources.addResource(new CoordinatorRole(
-                    channels, views, nodeId, pools, createStandbyBudget(config.getSettings()), registry));
+                    new ZoneServices(
+                            nodeId,
+                            SystemRuntime.INSTANCE,
+                            channels,
+                            views,
+                            pools.getZonePool(),
+                            pools.getLoadingPool(),
+                            registry),
+                    settings.getStandbyZones() ? (long) settings.getStandbyLimitMb() << 20 : 0));
             services.addAll(coordinatorRole.getServices());
         } else {
             coordinatorRole = null;
@@ -136,18 +143,5 @@ final class BackendRoles implements LocalRoles {
     @Override
     public Map<String, Double> getMetrics() {
         return metrics.summarizeMeters();
-    }
-
-    /** Counts Java threads only: the compilers are busy just after a start, when standby zones must load again. */
-    private static StandbyBudget createStandbyBudget(NodeSettings settings) {
-        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-        double coreCount = (double) Runtime.getRuntime().availableProcessors() / settings.getNodesPerMachine();
-        return new StandbyBudget(
-                coreCount,
-                settings.getStandbyZones() ? (long) settings.getStandbyLimitMb() << 20 : 0,
-                () -> Arrays.stream(threads.getThreadCpuTime(threads.getAllThreadIds()))
-                        .filter(timeNs -> timeNs > 0)
-                        .sum(),
-                System.nanoTime());
     }
 }

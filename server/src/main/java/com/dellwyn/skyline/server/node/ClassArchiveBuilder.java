@@ -89,7 +89,7 @@ final class ClassArchiveBuilder {
         Thread thread = Thread.ofPlatform()
                 .name("class-archive")
                 .daemon()
-                .priority(EnginePools.BACKGROUND_PRIORITY)
+                .priority(EnginePools.LOADING_PRIORITY)
                 .start(() -> {
                     try (classes) {
                         Thread.sleep(BUILD_DELAY);

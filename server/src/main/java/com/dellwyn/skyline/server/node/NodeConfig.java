@@ -21,6 +21,8 @@ import java.util.regex.Pattern;
 public final class NodeConfig {
     public static final int MAX_PARTITION_COUNT = 4096;
     public static final int MAX_NODE_COUNT = 10_000;
+
+    private static final int MAX_STANDBY_LIMIT_MB = 1_000_000;
     private static final int MAX_NODE_ID = 999_999;
     private static final Pattern CLUSTER_NAME = Pattern.compile("[A-Za-z0-9._-]{1,64}");
 
@@ -35,10 +37,7 @@ public final class NodeConfig {
             .setPartitionCount(40)
             .setNodesPerMachine(1)
             .setStandbyZones(true)
-            // Excludes nodes with a third of the full load, where standbys would add about half to the CPU time and
-            // heap.
-            // Raise it where failover time matters more. See journal/failover.md.
-            .setStandbyLimitMb(800)
+            .setStandbyLimitMb(MAX_STANDBY_LIMIT_MB)
             .setPolicy(ControlPolicy.newBuilder()
                     .setZoneTruckLimit(90_000)
                     .setZoneUtilizationLimit(0.85)
@@ -203,7 +202,7 @@ public final class NodeConfig {
         requireRange("partition_count", settings.getPartitionCount(), 1, MAX_PARTITION_COUNT);
         requireRange("initial_node_count", settings.getInitialNodeCount(), 1, MAX_NODE_COUNT);
         requireRange("nodes_per_machine", settings.getNodesPerMachine(), 1, 1000);
-        requireRange("standby_limit_mb", settings.getStandbyLimitMb(), 0, 1_000_000);
+        requireRange("standby_limit_mb", settings.getStandbyLimitMb(), 0, MAX_STANDBY_LIMIT_MB);
         if (settings.hasHeapMb()) {
             requireRange("heap_mb", settings.getHeapMb(), 64, 1_000_000);
         }

@@ -27,7 +27,7 @@ final class WarmupSchedule {
         this.runner = runner;
         // Uncompiled kernels would delay the node's first real work, so only the later stage yields to it.
         kernelsEnd = appendStage(CompletableFuture.completedFuture(null), Size.KERNELS, Thread.MAX_PRIORITY);
-        lastStageEnd = appendStage(kernelsEnd, Size.FULL, EnginePools.BACKGROUND_PRIORITY);
+        lastStageEnd = appendStage(kernelsEnd, Size.FULL, EnginePools.LOADING_PRIORITY);
     }
 
     static WarmupSchedule startWarmup(NodeConfig config) {

@@ -46,6 +46,11 @@ public interface NodeRuntime {
      */
     ScheduledExecutorService createScheduler(String threadName);
 
+    /** The same with a thread of the highest priority, where priorities exist. */
+    default ScheduledExecutorService createUrgentScheduler(String threadName) {
+        return createScheduler(threadName);
+    }
+
     /** See {@link java.util.concurrent.locks.LockSupport#parkNanos}. */
     void parkThread(long durationNs);
 

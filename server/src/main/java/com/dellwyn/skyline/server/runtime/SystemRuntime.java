@@ -57,8 +57,17 @@ public final class SystemRuntime implements NodeRuntime {
 
     @Override
     public ScheduledExecutorService createScheduler(String threadName) {
+        return createScheduler(threadName, Thread.NORM_PRIORITY);
+    }
+
+    @Override
+    public ScheduledExecutorService createUrgentScheduler(String threadName) {
+        return createScheduler(threadName, Thread.MAX_PRIORITY);
+    }
+
+    private ScheduledExecutorService createScheduler(String threadName, int priority) {
         ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
-                1, createThreadFactory(threadName, Thread.NORM_PRIORITY), new ThreadPoolExecutor.DiscardPolicy());
+                1, createThreadFactory(threadName, priority), new ThreadPoolExecutor.DiscardPolicy());
         executor.setRemoveOnCancelPolicy(true);
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         return executor;

@@ -44,7 +44,8 @@ final class AnswerHistoryTest {
     @BeforeEach
     void createHistory() {
         evaluated.clear();
-        history = new AnswerHistory(query -> assertThat(evaluated.remove(query)).isNotNull(), () -> nowNs);
+        history =
+                new AnswerHistory(query -> assertThat(evaluated.remove(query)).isNotNull(), () -> nowNs, (_, _) -> {});
         history.addCut(new long[] {sequence});
     }
 

@@ -15,6 +15,7 @@ import com.dellwyn.skyline.server.peer.WindowedCall;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
@@ -35,7 +36,7 @@ class ZoneQueriesTest {
         public void resubscribe(StreamId stream) {}
     });
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private final ZoneQueries queries = new ZoneQueries(zone, tasks::add, () -> 0);
+    private final ZoneQueries queries = new ZoneQueries(zone, tasks::add, SystemRuntime.INSTANCE, (_, _) -> {});
 
     @BeforeEach
     void queueOpeningsAndASnapshot() {
@@ -60,7 +61,8 @@ class ZoneQueriesTest {
 
     @Test
     void opensOneGroupWithTheCutAndQueuesTheOthers() {
-        queries.publishCut(zone.advanceCut(), 0);
+        queries.publishCut(zone.advanceCut());
+        queries.runCommands(0);
         assertThat(zone.getQueryCount()).isBetween(1, QUERY_COUNT / 2);
 
         while (!tasks.isEmpty()) {
@@ -71,7 +73,8 @@ class ZoneQueriesTest {
 
     @Test
     void opensAllGroupsAfterALongTick() {
-        queries.publishCut(zone.advanceCut(), Long.MAX_VALUE);
+        queries.publishCut(zone.advanceCut());
+        queries.runCommands(Long.MAX_VALUE);
 
         assertThat(zone.getQueryCount()).isEqualTo(QUERY_COUNT);
         assertThat(tasks).isEmpty();

@@ -23,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -32,7 +31,6 @@ import java.util.function.Predicate;
 final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
     final List<String> violations = new CopyOnWriteArrayList<>();
     final List<OpenQuery> receivedOpenings = new CopyOnWriteArrayList<>();
-    final Set<ZoneKey> standbyZones = ConcurrentHashMap.newKeySet();
     final AtomicInteger detachedCount = new AtomicInteger();
     volatile boolean canResume;
     volatile boolean isSilent;
@@ -121,10 +119,6 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
         }
 
         private void applyCommand(QueryCommand command) {
-            if (command.hasStandbyZone()) {
-                standbyZones.add(command.getStandbyZone());
-                return;
-            }
             if (!command.hasOpen()) {
                 long key = command.hasDetachQueryKey() ? command.getDetachQueryKey() : command.getCloseQueryKey();
                 detachedCount.addAndGet(command.hasDetachQueryKey() ? 1 : 0);

@@ -59,6 +59,11 @@ final class GatewayFixture implements AutoCloseable {
         }
 
         @Override
+        public List<Integer> findStandbyNodeIds(ZoneKey zone, int ownerId) {
+            return List.of();
+        }
+
+        @Override
         public int findRegion(FacePoint position) {
             return 0;
         }

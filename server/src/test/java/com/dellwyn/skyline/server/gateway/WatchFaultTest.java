@@ -63,17 +63,6 @@ class WatchFaultTest {
     }
 
     @Test
-    void namesTheZonesInUseToTheirFallback() {
-        WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
-        client.subscribe("q", 45);
-        client.waitUntilCurrent();
-
-        waitUntilAsserted(() -> assertThat(fallback.standbyZones)
-                .containsExactly(preferred.receivedOpenings.getLast().getZone()));
-        assertThat(preferred.standbyZones).isEmpty();
-    }
-
-    @Test
     void leavesACoordinatorThatIsCutOffFromPartitionsAndReturnsAfterwards() {
         WatchClient client = new WatchClient(fixture, Transport.GRPC_PACKED);
         client.subscribe("q", 45);

@@ -17,7 +17,6 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -83,19 +82,6 @@ final class CoordinatorLink {
     void promoteRelocation(Opening opening, OpeningWindow.Priority priority) {
         opening.window.promoteRelocation(opening, priority);
         scheduleAdmission(opening.window);
-    }
-
-    /** Returns one query of each zone that has an opening here. */
-    Collection<Query> selectQueryPerZone() {
-        Map<OpeningWindow, Query> queries = new HashMap<>();
-        openings.values().forEach(opening -> queries.putIfAbsent(opening.window, opening.query));
-        return queries.values();
-    }
-
-    void requestStandby(ZoneKey zone) {
-        idleNanos = 0;
-        commands.addCommands(QueryCommand.newBuilder().setStandbyZone(zone));
-        scheduleSend();
     }
 
     /** Sends the query's latest revision, unless an earlier one is unanswered: a burst of moves is conflated. */

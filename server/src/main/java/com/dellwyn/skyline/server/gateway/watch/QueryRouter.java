@@ -12,13 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** Selects the zone and the coordinator of each query of one event loop. Confined to that event loop. */
 final class QueryRouter {
     private static final long IDLE_LINK_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
-    private static final long STANDBY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final WatchServices services;
     private final Executor eventLoop;
     private final Map<Integer, CoordinatorLink> links = new HashMap<>();
     private long viewVersion;
-    private long standbyNanos;
 
     /** Rises whenever a route may have changed. Sessions compare it with their queries' epochs as they flush. */
     private int epoch;
@@ -44,7 +42,7 @@ final class QueryRouter {
             return;
         }
         ClusterView.ZoneRoute route = findRoute(query);
-        CoordinatorLink link = selectLink(route.nodeIds(), null);
+        CoordinatorLink link = selectLink(route.nodeIds());
         ZoneKey zone = route.zone();
 
         if (query.replacement != null && !isOpenedAt(query.replacement, link, zone)) {
@@ -100,11 +98,6 @@ final class QueryRouter {
                 invalidateRoutes();
             }
         }
-        standbyNanos += elapsedNanos;
-        if (standbyNanos >= STANDBY_INTERVAL_NANOS) {
-            standbyNanos = 0;
-            List.copyOf(links.values()).forEach(this::requestStandbys);
-        }
     }
 
     void close() {
@@ -117,26 +110,12 @@ final class QueryRouter {
         return services.views().get().findZone(definition.pickup(), definition.equipment(), query.shardHash);
     }
 
-    /** Names each zone in use on {@code link} to the coordinator that would take its queries after a failure. */
-    private void requestStandbys(CoordinatorLink link) {
-        for (Query query : link.selectQueryPerZone()) {
-            ClusterView.ZoneRoute route = findRoute(query);
-            CoordinatorLink fallback = selectLink(route.nodeIds(), link);
-            if (fallback != null) {
-                fallback.requestStandby(route.zone());
-            }
-        }
-    }
-
     /** Returns the first link without a recent failure, else the first that has reconnected, else null. */
-    private @Nullable CoordinatorLink selectLink(List<Integer> nodeIds, @Nullable CoordinatorLink excluded) {
+    private @Nullable CoordinatorLink selectLink(List<Integer> nodeIds) {
         CoordinatorLink recovering = null;
         for (int nodeId : nodeIds) {
             CoordinatorLink link =
                     links.computeIfAbsent(nodeId, id -> new CoordinatorLink(id, this, services, eventLoop));
-            if (link == excluded) {
-                continue;
-            }
             if (link.getState() == LinkHealth.State.INITIAL || link.getState() == LinkHealth.State.HEALTHY) {
                 return link;
             }

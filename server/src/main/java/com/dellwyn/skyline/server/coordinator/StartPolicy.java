@@ -1,0 +1,53 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.server.coordinator.log.Standby;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides where a zone gets its cuts from. The progress of its standby's log is the only sign of the owner's health. */
+final class StartPolicy {
+    /** What placement says of the zone on this node. */
+    enum Placement {
+        /** Gateways ask for it because they have lost its owner. */
+        FALLBACK,
+        /** Its queries arrive once it is ready. */
+        WARMING,
+        ASSIGNED
+    }
+
+    /** A gateway that has left a healthy owner reconnects within this time, and its queries return. */
+    private static final long OWNER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** A zone that stops following early resets the queries that have yet to move, so it tolerates a slow owner. */
+    private static final long FOLLOWING_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1_200);
+
+    /** The owner learns of a planned move at about the same time, and then starts its stream. */
+    private static final long STREAM_START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private StartPolicy() {}
+
+    /** Returns the next state of a zone that has waited for {@code waitNs}, which may be {@code WAITING} again. */
+    static ZoneState selectFirstState(Placement placement, @Nullable Standby standby, long waitNs, long nowNs) {
+        if (standby != null && standby.hasCheckpoint()) {
+            if (!standby.isAdvancing(
+                    nowNs, placement == Placement.FALLBACK ? OWNER_TIMEOUT_NS : FOLLOWING_TIMEOUT_NS)) {
+                return ZoneState.TAKING_OVER;
+            }
+            return placement == Placement.FALLBACK && waitNs < OWNER_TIMEOUT_NS
+                    ? ZoneState.WAITING
+                    : ZoneState.FOLLOWING;
+        }
+        long timeoutNs = switch (placement) {
+            case FALLBACK -> OWNER_TIMEOUT_NS;
+            case WARMING -> STREAM_START_TIMEOUT_NS;
+            case ASSIGNED -> 0;
+        };
+        boolean isCheckpointExpected = standby != null && standby.isAdvancing(nowNs, FOLLOWING_TIMEOUT_NS);
+        return isCheckpointExpected || waitNs < timeoutNs ? ZoneState.WAITING : ZoneState.SUBSCRIBING;
+    }
+
+    static boolean shouldKeepFollowing(Placement placement, Standby standby, long nowNs) {
+        return standby.isAdvancing(nowNs, FOLLOWING_TIMEOUT_NS)
+                && (placement == Placement.WARMING || standby.hasClients());
+    }
+}

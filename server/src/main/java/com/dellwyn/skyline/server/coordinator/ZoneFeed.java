@@ -1,0 +1,109 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.engine.assembly.Upstream;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.stream.CandidateBatch;
+import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.proto.FilterDifference;
+import com.dellwyn.skyline.server.proto.StreamInventory;
+import com.dellwyn.skyline.server.proto.SubscriptionCommands;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.google.protobuf.UnsafeByteOperations;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects one zone's assembler to the partitions. Only {@link #receiveBatch} is thread-safe. */
+final class ZoneFeed implements Upstream {
+    private static final Logger LOG = LoggerFactory.getLogger(ZoneFeed.class);
+
+    private final ZoneKey key;
+    private final PartitionLinks links;
+    private final Counter refetchCounter;
+    private final Queue<CandidateBatch> batches = new ConcurrentLinkedQueue<>();
+    private final SubscriptionCommands.Builder feedback = SubscriptionCommands.newBuilder();
+
+    ZoneFeed(ZoneKey key, PartitionLinks links, MeterRegistry meters) {
+        this.key = key;
+        this.links = links;
+        refetchCounter = meters.counter("skyline.refetches");
+    }
+
+    ZoneKey getKey() {
+        return key;
+    }
+
+    void subscribe() {
+        links.subscribe(this);
+    }
+
+    void unsubscribe() {
+        links.unsubscribe(this);
+    }
+
+    void receiveBatch(CandidateBatch batch) {
+        batches.add(batch);
+    }
+
+    /** Sends the feedback before the entry is evaluated, so that the partitions' next batches answer it. */
+    @Nullable
+    ZoneLogEntry assembleCut(ZoneAssembler assembler) {
+        deliverBatches(assembler);
+        long refetchCount = assembler.getRefetchCount();
+        long suspensionCount = assembler.getSuspensionCount();
+        ZoneLogEntry entry = assembler.assembleCut();
+        flushFeedback();
+        refetchCounter.increment((double) (assembler.getRefetchCount() - refetchCount));
+        if (assembler.getSuspensionCount() > suspensionCount) {
+            LOG.warn(
+                    "Zone {} suspends its filters, because refetches keep following each other",
+                    ZoneKeys.formatName(key));
+        }
+        return entry;
+    }
+
+    /** See {@link ZoneAssembler#advanceStreams}. */
+    void advanceStreams(ZoneAssembler assembler) {
+        deliverBatches(assembler);
+        assembler.advanceStreams();
+        flushFeedback();
+    }
+
+    @Override
+    public void sendFilters(long subscription, byte[] difference) {
+        feedback.addFilters(FilterDifference.newBuilder()
+                .setSubscription(subscription)
+                .setDifference(UnsafeByteOperations.unsafeWrap(difference)));
+    }
+
+    @Override
+    public void sendInventory(StreamId stream, byte[] inventory) {
+        feedback.addInventories(StreamInventory.newBuilder()
+                .setSubscription(stream.subscription())
+                .setPartition(stream.partition())
+                .setTerm(stream.term())
+                .setEntries(UnsafeByteOperations.unsafeWrap(inventory)));
+    }
+
+    @Override
+    public void resubscribe(StreamId stream) {
+        links.resubscribe(stream.subscription());
+    }
+
+    private void deliverBatches(ZoneAssembler assembler) {
+        for (CandidateBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
+            assembler.receiveBatch(batch);
+        }
+    }
+
+    private void flushFeedback() {
+        links.sendFeedback(feedback.build());
+        feedback.clear();
+    }
+}

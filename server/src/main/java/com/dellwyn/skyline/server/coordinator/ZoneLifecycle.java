@@ -1,0 +1,296 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.coordinator.StartPolicy.Placement;
+import com.dellwyn.skyline.server.coordinator.log.CheckpointPacer;
+import com.dellwyn.skyline.server.coordinator.log.LogWriter;
+import com.dellwyn.skyline.server.coordinator.log.Standby;
+import com.dellwyn.skyline.server.coordinator.log.StandbyRegistry;
+import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.ZoneKey;
+import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves one zone through the states of {@link ZoneState}, one step per tick. Used on the zone's thread, unless stated. */
+final class ZoneLifecycle {
+    /** What all zones of a coordinator share. */
+    record Shared(
+            ZoneServices services,
+            PartitionLinks links,
+            StandbyRegistry standbys,
+            MemoryAdmission admission,
+            CheckpointPacer pacer) {}
+
+    /**
+     * The threads of one zone.
+     *
+     * @param main runs the zone's tasks in order
+     * @param side runs tasks in order, concurrently with {@code main}
+     * @param tickRequester queues a tick at once
+     */
+    record Threads(Executor main, Executor side, Parallelism parallelism, Runnable tickRequester) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(ZoneLifecycle.class);
+
+    /**
+     * The property is for measurements. 0 turns feedback off, and 3 trades fewer refetches for more shipping; see
+     * journal/feedback.md.
+     */
+    private static final ZoneAssembler.Settings SETTINGS = ZoneAssembler.Settings.DEFAULT.withFilterDepth(
+            Integer.getInteger("skyline.reserveDepth", ZoneAssembler.Settings.DEFAULT.filterDepth()));
+
+    /** After a failover, the other zones of the node first get the CPU time to catch up. */
+    private static final long STANDBY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    final Zone zone;
+    final ZoneQueries queries;
+
+    private final ZoneKey key;
+    private final Shared shared;
+    private final ZoneServices services;
+    private final Threads threads;
+    private final ZoneFeed feed;
+    private final LogWriter log;
+    private final Counter eventCounter;
+    private final long creationNs;
+
+    private volatile ZoneState state = ZoneState.WAITING;
+    private volatile boolean isInBackground;
+    private long stateStartNs;
+    private boolean isLoadingCold;
+    private Standby.@Nullable Reader reader;
+    private int replayedTruckCount;
+
+    /** Whether the side thread uses the assembler. Only that thread clears it. */
+    private volatile boolean isAssemblerAside;
+
+    ZoneLifecycle(ZoneKey key, Shared shared, Threads threads) {
+        this.key = key;
+        this.shared = shared;
+        this.threads = threads;
+        services = shared.services();
+        feed = new ZoneFeed(key, shared.links(), services.meters());
+        int partitionCount = services.views().get().getPartitionCount();
+        zone = new Zone(ZoneKeys.getTile(key), partitionCount, SETTINGS, feed, threads.parallelism());
+        log = new LogWriter(key, zone.getAssembler(), services.channels(), shared.pacer());
+        queries = new ZoneQueries(zone, threads.main(), services.runtime(), log::onSpecChanged);
+        eventCounter = services.meters().counter("skyline.zone.events");
+        creationNs = services.runtime().getMonotonicNs();
+        stateStartNs = creationNs;
+    }
+
+    /** Thread-safe. */
+    ZoneState getState() {
+        return state;
+    }
+
+    /** Returns whether the zone does seconds of work that must not delay the others. Thread-safe. */
+    boolean isInBackground() {
+        return isInBackground;
+    }
+
+    /** Returns whether the side thread needs {@link #runSideTick}. Thread-safe. */
+    boolean isAssemblerAside() {
+        return isAssemblerAside;
+    }
+
+    int getCandidateCount() {
+        return state == ZoneState.LIVE || isLoadingCold ? zone.getAssembler().getCandidateCount() : replayedTruckCount;
+    }
+
+    int getFilterCount() {
+        return state == ZoneState.LIVE ? zone.getAssembler().getFilterCount() : 0;
+    }
+
+    /** Returns whether the zone has assembled a cut. Otherwise the next tick should follow soon. */
+    boolean runTick() {
+        boolean hasNewCut = false;
+        switch (state) {
+            case WAITING -> tryStart();
+            case FOLLOWING -> followLog();
+            case SUBSCRIBING, LIVE -> hasNewCut = advanceCut();
+            case TAKING_OVER, STOPPED -> {}
+        }
+        queries.finishTick();
+        return hasNewCut;
+    }
+
+    /** Runs on the side thread. */
+    void runSideTick() {
+        if (isAssemblerAside) {
+            feed.advanceStreams(zone.getAssembler());
+        }
+    }
+
+    void stop(boolean hasFailed) {
+        enterState(ZoneState.STOPPED);
+        feed.unsubscribe();
+        closeReader();
+        endLoading();
+        log.closeStreams(hasFailed);
+        if (hasFailed) {
+            // Its content may be the cause.
+            shared.standbys().discardEnded(key);
+        }
+    }
+
+    private void tryStart() {
+        long nowNs = services.runtime().getMonotonicNs();
+        Placement placement = getPlacement();
+        if (placement == Placement.FALLBACK && !queries.hasClients()) {
+            return;
+        }
+        Standby standby = shared.standbys().findSource(key).orElse(null);
+        ZoneState next = StartPolicy.selectFirstState(placement, standby, nowNs - creationNs, nowNs);
+        if (next == ZoneState.WAITING || !shared.admission().tryAdmitZone(key, next == ZoneState.SUBSCRIBING)) {
+            return;
+        }
+        isLoadingCold = next == ZoneState.SUBSCRIBING;
+        isInBackground = isLoadingCold || placement == Placement.WARMING;
+        enterState(next);
+        if (isLoadingCold) {
+            feed.subscribe();
+            return;
+        }
+        reader = requireNonNull(standby).openReader(queries.listHeldCuts(), threads.tickRequester());
+        services.meters().counter("skyline.zone.takeovers").increment();
+        if (next == ZoneState.TAKING_OVER) {
+            takeOver(reader);
+        }
+    }
+
+    /** The two halves of the zone each need about a second, so they start together. */
+    private void takeOver(Standby.Reader stoppedLog) {
+        feed.subscribe();
+        List<ZoneLogEntry> entries = stoppedLog.readEntries();
+        threads.side().execute(() -> {
+            zone.getAssembler().restoreCopy(entries);
+            isAssemblerAside = true;
+            runSideTick();
+        });
+        replayEntries(entries, stoppedLog.listSpecs());
+        closeReader();
+        threads.side().execute(() -> {
+            isAssemblerAside = false;
+            threads.main().execute(() -> {
+                enterState(ZoneState.SUBSCRIBING);
+                threads.tickRequester().run();
+            });
+        });
+    }
+
+    private void followLog() {
+        Standby.Reader liveLog = requireNonNull(reader);
+        long nowNs = services.runtime().getMonotonicNs();
+        boolean keepsFollowing = StartPolicy.shouldKeepFollowing(getPlacement(), liveLog.getStandby(), nowNs);
+        List<ZoneLogEntry> entries = liveLog.readEntries();
+        if (!entries.isEmpty()) {
+            entries.forEach(zone.getAssembler()::restoreEntry);
+            replayEntries(entries, liveLog.listSpecs());
+        }
+        if (!keepsFollowing || liveLog.hasGap()) {
+            closeReader();
+            feed.subscribe();
+            enterState(ZoneState.SUBSCRIBING);
+        }
+    }
+
+    /** Evaluates {@code specs} at every cut of {@code entries}, so that their clients can resume from any of those. */
+    private void replayEntries(List<ZoneLogEntry> entries, Set<QuerySpec> specs) {
+        long startNs = services.runtime().getMonotonicNs();
+        boolean hasCheckpoint = !zone.isConsistent();
+        if (hasCheckpoint) {
+            replayedTruckCount = entries.getFirst().slots().length;
+            publishEntry(entries.getFirst());
+            logProgress("has built the certificates of " + replayedTruckCount + " trucks");
+        }
+        Tile tile = ZoneKeys.getTile(key);
+        specs.removeIf(spec -> !tile.contains(FacePoint.fromE7(spec.getLatE7(), spec.getLonE7())));
+        queries.restoreQueries(specs);
+        entries.stream().skip(hasCheckpoint ? 1 : 0).forEach(this::publishEntry);
+        if (hasCheckpoint) {
+            isInBackground = false;
+            logProgress("has replayed %d cuts for %d queries".formatted(entries.size() - 1, specs.size()));
+        }
+        queries.runCommands(hasCheckpoint ? 0 : services.runtime().getMonotonicNs() - startNs);
+    }
+
+    private void publishEntry(ZoneLogEntry entry) {
+        long eventCount = zone.countEvents();
+        zone.applyEntry(entry);
+        eventCounter.increment((double) (zone.countEvents() - eventCount));
+        queries.publishCut(entry.cut());
+    }
+
+    private boolean advanceCut() {
+        long startNs = services.runtime().getMonotonicNs();
+        ZoneLogEntry entry = feed.assembleCut(zone.getAssembler());
+        // A standby must have every cut that a client holds.
+        log.appendRecord(entry, queries.hasClients());
+        if (entry != null) {
+            publishEntry(entry);
+            queries.runCommands(services.runtime().getMonotonicNs() - startNs);
+        }
+        if (entry != null && state == ZoneState.SUBSCRIBING) {
+            endLoading();
+            shared.standbys().discardEnded(key);
+            enterState(ZoneState.LIVE);
+        }
+        if (state == ZoneState.LIVE && startNs - stateStartNs > STANDBY_DELAY_NS) {
+            log.updateStreams(services.views().get().findStandbyNodeIds(key, services.nodeId()), startNs);
+        }
+        return entry != null;
+    }
+
+    private Placement getPlacement() {
+        ClusterView view = services.views().get();
+        if (view.getWarmingZones(services.nodeId()).contains(key)) {
+            return Placement.WARMING;
+        }
+        return view.isZoneAssigned(key, services.nodeId()) ? Placement.ASSIGNED : Placement.FALLBACK;
+    }
+
+    private void enterState(ZoneState next) {
+        if (!state.canEnter(next)) {
+            throw new IllegalStateException("a zone cannot enter " + next + " from " + state);
+        }
+        state = next;
+        stateStartNs = services.runtime().getMonotonicNs();
+        logProgress("enters " + next + (next == ZoneState.LIVE ? " with " + getCandidateCount() + " candidates" : ""));
+    }
+
+    private void logProgress(String event) {
+        long ageMs = TimeUnit.NANOSECONDS.toMillis(services.runtime().getMonotonicNs() - creationNs);
+        LOG.info("Zone {} {}, {} ms after its first use", ZoneKeys.formatName(key), event, ageMs);
+    }
+
+    private void endLoading() {
+        isInBackground = false;
+        if (isLoadingCold) {
+            isLoadingCold = false;
+            shared.admission().endLoading(key);
+        }
+    }
+
+    private void closeReader() {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+}

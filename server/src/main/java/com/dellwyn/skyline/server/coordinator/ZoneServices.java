@@ -1,0 +1,23 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * What a coordinator takes from its node.
+ *
+ * @param zonePool runs the zones that clients wait for
+ * @param loadingPool runs the zones that load from the partitions, or prepare a planned move
+ */
+public record ZoneServices(
+        int nodeId,
+        NodeRuntime runtime,
+        PeerChannels channels,
+        Supplier<ClusterView> views,
+        Executor zonePool,
+        Executor loadingPool,
+        MeterRegistry meters) {}
