@@ -1,0 +1,102 @@
+/** @import {ClientOptions} from "./gateways.js" */
+/** @import {ExplainResponse, Query, SkylineRequest, SkylineResponse, StatusResponse} from "./messages.js" */
+/** @import {TruckResponse, Update, UpdateResult} from "./messages.js" */
+/** @import {QueryListener} from "./standing-query.js" */
+import { Gateways, createClosedError } from "./gateways.js";
+import { StandingQuery } from "./standing-query.js";
+import { UpdateWriter } from "./update-writer.js";
+import { Watcher } from "./watcher.js";
+
+/** Bounds the memory and the pauses of `applyUpdates`. */
+const CHUNK_UPDATE_COUNT = 5000;
+const MAX_PENDING_CHUNK_COUNT = 8;
+
+/** A client of one cluster. A call that fails rejects with a SkylineError. */
+export class SkylineClient {
+  #gateways;
+  #writer;
+  #watcher;
+
+  /** @param {ClientOptions} options */
+  constructor(options) {
+    this.#gateways = new Gateways(options);
+    this.#writer = new UpdateWriter(this.#gateways);
+    this.#watcher = new Watcher(this.#gateways);
+  }
+
+  /**
+   * Sends `update` in a batch with those submitted at about the same time. A failure is the result's `error`.
+   * @param {Update} update
+   */
+  submitUpdate(update) {
+    return this.#writer.submitUpdate(update);
+  }
+
+  /**
+   * Submits any number of updates, and returns their results in order.
+   * @param {Iterable<Update>} updates
+   * @returns {Promise<UpdateResult[]>}
+   */
+  async applyUpdates(updates) {
+    const chunks = [];
+    let chunk = [];
+    for (const update of updates) {
+      if (chunk.push(this.submitUpdate(update)) === CHUNK_UPDATE_COUNT) {
+        chunks.push(Promise.all(chunk));
+        chunk = [];
+        await (chunks.at(-MAX_PENDING_CHUNK_COUNT) ?? new Promise((resolve) => setTimeout(resolve)));
+      }
+    }
+    return (await Promise.all([...chunks, Promise.all(chunk)])).flat();
+  }
+
+  /**
+   * @param {SkylineRequest} request
+   * @returns {Promise<SkylineResponse>}
+   */
+  querySkyline(request) {
+    return this.#gateways.callWithRetries("/v1/skyline", request);
+  }
+
+  /**
+   * @param {string} truckId
+   * @param {Query & {min_cut?: number[]}} query
+   * @returns {Promise<ExplainResponse>}
+   */
+  explainTruck(truckId, query) {
+    return this.#gateways.callWithRetries("/v1/explain", { ...query, include_details: undefined, truck_id: truckId });
+  }
+
+  /**
+   * Returns undefined if there is no such truck.
+   * @param {string} truckId
+   * @returns {Promise<TruckResponse | undefined>}
+   */
+  getTruck(truckId) {
+    return this.#gateways
+      .callWithRetries("/v1/truck", { truck_id: truckId })
+      .catch((error) => (error.code === "NOT_FOUND" ? undefined : Promise.reject(error)));
+  }
+
+  /** @returns {Promise<StatusResponse>} */
+  getStatus() {
+    return this.#gateways.callWithRetries("/v1/status");
+  }
+
+  /**
+   * Starts a standing query, which resumes on any gateway for as long as that takes.
+   * @param {SkylineRequest} request
+   * @param {QueryListener} [listener]
+   */
+  subscribe(request, listener = {}) {
+    const query = new StandingQuery(this.#watcher, request, listener);
+    this.#watcher.addQuery(query);
+    return query;
+  }
+
+  /** Ends the standing queries. Calls and updates in progress fail with CANCELLED. */
+  close() {
+    this.#gateways.close();
+    this.#watcher.endQueries(createClosedError());
+  }
+}

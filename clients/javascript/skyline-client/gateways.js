@@ -1,0 +1,208 @@
+import { SkylineError, computeBackoffMs, isOutcomeUnknown, isRetryable } from "./errors.js";
+import { encodeMessage } from "./json.js";
+
+/**
+ * @typedef {object} ClientOptions
+ * @property {string[]} urls One or more gateways, such as http://127.0.0.1:7400.
+ * @property {string} [token]
+ * @property {number} [timeoutMs] For how long a call or an update is retried. Default: 30,000.
+ * @property {number} [attemptTimeoutMs] For how long one gateway may be silent. It doubles with each retry. Default: 5,000.
+ * @property {number} [maxAgeMs] An answer whose latest frame left the gateway longer ago is stale. Default: 2,000.
+ * @property {typeof WebSocket} [WebSocket] Replaces the global class, which Node.js 20 lacks by default.
+ */
+
+/** The characters that a WebSocket subprotocol may hold. */
+const TOKEN_PATTERN = /^[\w!#$%&'*+.^`|~-]+$/;
+
+/** The options and the HTTP transport. All traffic goes to one gateway until that fails. */
+export class Gateways {
+  #urls;
+  #index;
+  #token;
+  #WebSocket;
+  /** @type {Set<AbortController>} */
+  #requests = new Set();
+  isClosed = false;
+
+  /** @param {ClientOptions} options */
+  constructor({ urls, token, timeoutMs = 30_000, attemptTimeoutMs = 5000, maxAgeMs = 2000, WebSocket }) {
+    if (
+      !Array.isArray(urls) ||
+      urls.length === 0 ||
+      !urls.every((url) => /^https?:\/\//.test(url) && URL.canParse(url))
+    ) {
+      throw new TypeError(`urls is ${JSON.stringify(urls)}, but must be an array of one or more http or https URLs`);
+    }
+    if (token !== undefined && !TOKEN_PATTERN.test(token)) {
+      throw new TypeError("token must have only ASCII letters, digits and !#$%&'*+-.^_`|~");
+    }
+    for (const [name, value] of Object.entries({ timeoutMs, attemptTimeoutMs, maxAgeMs })) {
+      if (!(value > 0 && value < 2 ** 31)) {
+        throw new RangeError(`${name} is ${value}, but must be above 0 and below 2^31`);
+      }
+    }
+    this.#urls = urls.map((url) => url.replace(/\/$/, ""));
+    this.#index = Math.floor(Math.random() * urls.length);
+    this.#token = token;
+    this.#WebSocket = WebSocket;
+    this.timeoutMs = timeoutMs;
+    this.attemptTimeoutMs = attemptTimeoutMs;
+    this.maxAgeMs = maxAgeMs;
+  }
+
+  get currentUrl() {
+    return this.#urls[this.#index];
+  }
+
+  /**
+   * Selects the next gateway, unless an earlier failure of `url` has done so.
+   * @param {string} url
+   */
+  recordFailure(url) {
+    if (url === this.currentUrl) {
+      this.#index = (this.#index + 1) % this.#urls.length;
+    }
+  }
+
+  /**
+   * Selects a ready gateway other than `url`, and returns whether there is one.
+   * @param {string} url
+   */
+  async selectReadyAlternative(url) {
+    const probes = this.#urls
+      .filter((other) => other !== url)
+      .map((other) => this.fetchText(other, "/readyz", undefined, this.attemptTimeoutMs).then(() => other));
+    const readyUrl = await Promise.any(probes).catch(() => undefined);
+    if (readyUrl) {
+      this.#index = this.#urls.indexOf(readyUrl);
+    }
+    return readyUrl !== undefined;
+  }
+
+  /** @returns {typeof WebSocket} */
+  getWebSocketClass() {
+    const socketClass = this.#WebSocket ?? globalThis.WebSocket;
+    if (!socketClass) {
+      throw new TypeError("WebSocket is not defined: pass the option, or run Node.js 20 with --experimental-websocket");
+    }
+    return socketClass;
+  }
+
+  /** @param {string} url */
+  openSocket(url) {
+    const protocols = this.#token === undefined ? [] : ["skyline", `bearer.${this.#token}`];
+    return new (this.getWebSocketClass())(`${url.replace(/^http/, "ws")}/v1/watch`, protocols);
+  }
+
+  /**
+   * Makes an idempotent call, with retries until the timeout.
+   * @param {string} path
+   * @param {object} [message] The body of a POST request.
+   */
+  async callWithRetries(path, message) {
+    const body = message && encodeMessage(message);
+    const deadlineMs = performance.now() + this.timeoutMs;
+    for (let attemptCount = 1; ; attemptCount++) {
+      try {
+        return await this.callOnce(path, body, attemptCount, deadlineMs);
+      } catch (error) {
+        const backoffMs = this.findRetryDelayMs(/** @type {SkylineError} */ (error).code, attemptCount, deadlineMs);
+        if (backoffMs === undefined) {
+          throw error;
+        }
+        await new Promise((resolve) => setTimeout(resolve, backoffMs));
+      }
+    }
+  }
+
+  /**
+   * Returns undefined if the failure is final.
+   * @param {string} code
+   * @param {number} attemptCount
+   * @param {number} deadlineMs
+   */
+  findRetryDelayMs(code, attemptCount, deadlineMs) {
+    const backoffMs = computeBackoffMs(attemptCount);
+    return isRetryable(code) && !this.isClosed && performance.now() + backoffMs < deadlineMs ? backoffMs : undefined;
+  }
+
+  /**
+   * Rejects only with a SkylineError.
+   * @param {string} path
+   * @param {string | undefined} body
+   * @param {number} attemptCount
+   * @param {number} deadlineMs
+   */
+  async callOnce(path, body, attemptCount, deadlineMs) {
+    const url = this.currentUrl;
+    const timeoutMs = Math.min(this.attemptTimeoutMs * 2 ** (attemptCount - 1), deadlineMs - performance.now());
+    try {
+      return JSON.parse(await this.fetchText(url, path, body, Math.max(1, Math.ceil(timeoutMs))));
+    } catch (cause) {
+      const error =
+        cause instanceof SkylineError ? cause : new SkylineError("UNKNOWN", `${url}${path} is not JSON`, { cause });
+      if (isOutcomeUnknown(error.code)) {
+        this.recordFailure(url);
+      }
+      throw error;
+    }
+  }
+
+  /**
+   * @param {string} url
+   * @param {string} path
+   * @param {string | undefined} body
+   * @param {number} timeoutMs
+   */
+  async fetchText(url, path, body, timeoutMs) {
+    if (this.isClosed) {
+      throw createClosedError();
+    }
+    const request = new AbortController();
+    const timer = setTimeout(() => {
+      request.abort(new SkylineError("DEADLINE_EXCEEDED", `${url}${path} did not respond within ${timeoutMs} ms`));
+    }, timeoutMs);
+    this.#requests.add(request);
+    try {
+      /** @type {Record<string, string>} */
+      const headers = this.#token === undefined ? {} : { authorization: `Bearer ${this.#token}` };
+      const method = body === undefined ? "GET" : "POST";
+      const response = await fetch(url + path, { method, headers, body, signal: request.signal });
+      const text = await response.text();
+      if (!response.ok) {
+        throw parseError(response, text);
+      }
+      return text;
+    } catch (cause) {
+      throw cause instanceof SkylineError
+        ? cause
+        : (request.signal.reason ?? new SkylineError("UNAVAILABLE", `the connection to ${url} failed`, { cause }));
+    } finally {
+      clearTimeout(timer);
+      this.#requests.delete(request);
+    }
+  }
+
+  close() {
+    this.isClosed = true;
+    this.#requests.forEach((request) => request.abort(createClosedError()));
+  }
+}
+
+export function createClosedError() {
+  return new SkylineError("CANCELLED", "the client is closed");
+}
+
+/**
+ * @param {Response} response
+ * @param {string} text
+ */
+function parseError(response, text) {
+  try {
+    const { code, message } = JSON.parse(text).error;
+    return new SkylineError(code ?? "UNKNOWN", message ?? text);
+  } catch {
+    // A proxy's response says nothing about the outcome.
+    return new SkylineError("UNKNOWN", `${response.url} failed with HTTP status ${response.status}`);
+  }
+}

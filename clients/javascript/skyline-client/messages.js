@@ -1,0 +1,107 @@
+// The JSON form of the messages in skyline.proto.
+
+/** @typedef {{lat: number, lon: number}} Position */
+/** @typedef {{code: string, message: string, query_id?: string}} ApiError */
+
+/**
+ * @typedef {object} Truck
+ * @property {string} truck_id
+ * @property {number} price_per_mile
+ * @property {number} rating
+ * @property {number} hours_left
+ * @property {(Position & {weight: number})[]} fixes
+ * @property {string} [equipment]
+ * @property {boolean} available
+ * @property {boolean} expired
+ */
+
+/**
+ * @typedef {object} Update
+ * @property {string} truck_id
+ * @property {number} [price_per_mile]
+ * @property {number} [rating]
+ * @property {number} [hours_left]
+ * @property {(Position & {weight?: number, accuracy_meters?: number})[]} [fixes]
+ * @property {string} [equipment]
+ * @property {boolean} [available]
+ * @property {number} [observed_at_ms]
+ * @property {boolean} [remove]
+ */
+
+/**
+ * @typedef {object} UpdateResult Holds either `error`, or `partition`, `sequence` and `applied`.
+ * @property {string} truck_id
+ * @property {number} [partition]
+ * @property {number} [sequence]
+ * @property {boolean} [applied]
+ * @property {string[]} [missing_fields]
+ * @property {boolean} [removed]
+ * @property {ApiError} [error]
+ */
+
+/**
+ * @typedef {object} Limits
+ * @property {number} [max_distance_miles]
+ * @property {number} [max_price_per_mile]
+ * @property {number} [min_rating]
+ * @property {number} [min_hours_left]
+ * @property {string} [equipment]
+ */
+
+/** @typedef {{pickup: Position, threshold: number} & Limits} Query */
+/** @typedef {Query & {min_cut?: number[], include_details?: boolean}} SkylineRequest */
+
+/**
+ * @typedef {object} Member The last three properties require `include_details`.
+ * @property {string} truck_id
+ * @property {number} probability
+ * @property {Truck} [truck]
+ * @property {number} [expected_distance_miles]
+ * @property {number} [fixes_observed_at_ms]
+ */
+
+/** @typedef {{cut: number[], stale: boolean, trucks: Member[]}} SkylineResponse */
+/** @typedef {{query_id: string, revision: number, reset: boolean, upserts: Member[], removals: string[], resume_token?: string}} Answer */
+/** @typedef {{cut: number[], stale: boolean, sent_at_ms: number, answers: Answer[], error?: ApiError}} WatchFrame */
+
+/**
+ * @typedef {object} TruckResponse
+ * @property {Truck} truck
+ * @property {number} partition
+ * @property {number} sequence
+ * @property {number} version
+ * @property {number} fixes_observed_at_ms
+ */
+
+/** @typedef {{truck: Truck, dominance_probability: number, expected_distance_miles: number}} Rival */
+
+/**
+ * @typedef {object} ExplainResponse
+ * @property {number[]} cut
+ * @property {boolean} stale
+ * @property {Truck} truck
+ * @property {number} probability
+ * @property {number} expected_distance_miles
+ * @property {boolean} in_answer
+ * @property {string[]} exclusions
+ * @property {Rival[]} rivals
+ * @property {number} rival_count
+ */
+
+/**
+ * @typedef {object} NodeStatus
+ * @property {number} id
+ * @property {string} url
+ * @property {string[]} roles
+ * @property {string} site
+ * @property {boolean} alive
+ * @property {boolean} draining
+ * @property {Partial<Record<string, number>>} metrics
+ * @property {number} [report_age_ms]
+ */
+
+/** @typedef {{partition: number, leader?: number, replicas: number[], sequence?: number, truck_count?: number}} PartitionStatus */
+/** @typedef {{zone: string, coordinator: number, query_count?: number, candidate_count?: number, filter_count?: number}} ZoneStatus */
+/** @typedef {{nodes: NodeStatus[], partitions: PartitionStatus[], zones: ZoneStatus[], control_leader?: number, problems: string[]}} StatusResponse */
+
+export {};

@@ -1,0 +1,227 @@
+/** @import {Gateways} from "./gateways.js" */
+/** @import {WatchFrame} from "./messages.js" */
+/** @import {StandingQuery} from "./standing-query.js" */
+import { SkylineError, computeBackoffMs } from "./errors.js";
+import { createClosedError } from "./gateways.js";
+import { encodeMessage } from "./json.js";
+
+const TICK_INTERVAL_MS = 100;
+const SYNC_INTERVAL_MS = 1000;
+const MAX_SILENCE_DOUBLING_COUNT = 4;
+const ACCESS_ERROR_CODES = ["UNAUTHENTICATED", "PERMISSION_DENIED"];
+
+/**
+ * @typedef {object} Connection
+ * @property {string} url
+ * @property {WebSocket} socket
+ * @property {boolean} isOpen
+ * @property {number} lastMessageMs
+ * @property {number} lastSyncMs
+ * @property {number} lastFreshMs When a fresh frame last arrived, or another gateway was last looked for.
+ */
+
+/** The WebSocket that carries all standing queries of a client. It exists while there are queries. */
+export class Watcher {
+  #gateways;
+  /** @type {Set<StandingQuery>} */
+  #queries = new Set();
+  /** @type {Map<string, StandingQuery>} An id is never reused, so frames of an ended subscription are ignored. */
+  #queriesById = new Map();
+  #nextId = 0;
+  /** @type {Connection | undefined} */
+  #connection;
+  /** @type {ReturnType<typeof setInterval> | undefined} */
+  #ticker;
+  #connectAtMs = 0;
+  #failureCount = 0;
+  #silenceCount = 0;
+  #sleepMs = 0;
+
+  /** @param {Gateways} gateways */
+  constructor(gateways) {
+    this.#gateways = gateways;
+    this.maxAgeMs = gateways.maxAgeMs;
+    this.timeoutMs = gateways.timeoutMs;
+  }
+
+  get isConnected() {
+    return this.#connection?.isOpen === true;
+  }
+
+  /** Returns a monotonic time. performance.now() may stop while the machine sleeps, which the system clock reveals. */
+  getTimeMs() {
+    const nowMs = performance.now();
+    this.#sleepMs = Math.max(this.#sleepMs, Date.now() - performance.timeOrigin - nowMs);
+    return Math.floor(nowMs + this.#sleepMs);
+  }
+
+  /** @param {StandingQuery} query */
+  addQuery(query) {
+    if (this.#gateways.isClosed) {
+      throw createClosedError();
+    }
+    this.#gateways.getWebSocketClass();
+    this.#connectIfDue();
+    this.#queries.add(query);
+    this.#ticker ??= setInterval(() => this.#onTick(), TICK_INTERVAL_MS);
+    query.sendCommands();
+  }
+
+  /** @param {StandingQuery} query */
+  removeQuery(query) {
+    if (this.#queries.delete(query) && this.#queries.size === 0) {
+      clearInterval(this.#ticker);
+      this.#ticker = undefined;
+      this.#closeConnection();
+    }
+  }
+
+  /**
+   * Returns a new query_id for `query`.
+   * @param {StandingQuery} query
+   */
+  registerQuery(query) {
+    const id = (this.#nextId++).toString(36);
+    this.#queriesById.set(id, query);
+    return id;
+  }
+
+  /** @param {string} id */
+  unregisterQuery(id) {
+    this.#queriesById.delete(id);
+    this.sendCommand({ unsubscribe: { query_id: id } });
+  }
+
+  /** @param {object} command */
+  sendCommand(command) {
+    if (this.#connection?.isOpen) {
+      this.#connection.socket.send(encodeMessage(command));
+    }
+  }
+
+  /** @param {SkylineError} error */
+  endQueries(error) {
+    this.#closeConnection();
+    [...this.#queries].forEach((query) => query.endQuery(error));
+  }
+
+  #onTick() {
+    const connection = this.#connection;
+    if (connection) {
+      this.#checkConnection(connection);
+    }
+    this.#connectIfDue();
+    for (const query of this.#queries) {
+      query.sendCommands();
+      query.reportState();
+    }
+  }
+
+  /** @param {Connection} connection */
+  #checkConnection(connection) {
+    const { url } = connection;
+    const nowMs = this.getTimeMs();
+    // A first answer can take longer than the timeout, so the timeout grows until one arrives.
+    const timeoutMs = this.#gateways.attemptTimeoutMs * 2 ** Math.min(this.#silenceCount, MAX_SILENCE_DOUBLING_COUNT);
+    if (nowMs - connection.lastMessageMs > timeoutMs) {
+      this.#silenceCount++;
+      this.#reconnect(connection, new SkylineError("DEADLINE_EXCEEDED", `${url} sent nothing for ${timeoutMs} ms`));
+    } else if (connection.lastMessageMs - connection.lastFreshMs > this.#gateways.attemptTimeoutMs) {
+      connection.lastFreshMs = nowMs;
+      // During an outage of the whole cluster, a reconnect would only add the load of every first answer.
+      void this.#gateways.selectReadyAlternative(url).then((isFound) => {
+        if (isFound && connection.lastFreshMs === nowMs) {
+          this.#reconnect(connection, new SkylineError("UNAVAILABLE", `${url} is stale, and another gateway is ready`));
+        }
+      });
+    }
+  }
+
+  #connectIfDue() {
+    const nowMs = this.getTimeMs();
+    if (this.#connection || nowMs < this.#connectAtMs) {
+      return;
+    }
+    const url = this.#gateways.currentUrl;
+    const socket = this.#gateways.openSocket(url);
+    const connection = { url, socket, isOpen: false, lastMessageMs: nowMs, lastSyncMs: nowMs, lastFreshMs: nowMs };
+    this.#connection = connection;
+    socket.onopen = () => {
+      connection.isOpen = true;
+      this.#syncClock(connection);
+      this.#queries.forEach((query) => query.sendCommands());
+    };
+    socket.onmessage = (event) => this.#onFrame(connection, JSON.parse(event.data));
+    socket.onerror = socket.onclose = () => {
+      if (connection === this.#connection && !connection.isOpen) {
+        void this.#checkAccess(url);
+      }
+      this.#reconnect(connection, new SkylineError("UNAVAILABLE", `the connection to ${url} failed`));
+    };
+  }
+
+  /**
+   * A WebSocket hides the status of a failed handshake, so a plain request finds out whether access was denied.
+   * @param {string} url
+   */
+  async #checkAccess(url) {
+    await this.#gateways.fetchText(url, "/v1/watch", undefined, this.#gateways.attemptTimeoutMs).catch((error) => {
+      if (ACCESS_ERROR_CODES.includes(error.code)) {
+        this.endQueries(error);
+      }
+    });
+  }
+
+  /** @param {Connection} connection */
+  #syncClock(connection) {
+    connection.lastSyncMs = this.getTimeMs();
+    this.sendCommand({ sync_clock: { client_time_ms: connection.lastSyncMs } });
+  }
+
+  /**
+   * @param {Connection} connection
+   * @param {WatchFrame} frame
+   */
+  #onFrame(connection, frame) {
+    const nowMs = this.getTimeMs();
+    connection.lastMessageMs = nowMs;
+    if (frame.error) {
+      const { code, message, query_id = "" } = frame.error;
+      this.#queriesById.get(query_id)?.handleError(new SkylineError(code, message));
+      return;
+    }
+    this.#failureCount = 0;
+    if (nowMs - frame.sent_at_ms <= this.maxAgeMs / 8) {
+      this.#silenceCount = 0;
+    } else if (nowMs - connection.lastSyncMs >= SYNC_INTERVAL_MS) {
+      // A stamp is early by the delay of the fastest sync_clock command, and by an allowance for drift.
+      this.#syncClock(connection);
+    }
+    if (!frame.stale) {
+      connection.lastFreshMs = nowMs;
+    }
+    frame.answers.forEach((answer) => this.#queriesById.get(answer.query_id)?.applyAnswer(answer, frame));
+  }
+
+  /**
+   * @param {Connection} connection
+   * @param {SkylineError} error
+   */
+  #reconnect(connection, error) {
+    if (connection === this.#connection) {
+      this.#closeConnection();
+      this.#gateways.recordFailure(connection.url);
+      this.#connectAtMs = this.getTimeMs() + computeBackoffMs(++this.#failureCount);
+      [...this.#queries].forEach((query) => query.interruptQuery(error));
+    }
+  }
+
+  #closeConnection() {
+    const socket = this.#connection?.socket;
+    this.#connection = undefined;
+    if (socket) {
+      socket.onopen = socket.onmessage = socket.onclose = null;
+      socket.close();
+    }
+  }
+}

@@ -1,0 +1,112 @@
+import asyncio
+import ssl
+from collections import deque
+from collections.abc import Iterable, Sequence
+from typing import Any, Self, cast
+
+from ._errors import SkylineError
+from ._gateways import Gateways
+from ._standing_query import StandingQuery
+from ._update_writer import UpdateWriter
+from ._watcher import Watcher
+from .messages import ExplainResponse, Query, SkylineResponse, TruckResponse, Update, UpdateResult
+
+# These bound the memory of apply_updates, and its pauses of the event loop.
+_MAX_PENDING_UPDATE_COUNT = 40_000
+_CHUNK_UPDATE_COUNT = 2500
+
+
+class SkylineClient:
+    """A client of one cluster, for use in one running event loop. A call that fails raises SkylineError.
+
+    Args:
+        urls: One or more gateways, such as http://127.0.0.1:7400.
+        token: The bearer token.
+        ssl_context: For a private certificate authority: ssl.create_default_context(cafile="ca.pem").
+        timeout_seconds: For how long a call or an update is retried.
+        attempt_timeout_seconds: For how long one gateway may be silent. It doubles with each retry.
+        max_age_seconds: An answer whose latest frame left the gateway longer ago is not live.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        token: str | None = None,
+        ssl_context: ssl.SSLContext | None = None,
+        timeout_seconds: float = 30,
+        attempt_timeout_seconds: float = 5,
+        max_age_seconds: float = 2,
+    ) -> None:
+        for name, value in (
+            ("timeout_seconds", timeout_seconds),
+            ("attempt_timeout_seconds", attempt_timeout_seconds),
+            ("max_age_seconds", max_age_seconds),
+        ):
+            if not value > 0:
+                raise ValueError(f"{name} is {value}, but must be above 0")
+        if token is not None and not (token.isascii() and token.isprintable()):
+            raise ValueError("token must be printable ASCII; strip the line break of a token file")
+        url_list = [urls] if isinstance(urls, str) else urls
+        self._gateways = Gateways(url_list, token, ssl_context, timeout_seconds, attempt_timeout_seconds)
+        self._writer = UpdateWriter(self._gateways)
+        self._watcher = Watcher(self._gateways, max_age_seconds)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Ends the standing queries, and waits until every submitted update has a result."""
+        try:
+            await self._watcher.close()
+            await self._writer.flush_updates()
+        finally:
+            await self._gateways.close()
+
+    def submit_update(self, update: Update) -> asyncio.Future[UpdateResult]:
+        """Sends update in a batch with those submitted at about the same time. A failure is the result's error."""
+        return self._writer.submit_update(update)
+
+    async def apply_updates(self, updates: Iterable[Update]) -> list[UpdateResult]:
+        """Submits any number of updates, and returns their results in order."""
+        results = []
+        pending: deque[asyncio.Future[UpdateResult]] = deque()
+        for count, update in enumerate(updates, 1):
+            pending.append(self._writer.submit_update(update))
+            if count % _CHUNK_UPDATE_COUNT == 0:
+                # One pass of the event loop does not take a request through its steps.
+                await asyncio.sleep(0.001)
+                while len(pending) > _MAX_PENDING_UPDATE_COUNT:
+                    results.append(await pending.popleft())
+        return results + [await result for result in pending]
+
+    async def query_skyline(
+        self, query: Query, *, min_cut: Sequence[int] = (), include_details: bool = False
+    ) -> SkylineResponse:
+        request: dict[str, object] = {**query, "min_cut": list(min_cut), "include_details": include_details}
+        return cast(SkylineResponse, await self._gateways.call_with_retries("/v1/skyline", request))
+
+    async def explain_truck(self, truck_id: str, query: Query, *, min_cut: Sequence[int] = ()) -> ExplainResponse:
+        request: dict[str, object] = {**query, "truck_id": truck_id, "min_cut": list(min_cut)}
+        return cast(ExplainResponse, await self._gateways.call_with_retries("/v1/explain", request))
+
+    async def get_truck(self, truck_id: str) -> TruckResponse | None:
+        """Returns None if there is no such truck."""
+        try:
+            return cast(TruckResponse, await self._gateways.call_with_retries("/v1/truck", {"truck_id": truck_id}))
+        except SkylineError as error:
+            if error.code == "NOT_FOUND":
+                return None
+            raise
+
+    async def get_status(self) -> dict[str, Any]:
+        return cast(dict[str, Any], await self._gateways.call_with_retries("/v1/status"))
+
+    def subscribe(self, query: Query, *, min_cut: Sequence[int] = (), include_details: bool = False) -> StandingQuery:
+        """Starts a standing query, which resumes on any gateway for as long as that takes."""
+        standing_query = StandingQuery(self._watcher, query, list(min_cut), include_details)
+        self._watcher.add_query(standing_query)
+        return standing_query

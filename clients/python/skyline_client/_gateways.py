@@ -1,0 +1,133 @@
+import asyncio
+import json
+import random
+import ssl
+import time
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import aiohttp
+
+from ._errors import RETRYABLE_CODES, UNKNOWN_OUTCOME_CODES, SkylineError, compute_backoff_seconds, create_closed_error
+
+_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, check_circular=False)
+
+
+def encode_message(message: Mapping[str, object]) -> str:
+    try:
+        return _ENCODER.encode(message)
+    except (TypeError, ValueError) as cause:
+        raise SkylineError("INVALID_ARGUMENT", f"{message!r:.300} has no JSON form: {cause}") from cause
+
+
+class Gateways:
+    """The transport. All traffic goes to one gateway until that fails."""
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str | None,
+        ssl_context: ssl.SSLContext | None,
+        timeout_seconds: float,
+        attempt_timeout_seconds: float,
+    ) -> None:
+        if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
+            raise ValueError(f"urls is {urls!r}, but must be one or more http or https URLs")
+        self.timeout_seconds = timeout_seconds
+        self.attempt_timeout_seconds = attempt_timeout_seconds
+        self._urls = [url.rstrip("/") for url in urls]
+        self.current_url = random.choice(self._urls)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=ssl_context or ssl.create_default_context()),
+            headers={} if token is None else {"Authorization": f"Bearer {token}"},
+            timeout=aiohttp.ClientTimeout(),
+        )
+
+    @property
+    def is_closed(self) -> bool:
+        return self._session.closed
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    def record_failure(self, url: str) -> None:
+        """Selects the next gateway, unless an earlier failure of url has done so."""
+        if url == self.current_url:
+            self.current_url = self._urls[(self._urls.index(url) + 1) % len(self._urls)]
+
+    async def select_ready_alternative(self, url: str) -> bool:
+        """Selects a ready gateway other than url, and returns whether there is one."""
+        others = [other for other in self._urls if other != url]
+        probes = (self.fetch_body(other, "/readyz", None, self.attempt_timeout_seconds) for other in others)
+        for other, result in zip(others, await asyncio.gather(*probes, return_exceptions=True)):
+            if isinstance(result, bytes):
+                self.current_url = other
+                return True
+        return False
+
+    async def open_socket(self, url: str) -> aiohttp.ClientWebSocketResponse:
+        try:
+            return await self._session.ws_connect(f"{url}/v1/watch", max_msg_size=0)
+        except aiohttp.WSServerHandshakeError as cause:
+            code = {401: "UNAUTHENTICATED", 403: "PERMISSION_DENIED"}.get(cause.status, "UNAVAILABLE")
+            raise SkylineError(code, f"{url}/v1/watch failed with HTTP status {cause.status}") from cause
+
+    async def call_with_retries(self, path: str, message: Mapping[str, object] | None = None) -> Any:
+        """Makes an idempotent call. With a message it is a POST request."""
+        body = None if message is None else encode_message(message)
+        deadline = time.monotonic() + self.timeout_seconds
+        attempt_count = 0
+        while True:
+            attempt_count += 1
+            try:
+                return await self.call_once(path, body, attempt_count, deadline)
+            except SkylineError as error:
+                delay_seconds = self.find_retry_delay_seconds(error.code, attempt_count, deadline)
+                if delay_seconds is None:
+                    raise
+            await asyncio.sleep(delay_seconds)
+
+    def find_retry_delay_seconds(self, code: str, attempt_count: int, deadline: float) -> float | None:
+        """Returns None if the failure is final."""
+        delay_seconds = compute_backoff_seconds(attempt_count)
+        is_retried = code in RETRYABLE_CODES and not self.is_closed and time.monotonic() + delay_seconds < deadline
+        return delay_seconds if is_retried else None
+
+    async def call_once(self, path: str, body: str | None, attempt_count: int, deadline: float) -> Any:
+        url = self.current_url
+        attempt_timeout_seconds = self.attempt_timeout_seconds * 2 ** min(attempt_count - 1, 16)
+        try:
+            return json.loads(
+                await self.fetch_body(url, path, body, min(attempt_timeout_seconds, deadline - time.monotonic()))
+            )
+        except ValueError as cause:
+            self.record_failure(url)
+            raise SkylineError("UNKNOWN", f"{url}{path} is not JSON") from cause
+        except SkylineError as error:
+            if error.code in UNKNOWN_OUTCOME_CODES:
+                self.record_failure(url)
+            raise
+
+    async def fetch_body(self, url: str, path: str, body: str | None, timeout_seconds: float) -> bytes:
+        if self.is_closed:
+            raise create_closed_error()
+        try:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._session.request("GET" if body is None else "POST", url + path, data=body) as response,
+            ):
+                content = await response.read()
+        except TimeoutError as cause:
+            raise SkylineError(
+                "DEADLINE_EXCEEDED", f"{url}{path} did not respond within {timeout_seconds:.3g} s"
+            ) from cause
+        except (aiohttp.ClientError, OSError) as cause:
+            raise SkylineError("UNAVAILABLE", f"the connection to {url} failed: {cause}") from cause
+        if response.status == 200:
+            return content
+        try:
+            error = json.loads(content)["error"]
+            raise SkylineError(error["code"], error["message"])
+        except (ValueError, KeyError, TypeError):
+            # A proxy's response says nothing about the outcome.
+            raise SkylineError("UNKNOWN", f"{url}{path} failed with HTTP status {response.status}") from None

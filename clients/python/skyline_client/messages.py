@@ -1,0 +1,123 @@
+"""The JSON form of the messages in skyline.proto."""
+
+from typing import NotRequired, Required, TypedDict
+
+
+class Position(TypedDict):
+    lat: float
+    lon: float
+
+
+class Fix(Position, total=False):
+    weight: float
+    accuracy_meters: float
+
+
+class Truck(TypedDict):
+    truck_id: str
+    price_per_mile: float
+    rating: float
+    hours_left: float
+    fixes: list[Fix]
+    equipment: NotRequired[str]
+    available: bool
+    expired: bool
+
+
+class Update(TypedDict, total=False):
+    truck_id: Required[str]
+    price_per_mile: float
+    rating: float
+    hours_left: float
+    fixes: list[Fix]
+    equipment: str
+    available: bool
+    observed_at_ms: int
+    remove: bool
+
+
+class ApiError(TypedDict):
+    code: str
+    message: str
+
+
+class UpdateResult(TypedDict, total=False):
+    """Holds either error, or partition, sequence and applied."""
+
+    truck_id: Required[str]
+    partition: int
+    sequence: int
+    applied: bool
+    missing_fields: list[str]
+    removed: bool
+    error: ApiError
+
+
+class Query(TypedDict, total=False):
+    """The fields that a move can change. None removes a limit."""
+
+    pickup: Position
+    threshold: float
+    max_distance_miles: float | None
+    max_price_per_mile: float | None
+    min_rating: float | None
+    min_hours_left: float | None
+    equipment: str | None
+
+
+class Member(TypedDict):
+    """The last three keys require include_details."""
+
+    truck_id: str
+    probability: float
+    truck: NotRequired[Truck]
+    expected_distance_miles: NotRequired[float]
+    fixes_observed_at_ms: NotRequired[int]
+
+
+class SkylineResponse(TypedDict):
+    cut: list[int]
+    stale: bool
+    trucks: list[Member]
+
+
+class Answer(TypedDict):
+    query_id: str
+    revision: int
+    reset: bool
+    upserts: list[Member]
+    removals: list[str]
+    resume_token: NotRequired[str]
+
+
+class WatchFrame(TypedDict):
+    cut: list[int]
+    stale: bool
+    sent_at_ms: int
+    answers: list[Answer]
+
+
+class TruckResponse(TypedDict):
+    truck: Truck
+    partition: int
+    sequence: int
+    version: int
+    fixes_observed_at_ms: int
+
+
+class Rival(TypedDict):
+    truck: Truck
+    dominance_probability: float
+    expected_distance_miles: float
+
+
+class ExplainResponse(TypedDict):
+    cut: list[int]
+    stale: bool
+    truck: Truck
+    probability: float
+    expected_distance_miles: float
+    in_answer: NotRequired[bool]
+    exclusions: list[str]
+    rivals: list[Rival]
+    rival_count: int

@@ -1,0 +1,181 @@
+"""Run by bin/test-clients."""
+
+import asyncio
+import math
+import os
+import signal
+import unittest
+from typing import Any
+
+from skyline_client import SkylineClient, SkylineError, StandingQuery
+from support import NODES, PICKUP, Proxy, create_client, create_query, create_truck, read_token
+
+TIMEOUT_SECONDS = 90
+
+
+async def wait_for_trucks(query: StandingQuery, *expected_names: str) -> None:
+    await query.wait_for_answer(lambda _: {truck_id.split("/")[1] for truck_id in query.members} == set(expected_names))
+
+
+async def wait_for_state(query: StandingQuery, expected_state: str) -> None:
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        async for change in query.follow_changes():
+            if change.state == expected_state:
+                return
+    raise AssertionError(f"the query ended before the state {expected_state}")
+
+
+class ClientTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        asyncio.get_running_loop().set_debug(False)
+        # Lets closed TLS connections and the proxies' tasks end before the event loop does.
+        self.addAsyncCleanup(asyncio.sleep, 0.1)
+        self.client = await self.enterAsyncContext(create_client())
+
+    async def connect_through_proxies(self, proxy_count: int, **options: Any) -> tuple[list[Proxy], SkylineClient]:
+        proxies = [Proxy(node["url"]) for node in NODES[:proxy_count]]
+        for proxy in proxies:
+            await proxy.start_server()
+            self.addCleanup(proxy.close)
+        client = create_client([proxy.url for proxy in proxies], attempt_timeout_seconds=60, **options)
+        return proxies, await self.enterAsyncContext(client)
+
+    async def test_batches_any_number_of_updates_and_a_bad_one_fails_alone(self) -> None:
+        updates = [
+            create_truck(
+                "py-batch",
+                str(index % 1000),
+                price_per_mile=index / 1000,
+                fixes=[{"lat": 30 + index % 1000 / 100, "lon": -100}],
+            )
+            for index in range(12_000)
+        ]
+        updates[1]["rating"] = 6
+        updates[7000]["rating"] = math.nan
+        results = await self.client.apply_updates(updates)
+
+        self.assertEqual([result["truck_id"] for result in results], [update["truck_id"] for update in updates])
+        codes_by_index = {index: result["error"]["code"] for index, result in enumerate(results) if "error" in result}
+        self.assertEqual(codes_by_index, {1: "INVALID_ARGUMENT", 7000: "INVALID_ARGUMENT"})
+        response = await self.client.get_truck("py-batch/5")
+        self.assertEqual(response and response["truck"]["price_per_mile"], 11.005)
+        self.assertIsNone(await self.client.get_truck("absent"))
+
+    async def test_close_waits_for_updates_which_apply_in_order(self) -> None:
+        async with create_client() as client:
+            for rating in (3, 1, 2):
+                client.submit_update(create_truck("py-order", "a", rating=rating))
+        response = await self.client.get_truck("py-order/a")
+        self.assertEqual(response and response["truck"]["rating"], 2)
+
+    async def test_retry_after_a_lost_response_does_not_apply_again(self) -> None:
+        [proxy], client = await self.connect_through_proxies(1)
+        await client.submit_update(create_truck("py-retry", "a"))
+        previous = await self.client.get_truck("py-retry/a")
+        proxy.lose_next_responses()
+
+        result = await client.submit_update({"truck_id": "py-retry/a", "rating": 5})
+
+        self.assertIs(result["applied"], False)
+        current = await self.client.get_truck("py-retry/a")
+        assert previous and current
+        self.assertEqual((current["truck"]["rating"], current["version"]), (5, previous["version"] + 1))
+
+    async def test_calls_and_updates_fail_after_the_timeout_if_no_gateway_answers(self) -> None:
+        [proxy], client = await self.connect_through_proxies(1, timeout_seconds=0.3)
+        proxy.delay_seconds = 5
+        with self.assertRaisesRegex(SkylineError, "^DEADLINE_EXCEEDED"):
+            await client.get_status()
+        result = await client.submit_update(create_truck("py-timeout", "a"))
+        self.assertEqual(result["error"]["code"], "DEADLINE_EXCEEDED")
+
+    async def test_standing_query_follows_bookings_and_moves_and_agrees_with_explain(self) -> None:
+        split_fixes = [{"lat": 41.9, "lon": -87.63}, {"lat": 43, "lon": -87.63, "weight": 4}]
+        await self.client.apply_updates(
+            [
+                create_truck("py-watch", "near", price_per_mile=3, fixes=[{**PICKUP, "accuracy_meters": 50.0}]),
+                create_truck("py-watch", "split", fixes=split_fixes),
+                create_truck("py-other", "other"),
+            ]
+        )
+        query = self.client.subscribe(create_query("py-watch"), include_details=True)
+        await wait_for_trucks(query, "near", "split")
+        self.assertEqual(len(query.members["py-watch/near"]["truck"]["fixes"]), 7)
+
+        await self.client.submit_update({"truck_id": "py-watch/near", "available": False})
+        await wait_for_trucks(query, "split")
+
+        query.move({"max_distance_miles": 10})
+        await query.wait_for_answer()
+        explanation = await self.client.explain_truck("py-watch/split", create_query("py-watch", max_distance_miles=10))
+        self.assertTrue(explanation["in_answer"])
+        self.assertAlmostEqual(explanation["probability"], 0.2)
+        self.assertAlmostEqual(query.members["py-watch/split"]["probability"], 0.2)
+
+        query.move({"min_rating": 5})
+        query.move({"min_rating": None, "equipment": "py-other"})
+        await query.wait_for_answer()
+        self.assertEqual(list(query.members), ["py-other/other"])
+        response = await self.client.query_skyline(create_query("py-other"), min_cut=query.cut)
+        self.assertEqual(response["trucks"], [{"truck_id": "py-other/other", "probability": 1}])
+
+        query.move({"min_rating": 6})
+        with self.assertRaisesRegex(SkylineError, "^INVALID_ARGUMENT: min_rating is 6"):
+            await wait_for_state(query, "ended")
+
+    async def test_standing_query_resumes_on_another_gateway_with_the_changes_that_it_missed(self) -> None:
+        proxies, client = await self.connect_through_proxies(2)
+        await self.client.apply_updates([create_truck("py-resume", "kept"), create_truck("py-resume", "removed")])
+        query = client.subscribe(create_query("py-resume"))
+        await wait_for_trucks(query, "kept", "removed")
+        changes = query.follow_changes()
+        self.assertEqual(len((await anext(changes)).upserts), 2)
+
+        [used_proxy] = [proxy for proxy in proxies if proxy.clients]
+        used_proxy.delay_seconds = TIMEOUT_SECONDS
+        await self.client.apply_updates(
+            [{"truck_id": "py-resume/removed", "remove": True}, create_truck("py-resume", "added")]
+        )
+        previous_cut = query.cut
+        used_proxy.close()
+
+        await wait_for_state(query, "disconnected")
+        await wait_for_trucks(query, "added", "kept")
+        self.assertTrue(all(sequence >= previous for sequence, previous in zip(query.cut, previous_cut, strict=True)))
+        change = await anext(changes)
+        self.assertEqual(change.upserts, [{"truck_id": "py-resume/added", "probability": 1}])
+        self.assertEqual(change.removals, ["py-resume/removed"])
+
+    async def test_frames_that_a_proxy_delays_are_not_live_although_they_keep_arriving(self) -> None:
+        [proxy], client = await self.connect_through_proxies(1)
+        query = await client.subscribe(create_query("py-delay")).wait_for_answer()
+
+        proxy.delay_seconds = 2.5
+        await self.client.submit_update(create_truck("py-delay", "a"))
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            change = await anext(change async for change in query.follow_changes() if change.upserts)
+        self.assertEqual(change.state, "delayed")
+
+        proxy.delay_seconds = 0
+        await query.wait_for_answer()
+
+    async def test_answer_is_stale_while_the_partitions_have_no_majority(self) -> None:
+        client = await self.enterAsyncContext(create_client([NODES[0]["url"]]))
+        query = await client.subscribe(create_query("py-delay")).wait_for_answer()
+        try:
+            for node in NODES[1:]:
+                os.kill(node["pid"], signal.SIGSTOP)
+            await wait_for_state(query, "stale")
+            result = client.submit_update(create_truck("py-outage", "a"))
+        finally:
+            for node in NODES[1:]:
+                os.kill(node["pid"], signal.SIGCONT)
+        self.assertNotIn("error", await result)
+        await query.wait_for_answer()
+
+    async def test_token_that_is_unknown_or_too_weak_is_a_final_error(self) -> None:
+        async with create_client(token="unknown") as stranger, create_client(token=read_token("read")) as reader:
+            with self.assertRaisesRegex(SkylineError, "^UNAUTHENTICATED"):
+                await stranger.subscribe(create_query("")).wait_for_answer()
+            result = await reader.submit_update(create_truck("py-token", "a"))
+            self.assertEqual(result["error"]["code"], "PERMISSION_DENIED")
