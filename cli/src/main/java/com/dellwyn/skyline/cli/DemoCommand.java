@@ -120,7 +120,7 @@ final class DemoCommand implements Callable<Integer> {
     /** Returns a cut that includes the whole fleet. */
     private static List<Long> loadFleet(SkylineClient client, FleetGenerator fleet) {
         List<Update> trucks = IntStream.range(0, fleet.getTruckCount())
-                .mapToObj(fleet::createFullUpdate)
+                .mapToObj(fleet::createFullUpdate).map(DemoTrucks::adaptUpdate)
                 .toList();
         Long[] cut = new Long[PARTITION_COUNT];
         Arrays.fill(cut, 0L);
@@ -147,7 +147,7 @@ final class DemoCommand implements Callable<Integer> {
             double seconds = (System.nanoTime() - startNanos) / 1e9;
             isLast = seconds >= duration.toMillis() / 1e3;
             while (fleet.getNextUpdateSeconds() <= seconds) {
-                writer.submit(fleet.createNextUpdate())
+                writer.submit(DemoTrucks.adaptUpdate(fleet.createNextUpdate()))
                         .thenAccept(result -> acknowledgedCount.addAndGet(result.hasError() ? 0 : 1));
             }
             if (seconds >= nextDrawSeconds || isLast) {
