@@ -5,6 +5,7 @@ import globals from "globals";
 const MARKUP_PROPERTIES = ["innerHTML", "outerHTML", "insertAdjacentHTML", "setHTMLUnsafe"];
 
 export default [
+  { ignores: ["clients/javascript/types"] },
   js.configs.recommended,
   {
     rules: {
@@ -19,8 +20,11 @@ export default [
     },
   },
   {
-    files: ["server/**/*.js", "console-tests/{browser,support,tools}/*.js"],
+    files: ["server/**/*.js", "clients/javascript/skyline-client/*.js", "console-tests/{browser,support,tools}/*.js"],
     languageOptions: { globals: globals.browser },
   },
-  { files: ["console-tests/**/*.js", "examples/**/*.{js,mjs}"], languageOptions: { globals: globals.node } },
+  {
+    files: ["console-tests/**/*.js", "clients/javascript/test/*.js", "examples/**/*.{js,mjs}"],
+    languageOptions: { globals: globals.node },
+  },
 ];

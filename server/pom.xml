@@ -93,6 +93,10 @@
         <directory>src/main/filtered-resources</directory>
         <filtering>true</filtering>
       </resource>
+      <resource>
+        <directory>../clients/javascript/skyline-client</directory>
+        <targetPath>console/skyline-client</targetPath>
+      </resource>
     </resources>
     <plugins>
       <plugin>

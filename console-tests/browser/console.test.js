@@ -1,8 +1,12 @@
-// The tests run in order against one cluster, and each leaves the small fleet as it found it.
+// The tests run in order against one cluster, in each browser, and each leaves the small fleet as it found it.
 /** @import {Browser, Page} from "playwright-core" */
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+import { Proxy } from "../../clients/javascript/test/proxy.js";
 import {
+  BROWSER_NAMES,
   TIMEOUT_MS,
   VIEWPORT,
   getBounds,
@@ -40,37 +44,50 @@ function createTruck(truck_id, price_per_mile, rating, hours_left, equipment, la
   return { truck_id, price_per_mile, rating, hours_left, equipment, fixes };
 }
 
-describe("console", () => {
-  const cluster = new Cluster();
+const cluster = new Cluster();
+/** Serves an empty page from an origin that the gateways allow. */
+const otherSite = createServer((_, response) => response.setHeader("content-type", "text/html").end("<!doctype html>"));
+let otherOrigin = "";
+
+before(async () => {
+  await once(otherSite.listen(0, "127.0.0.1"), "listening");
+  otherOrigin = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (otherSite.address()).port}`;
+  await cluster.startNodes({ allowed_origins: [otherOrigin] });
+  await cluster.applyUpdates(FLEET.map((truck) => ({ ...truck, observed_at_ms: Date.now() - 2 * 3_600_000 })));
+});
+
+after(async () => {
+  otherSite.close();
+  await cluster.stopAndDelete();
+});
+
+BROWSER_NAMES.forEach((browserName) => describe(`console in ${browserName}`, () => defineTests(browserName)));
+
+/** @param {(typeof BROWSER_NAMES)[number]} browserName */
+function defineTests(browserName) {
   /** @type {Browser} */
   let browser;
   /** @type {Page} */
   let page;
   /** @type {string[]} Script errors, CSP violations and requests to other origins. */
   let violations;
-  /** @type {{subscribe?: {min_cut: string[]}}[]} */
-  let commands;
+  let pageOrigin = "";
 
   before(async () => {
-    browser = await launchBrowser();
-    await cluster.startNodes();
-    await cluster.applyUpdates(FLEET.map((truck) => ({ ...truck, observed_at_ms: Date.now() - 2 * 3_600_000 })));
+    browser = await launchBrowser(browserName);
   });
 
-  after(async () => {
-    await browser?.close();
-    await cluster.stopAndDelete();
-  });
+  after(() => browser?.close());
 
   beforeEach(async () => {
     violations = [];
-    commands = [];
+    pageOrigin = cluster.url;
     page = await browser.newPage({ viewport: VIEWPORT });
     page.setDefaultTimeout(TIMEOUT_MS);
-    page.on("pageerror", (error) => violations.push(error.message));
+    // Firefox reports a refused WebSocket as a page error.
+    page.on("pageerror", ({ message }) => /establish a connection/.test(message) || violations.push(message));
     page.on("console", (message) => /Content Security Policy/.test(message.text()) && violations.push(message.text()));
-    page.on("request", (request) => request.url().startsWith(cluster.url) || violations.push(request.url()));
-    page.on("websocket", (socket) => socket.on("framesent", ({ payload }) => commands.push(JSON.parse(`${payload}`))));
+    page.on("request", (request) => new URL(request.url()).origin === pageOrigin || violations.push(request.url()));
     await page.goto(cluster.url);
     await waitForTrucks(page, ANSWER_IDS);
   });
@@ -149,16 +166,85 @@ describe("console", () => {
     await waitForTrucks(page, ["near", "cheap"]);
   });
 
-  test("reports invalid input and recovers from it", async () => {
-    await enterValue("#lat", "91");
-    await waitForText(page, "#query-error", /Latitude is "91", but must be a number from -90 to 90/);
-    await page.goto(`${cluster.url}/#min_rating=high`);
-    await waitForText(page, "#query-error", /^Not applied. Min. rating is "high"/);
+  test("shows no answer while the form is invalid, and recovers", async () => {
+    for (const [selector, value, validValue] of [
+      ["#lat", "91", "41.88"],
+      ["#lon", "87.63 W", "-87.63"],
+      ["#min_rating", "4+", ""],
+      ["#max_distance_miles", "100 miles", ""],
+      ["#max_price_per_mile", "2,50", ""],
+    ]) {
+      await page.fill(selector, value);
+      await waitForText(page, "#connection", /^Not applied$/);
+      await page.press(selector, "Enter");
+      await waitForText(page, "#connection", /^Invalid query$/);
+      assert.ok((await page.textContent("#query-error"))?.includes(`is "${value}", but must be a number`));
+      await waitForTrucks(page, []);
+      await waitUntilEqual(
+        () => page.evaluate((name) => new URLSearchParams(location.hash.slice(1)).get(name), selector.slice(1)),
+        value,
+      );
+      await enterValue(selector, validValue);
+      await waitForTrucks(page, ANSWER_IDS);
+    }
     await enterValue("#equipment", "x".repeat(33));
     await waitForText(page, "#banner", /^Query rejected: equipment has 33 bytes/);
     await waitForTrucks(page, []);
     await enterValue("#equipment", "");
     await waitForTrucks(page, ANSWER_IDS);
+  });
+
+  test("shows no answer for an invalid link", async () => {
+    await page.goto(`${cluster.url}/#min_ratng=4`);
+    await waitForText(page, "#query-error", /^Not applied. The link has "min_ratng"/);
+    await page.goto(`${cluster.url}/#min_rating=6`);
+    await page.reload();
+    await waitForText(page, "#query-error", /^Not applied. Min. rating is "6"/);
+    await waitForText(page, "#connection", /^Invalid query$/);
+    await waitForText(page, "#empty-answer", /query is invalid/);
+    await enterValue("#min_rating", "4.5");
+    await waitForTrucks(page, [MARKUP_ID]);
+  });
+
+  test("says why an answer is empty", async () => {
+    await enterValue("#max_price_per_mile", "0.1");
+    await waitForText(page, "#empty-answer", /^No available truck meets this query/);
+  });
+
+  test("shows a long id whole at a width of 1280", async () => {
+    const truckId = "ACME-TRUCKING-0012345";
+    await page.setViewportSize({ width: 1280, height: 720 });
+    await cluster.applyUpdates([createTruck(truckId, 0.5, 5, 12, "", [41.88])]);
+    await waitForTrucks(page, [truckId]);
+    assert.ok(await page.locator("#table-body .truck-id").evaluate((cell) => cell.scrollWidth <= cell.clientWidth));
+    await cluster.applyUpdates([{ truck_id: truckId, remove: true }]);
+  });
+
+  test("moves the pickup on a double-click, and selects nothing", async () => {
+    const map = await getBounds(page, "#map-trucks");
+    await waitForText(page, "#scale-bar", /^[25]0 mi$/);
+    const position = { clientX: map.centerX, clientY: map.y + map.height - 44 };
+    if (browserName === "firefox") {
+      // Playwright's double-click reaches Firefox as two single clicks.
+      await page.locator("#map-trucks").evaluate((canvas, init) => {
+        ["click", "click", "dblclick"].forEach((type, index) =>
+          canvas.dispatchEvent(new MouseEvent(type, { ...init, detail: index === 0 ? 1 : 2 })),
+        );
+      }, position);
+    } else {
+      await page.mouse.dblclick(position.clientX, position.clientY);
+    }
+    await waitForTrucks(page, ["cheap", "near", "split", MARKUP_ID]);
+    // Longer than the delay of a single click.
+    await page.waitForTimeout(600);
+    assert.equal(await page.inputValue("#explain-id"), "");
+  });
+
+  test("fits the map to a new radius, and to an explained truck with its rivals", async () => {
+    await enterValue("#max_distance_miles", "1");
+    await waitForText(page, "#scale-bar", /^1 mi$/);
+    await enterValue("#explain-id", "beaten");
+    await waitForText(page, "#scale-bar", /^[25] mi$/);
   });
 
   test("answers for the final position of a dragged pickup", async () => {
@@ -185,7 +271,7 @@ describe("console", () => {
     await waitForSelection("cheap");
     await page.keyboard.press("ArrowUp");
     await waitForSelection(MARKUP_ID);
-    await waitForText(page, "#explanation", /^Qualifies.*No truck beats it/);
+    await waitForText(page, "#explanation", /^\s*Qualifies.*No truck beats it/s);
   });
 
   test("links the selection of the map, the plot and the table", async () => {
@@ -217,7 +303,7 @@ describe("console", () => {
 
   test("explains why a truck is not in the answer", async () => {
     await enterValue("#explain-id", "beaten");
-    await waitForText(page, "#explanation", /^Excluded: its probability 0.000 is below the threshold 0.3/);
+    await waitForText(page, "#verdict", /^Excluded: its probability 0.000 is below the threshold 0.3/);
     assert.deepEqual(await page.locator("#explanation td:nth-child(-n + 2)").allTextContents(), [
       "near",
       "1.000",
@@ -227,16 +313,70 @@ describe("console", () => {
     await page.locator("#explanation").getByRole("button", { name: "near" }).click();
     await waitForSelection("near");
     await enterValue("#min_rating", "4.5");
-    await waitForText(page, "#explanation", /^Excluded: its rating 4 is below 4.5\./);
+    await waitForText(page, "#verdict", /^Excluded: its rating 4 is below 4.5\./);
     await enterValue("#explain-id", "absent");
-    await waitForText(page, "#explanation .error", /"absent"/);
+    await waitForText(page, "#verdict.error", /"absent"/);
   });
 
-  test("warns while the partitions have no majority", async () => {
+  test("keeps an explanation current, and agrees with the answer within a radius", async () => {
+    await cluster.applyUpdates([createTruck("changing", 1.5, 2, 2, "", [41.89, 43.88])]);
+    await enterValue("#max_distance_miles", "10");
+    await waitForTrucks(page, ["near", "split", "changing"]);
+    await enterValue("#explain-id", "changing");
+    await waitForText(page, "#verdict", /^Qualifies: its probability 0.500 within 10 mi/);
+    for (const [update, pattern] of /** @type {[object, RegExp][]} */ ([
+      [{ price_per_mile: 9, fixes: [{ lat: 42, lon: -87.63 }] }, /^Excluded: its probability 0.000/],
+      [{ price_per_mile: 0.1 }, /^Qualifies: its probability 1.000/],
+      [{ available: false }, /^Excluded: it is not available/],
+      [{ remove: true }, /"changing"/],
+    ])) {
+      await cluster.applyUpdates([{ truck_id: "changing", ...update }]);
+      await waitForText(page, "#verdict", pattern);
+    }
+  });
+
+  test("is stale while a proxy delays the frames", async (context) => {
+    const proxy = await Proxy.start(cluster.url);
+    context.after(() => proxy.close());
+    pageOrigin = proxy.url;
+    await page.goto(proxy.url);
+    await waitForText(page, "#connection", /^Live$/);
+    proxy.delayMs = 2500;
+    await cluster.applyUpdates([createTruck("best", 0.5, 5, 12, "", [41.88])]);
+    await waitForTrucks(page, ["best"]);
+    assert.equal(await page.textContent("#connection"), "Stale");
+    await waitForText(page, "#answer-age", /^Answer as of [2-9] s ago$/);
+    proxy.delayMs = 0;
+    await cluster.applyUpdates([{ truck_id: "best", remove: true }]);
+    await waitForText(page, "#connection", /^Live$/);
+  });
+
+  test("lets a page of an allowed origin use the JavaScript client", async () => {
+    const otherPage = await browser.newPage();
+    await otherPage.goto(otherOrigin);
+    const results = await otherPage.evaluate(async (url) => {
+      const { SkylineClient } = await import(`${url}/skyline-client/index.js`);
+      // A token makes the browser send a preflight request.
+      const client = new SkylineClient({ urls: [url], token: "unused" });
+      const query = await client.subscribe({ pickup: { lat: 41.88, lon: -87.63 }, threshold: 0.3 }).waitForAnswer();
+      return [query.members.size, (await client.submitUpdate({ truck_id: "near", rating: 6 })).error.code];
+    }, cluster.url);
+    await otherPage.close();
+    assert.deepEqual(results, [ANSWER_IDS.length, "INVALID_ARGUMENT"]);
+  });
+
+  test("warns while the partitions have no majority, and shows their counts as unknown", async () => {
     const pausedNodes = cluster.nodes.slice(1);
     pausedNodes.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
     try {
       await waitForText(page, "#banner", /^Stale: /);
+      await page.click("#cluster-tab");
+      await waitForText(
+        page,
+        "#cluster-summary",
+        /Nodes up1 of 3Partitions with a leader0 of 4Fully replicated0 of 4.*TrucksUnknown/,
+      );
+      await waitForText(page, "#cluster-age", /^Status as of \d+ s ago$/);
     } finally {
       pausedNodes.forEach(({ pid }) => process.kill(pid, "SIGCONT"));
     }
@@ -244,8 +384,8 @@ describe("console", () => {
     await page.locator("#banner").waitFor({ state: "hidden" });
   });
 
-  test("shows a lost gateway, and resumes with min_cut", async () => {
-    const [{ partition, sequence }] = await cluster.applyUpdates([createTruck("best", 0.5, 5, 12, "", [41.88])]);
+  test("shows a lost gateway, and resumes", async () => {
+    await cluster.applyUpdates([createTruck("best", 0.5, 5, 12, "", [41.88])]);
     await waitForTrucks(page, ["best"]);
     const healthPage = await browser.newPage();
     await healthPage.goto(cluster.nodes[1].url);
@@ -255,16 +395,14 @@ describe("console", () => {
     process.kill(cluster.nodes[0].pid, "SIGKILL");
     try {
       await waitForText(page, "#banner", /^Disconnected: /);
-      await waitForText(healthPage, "#node-table tbody tr:first-child .badge", /^Down$/);
+      await waitForText(healthPage, "#node-table tbody tr:first-child .badge", /^Unreachable$/);
       await healthPage.close();
-      await cluster.applyUpdates([{ truck_id: "best", remove: true }], cluster.nodes[1].url);
+      await cluster.applyUpdates([{ truck_id: "best", remove: true }]);
     } finally {
       await cluster.startNodes();
     }
     await waitForTrucks(page, ANSWER_IDS);
     await waitForText(page, "#connection", /^Live$/);
-    const minCut = commands.findLast(({ subscribe }) => subscribe)?.subscribe?.min_cut ?? [];
-    assert.ok(Number(minCut[partition]) >= Number(sequence), `min_cut [${minCut}] must include sequence ${sequence}`);
   });
 
   test("renders only the visible rows of 10,000", async () => {
@@ -280,7 +418,9 @@ describe("console", () => {
       rows.map(([id]) => id),
       UNBEATEN_FLEET.slice(-rows.length).map((truck) => truck.truck_id),
     );
+    await enterValue("#threshold", "0.4");
+    await waitUntilEqual(async () => (await readRows(page))[0][0], "T0");
     await cluster.applyUpdates(UNBEATEN_FLEET.map(({ truck_id }) => ({ truck_id, remove: true })));
     await waitForTrucks(page, []);
   });
-});
+}

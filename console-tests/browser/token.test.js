@@ -4,7 +4,7 @@ import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
-import { TIMEOUT_MS, launchBrowser, waitForText, waitUntilEqual } from "../support/browser.js";
+import { BROWSER_NAMES, TIMEOUT_MS, launchBrowser, waitForText, waitUntilEqual } from "../support/browser.js";
 import { LAUNCHER, createTemporaryDirectory, runSkyline } from "../support/cluster.js";
 
 /** @param {number} count */
@@ -16,9 +16,7 @@ async function findFreeAddresses(count) {
   return ports.map((port) => `127.0.0.1:${port}`);
 }
 
-test("asks for a token when the gateway requires one", async (context) => {
-  const browser = await launchBrowser();
-  context.after(() => browser.close());
+test("asks for a token when the gateway requires one, and says that the cluster is empty", async (context) => {
   const directory = createTemporaryDirectory();
   await runSkyline("credentials", "--dir", join(directory, "security"));
   const [public_address, peer_address] = await findFreeAddresses(2);
@@ -32,10 +30,24 @@ test("asks for a token when the gateway requires one", async (context) => {
     rmSync(directory, { recursive: true });
   });
 
+  const token = readFileSync(join(directory, "security", "read.token"), "utf8");
+  for (const browserName of BROWSER_NAMES) {
+    const browser = await launchBrowser(browserName);
+    await context
+      .test(browserName, () => logIn(browser, `https://${public_address}`, token))
+      .finally(() => browser.close());
+  }
+});
+
+/**
+ * @param {import("playwright-core").Browser} browser
+ * @param {string} url
+ * @param {string} readToken
+ */
+async function logIn(browser, url, readToken) {
   // The browser does not know the certificate authority that this test has just created.
   const page = await browser.newPage({ ignoreHTTPSErrors: true });
   page.setDefaultTimeout(TIMEOUT_MS);
-  const url = `https://${public_address}`;
   await waitUntilEqual(() => page.request.get(`${url}/readyz`).then((response) => response.ok(), String), true);
   await page.goto(url);
 
@@ -45,14 +57,18 @@ test("asks for a token when the gateway requires one", async (context) => {
     await page.keyboard.press("Enter");
   }
 
+  await waitForText(page, "#banner", /^Token required: /);
+  await page.press("#token", "Escape");
+  await page.click("#enter-token");
   await enterToken("two words");
   await waitForText(page, "#token-error", /must have only ASCII letters/);
   await enterToken("unknown");
   await waitForText(page, "#token-error", /does not know that token/);
-  await enterToken(readFileSync(join(directory, "security", "read.token"), "utf8"));
+  await enterToken(readToken);
   await waitForText(page, "#connection", /^Live$/);
   await page.reload();
   await waitForText(page, "#connection", /^Live$/);
+  await waitForText(page, "#empty-answer", /^The cluster has no trucks/);
   await page.click("#cluster-tab");
   await waitForText(page, "#cluster-summary", /Nodes up1 of 1/);
-});
+}

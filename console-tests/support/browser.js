@@ -4,23 +4,38 @@ import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
-import { chromium } from "playwright-core";
+import { chromium, firefox } from "playwright-core";
 
 export const TIMEOUT_MS = 90_000;
 export const VIEWPORT = { width: 1440, height: 900 };
 const POLL_INTERVAL_MS = 50;
 
-export function launchBrowser() {
+const EXECUTABLE_NAMES = {
+  chromium: ["chromium", "chromium-browser", "google-chrome"],
+  firefox: ["firefox-esr", "firefox"],
+};
+
+/** The environment variable BROWSERS, such as "chromium", selects a subset. */
+export const BROWSER_NAMES = /** @type {const} */ (["chromium", "firefox"]).filter(
+  (name) => process.env.BROWSERS?.includes(name) ?? true,
+);
+
+/** @param {keyof typeof EXECUTABLE_NAMES} [browserName] */
+export function launchBrowser(browserName = "chromium") {
   const directories = (process.env.PATH ?? "").split(delimiter);
+  const variable = browserName.toUpperCase();
   const executablePath =
-    process.env.CHROMIUM ??
-    ["chromium", "chromium-browser", "google-chrome"]
+    process.env[variable] ??
+    EXECUTABLE_NAMES[browserName]
       .flatMap((name) => directories.map((directory) => join(directory, name)))
       .find((path) => existsSync(path));
   if (!executablePath) {
-    throw new Error("chromium is not on PATH; install it, or set CHROMIUM to the browser's executable");
+    throw new Error(`${browserName} is not on PATH; install it, or set ${variable} to the browser's executable`);
   }
-  return chromium.launch({ executablePath, args: ["--disable-quic", "--disable-gpu"] });
+  // The channel drives an unpatched Firefox over WebDriver BiDi. Playwright 1.66 sends a command that Firefox 153 lacks.
+  return browserName === "firefox"
+    ? firefox.launch({ executablePath, channel: "moz-firefox" })
+    : chromium.launch({ executablePath, args: ["--disable-quic", "--disable-gpu"] });
 }
 
 /**

@@ -1,9 +1,11 @@
+/** @import {Update} from "../../clients/javascript/skyline-client/index.js" */
 import { execFile } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+import { SkylineClient } from "../../clients/javascript/skyline-client/index.js";
 
 export const LAUNCHER = fileURLToPath(new URL("../../bin/skyline", import.meta.url));
 
@@ -21,15 +23,23 @@ export class Cluster {
   #directory = createTemporaryDirectory();
   /** @type {{id: number, pid: number, url: string}[]} */
   nodes = [];
+  /** @type {SkylineClient | undefined} */
+  #client;
 
   /** The first node's gateway, which the tests open the console from. */
   get url() {
     return this.nodes[0].url;
   }
 
-  /** Starts the nodes that are not running. */
-  async startNodes() {
-    await runSkyline("cluster", "start", "--data-dir", this.#directory, "--partitions", "4");
+  /**
+   * Starts the nodes that are not running.
+   * @param {object} [settings] Node settings for a new cluster.
+   */
+  async startNodes(settings = {}) {
+    const env = { ...process.env, SKYLINE_NODE_SETTINGS: JSON.stringify(settings) };
+    await promisify(execFile)(LAUNCHER, ["cluster", "start", "--data-dir", this.#directory, "--partitions", "4"], {
+      env,
+    });
     this.nodes = JSON.parse(readFileSync(join(this.#directory, "cluster.json"), "utf8")).nodes;
   }
 
@@ -38,24 +48,12 @@ export class Cluster {
     rmSync(this.#directory, { recursive: true });
   }
 
-  /**
-   * @param {object[]} updates
-   * @param {string} [url]
-   * @returns {Promise<{partition: number, sequence: string}[]>}
-   */
-  async applyUpdates(updates, url = this.url) {
-    const observed_at_ms = Date.now();
-    const body = JSON.stringify({ updates: updates.map((update) => ({ observed_at_ms, ...update })) });
-    for (let attempt = 1; ; attempt++) {
-      const response = await (await fetch(`${url}/v1/updates`, { method: "POST", body })).json();
-      /** @type {{code: string, message: string} | undefined} */
-      const error = response.error ?? response.results.find((/** @type {object} */ result) => "error" in result)?.error;
-      if (!error) {
-        return response.results;
-      }
-      if (attempt === 10 || !["UNAVAILABLE", "DEADLINE_EXCEEDED"].includes(error.code)) {
-        throw new Error(`POST /v1/updates failed with ${error.code}: ${error.message}`);
-      }
+  /** @param {Update[]} updates */
+  async applyUpdates(updates) {
+    this.#client ??= new SkylineClient({ urls: this.nodes.map(({ url }) => url), timeoutMs: 90_000 });
+    const error = (await this.#client.applyUpdates(updates)).find((result) => result.error)?.error;
+    if (error) {
+      throw new Error(`an update failed with ${error.code}: ${error.message}`);
     }
   }
 }

@@ -10,7 +10,7 @@ try {
   await waitForText(page, "#connection", /^Live$/);
   await page.fill("#explain-id", process.argv[3]);
   await page.keyboard.press("Enter");
-  await waitForText(page, "#explanation", /Beaten by/);
+  await waitForText(page, "#explanation", /may be left out/);
   await page.mouse.move(0, 0);
   await page.screenshot({ path: fileURLToPath(new URL("../../docs/console.png", import.meta.url)) });
 } finally {

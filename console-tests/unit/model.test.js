@@ -4,12 +4,14 @@ import { Viewport } from "../../server/src/main/resources/console/map/viewport.j
 import { formatAge, formatProbability } from "../../server/src/main/resources/console/model/columns.js";
 import { describeVerdict } from "../../server/src/main/resources/console/model/exclusion.js";
 import {
+  EARTH_RADIUS_MILES,
+  RADIANS_PER_DEGREE,
   computeDestination,
-  computeDistanceMiles,
   listTicks,
   projectPosition,
   unprojectPoint,
 } from "../../server/src/main/resources/console/model/geometry.js";
+import { parseQuery } from "../../server/src/main/resources/console/model/query.js";
 import { createRow } from "../../server/src/main/resources/console/model/rows.js";
 
 /**
@@ -22,7 +24,7 @@ function assertNear(actual, expected) {
 
 /** @param {[number, number, number][]} fixes Latitude, longitude and weight. */
 function createExplanation(...fixes) {
-  const criteria = { truck_id: "T", price_per_mile: 2, rating: 4, hours_left: 8 };
+  const criteria = { truck_id: "T", price_per_mile: 2, rating: 4, hours_left: 8, available: true, expired: false };
   const truck = { ...criteria, fixes: fixes.map(([lat, lon, weight]) => ({ lat, lon, weight })) };
   return { truck, probability: 0.5, expected_distance_miles: 0, stale: false, rivals: [] };
 }
@@ -36,7 +38,12 @@ test("a truck's position is the weighted mean of its fixes, also across the anti
 test("a destination lies at the given distance", () => {
   const origin = { lat: 61, lon: -150 };
   for (const bearing of [0, 1, 2.5, 4]) {
-    assertNear(computeDistanceMiles(origin, computeDestination(origin, bearing, 750)), 750);
+    const destination = computeDestination(origin, bearing, 750);
+    const [from, to, lonOffset] = [origin.lat, destination.lat, destination.lon - origin.lon].map(
+      (degrees) => degrees * RADIANS_PER_DEGREE,
+    );
+    const cosine = Math.sin(from) * Math.sin(to) + Math.cos(from) * Math.cos(to) * Math.cos(lonOffset);
+    assertNear(EARTH_RADIUS_MILES * Math.acos(cosine), 750);
   }
 });
 
@@ -63,14 +70,34 @@ test("an age uses its largest whole unit, and is never negative", () => {
   assert.deepEqual([-5000, 59_999, 60_000, 7_200_000, 9e7].map(formatAge), ["0 s", "59 s", "1 min", "2 h", "1 d"]);
 });
 
-test("a verdict names every violated limit, and accepts equality", () => {
-  const explanation = createExplanation([1, 0, 1], [2, 0, 1]);
-  /** @param {object} limits */
-  const describeWith = (limits) => describeVerdict(explanation, { pickup: { lat: 0, lon: 0 }, threshold: 0.5, limits });
-  assert.match(describeWith({ max_price_per_mile: 2, min_rating: 4, min_hours_left: 8 }), /^Qualifies/);
-  assert.match(describeWith({ max_distance_miles: 100 }), /omits the 1 beyond 100 mi/);
+test("a verdict names every exclusion", () => {
+  const query = {
+    pickup: { lat: 0, lon: 0 },
+    threshold: 0.5,
+    max_price_per_mile: 1,
+    min_hours_left: 9,
+    max_distance_miles: 50,
+  };
+  const exclusions = ["max_price_per_mile", "min_hours_left", "max_distance_miles", "expired"];
   assert.equal(
-    describeWith({ max_price_per_mile: 1, min_hours_left: 9, max_distance_miles: 50 }),
-    "Excluded: its price 2 is above 1; its 8 hours are below 9; it is farther than 50 mi.",
+    describeVerdict({ ...createExplanation([1, 0, 1]), in_answer: false, exclusions }, query),
+    "Excluded: its price 2 is above 1; its 8 hours are below 9; it is farther than 50 mi; its position has expired.",
+  );
+});
+
+test("a parameter is a plain decimal number in its range, or an error", () => {
+  /** @param {string} text */
+  const parseRating = (text) =>
+    parseQuery(new URLSearchParams({ lat: "1", lon: "2", threshold: "1", min_rating: text }));
+  assert.deepEqual(
+    [" 4 ", "4.", ".5", "+0", "45e-1", ""].map((text) => parseRating(text).query.min_rating),
+    [4, 4, 0.5, 0, 4.5, undefined],
+  );
+  for (const text of ["4+", "2,50", "1 0", "0x1", "Infinity", "6", "-1", "4 stars", "."]) {
+    assert.deepEqual([...parseRating(text).errorsByName.keys()], ["min_rating"], text);
+  }
+  assert.deepEqual(
+    [...parseQuery(new URLSearchParams("lat=1&lat=2&lon=&threshold=1&rating=4")).errorsByName.keys()],
+    ["lat", "lon", "rating"],
   );
 });

@@ -8,19 +8,16 @@ import { ClusterHealth } from "./view/cluster-health.js";
 import { mountLegend } from "./view/color-scale.js";
 import { mountConnectionStatus } from "./view/connection-status.js";
 import { getElement } from "./view/dom.js";
-import { mountExplainPanel } from "./view/explain-panel.js";
+import { mountEmptyAnswer } from "./view/empty-answer.js";
+import { ExplainPanel } from "./view/explain-panel.js";
 import { mountPlot } from "./view/plot.js";
 import { mountQueryForm } from "./view/query-form.js";
-import { TokenDialog } from "./view/token-dialog.js";
+import { mountTokenDialog } from "./view/token-dialog.js";
 
 const VIEW_IDS = ["dispatch", "cluster"];
 
 const store = new Store(DEFAULT_QUERY);
-const gateway = new Gateway((isTokenRejected) => tokenDialog.requestToken(isTokenRejected));
-const tokenDialog = new TokenDialog((token) => {
-  gateway.setToken(token);
-  watch.connect();
-});
+const gateway = new Gateway();
 
 // The form reads the query from the URL, so it precedes the first subscription.
 mountQueryForm(store);
@@ -28,7 +25,9 @@ const watch = new Watch(store, gateway);
 mountLegend(store);
 mountConnectionStatus(store);
 mountPlot(store);
-mountExplainPanel(store, gateway);
+mountEmptyAnswer(store, gateway);
+mountTokenDialog(store, gateway, () => watch.connect());
+new ExplainPanel(store, gateway);
 new MapView(store);
 new AnswerTable(store);
 
@@ -39,6 +38,6 @@ for (const selectedViewId of VIEW_IDS) {
       getElement(viewId, HTMLElement).hidden = viewId !== selectedViewId;
       getElement(`${viewId}-tab`, HTMLElement).ariaCurrent = viewId === selectedViewId ? "page" : null;
     }
-    void clusterHealth.pollStatus();
+    clusterHealth.setVisible(selectedViewId === "cluster");
   });
 }

@@ -9,6 +9,8 @@ export class Watch {
   #worker = new Worker(new URL("watch-worker.js", import.meta.url), { type: "module" });
   #store;
   #gateway;
+  /** @type {WatchRequest["query"]} Null while the form is invalid. */
+  #sentQuery = null;
 
   /**
    * @param {Store} store
@@ -20,40 +22,53 @@ export class Watch {
     this.#worker.addEventListener("message", (event) => this.#onEvent(event.data));
     this.#worker.addEventListener("error", () => {
       const error = { code: "INTERNAL", message: "The connection's worker failed. Reload the page" };
-      store.updateState({ connection: "disconnected", error });
+      store.updateState({ connection: "ended", error });
     });
     this.connect();
-    store.observeState(["query"], () => this.#postRequest({ query: store.state.query }));
+    store.observeState(["query", "formError"], () => this.#sendQuery());
   }
 
   /** Opens a new connection with the gateway's current token. */
   connect() {
-    this.#postRequest({ query: this.#store.state.query, endpoint: this.#gateway.getWatchEndpoint() });
+    this.#sendQuery(this.#gateway.options);
   }
 
-  /** @param {WatchRequest} request */
-  #postRequest(request) {
-    this.#worker.postMessage(request);
+  /** @param {WatchRequest["options"]} [options] */
+  #sendQuery(options) {
+    const query = this.#store.state.formError ? null : this.#store.state.query;
+    if (options || query !== this.#sentQuery) {
+      this.#sentQuery = query;
+      this.#worker.postMessage({ query, options });
+    }
+    if (!query) {
+      this.#clearAnswer();
+      this.#store.updateState({ connection: "connecting", error: undefined });
+    }
   }
 
   /** @param {WatchEvent} event */
   #onEvent(event) {
     const store = this.#store;
-    if ("changes" in event) {
+    if (!this.#sentQuery) {
+      return;
+    }
+    if ("connection" in event) {
+      store.updateState({ connection: event.connection, error: event.error });
+      if (event.connection === "ended") {
+        this.#clearAnswer();
+      }
+    } else if (event.changes.reset || store.state.answeredQuery) {
       if (applyChanges(store.state.rowsById, event.changes)) {
         store.markChanged("rowsById");
       }
       if (!isSameQuery(event.query, store.state.answeredQuery)) {
         store.updateState({ answeredQuery: event.query });
       }
-      return;
+      store.updateState({ freshAtMs: performance.now() - event.ageMs });
     }
-    store.updateState({ connection: event.connection, error: event.error });
-    if (event.connection === "rejected") {
-      store.updateState({ rowsById: new Map(), answeredQuery: null });
-    } else if (event.connection === "disconnected") {
-      // A browser hides the status of a failed WebSocket handshake, so an HTTP call tests whether it was a 401.
-      this.#gateway.getStatus().catch(() => undefined);
-    }
+  }
+
+  #clearAnswer() {
+    this.#store.updateState({ rowsById: new Map(), answeredQuery: null, freshAtMs: -Infinity });
   }
 }

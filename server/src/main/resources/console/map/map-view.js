@@ -9,6 +9,7 @@ import {
   projectPosition,
   unprojectPoint,
 } from "../model/geometry.js";
+import { isSameQuery } from "../model/query.js";
 import { getElement, setText } from "../view/dom.js";
 import { Surface, getColor } from "../view/surface.js";
 import { TruckLayer } from "../view/truck-layer.js";
@@ -42,6 +43,12 @@ export class MapView {
   /** @type {Viewport} */
   #viewport = new Viewport(this.#basemap);
   #isFitted = false;
+  /** @type {number | undefined} */
+  #shownRadiusMiles;
+  /** @type {string | null} */
+  #followedId = null;
+  /** @type {string | null} */
+  #clickedId = null;
 
   /** @param {Store} store */
   constructor(store) {
@@ -49,24 +56,50 @@ export class MapView {
     this.#layer = new TruckLayer(this.#surface, store, (row) => this.#viewport.convertToPixel(row));
     this.#addViewportControls();
     this.#addPickupControls();
-    store.observeState(["query"], () => {
-      this.#revealPoint(projectPosition(store.state.query.pickup));
-      this.#placeMarker();
-      if (store.state.query.limits.max_distance_miles !== undefined) {
-        this.#surface.requestDraw();
-      }
-    });
-    store.observeState(["selectedId"], () => {
-      this.#revealPoint(store.state.rowsById.get(store.state.selectedId ?? ""));
-    });
+    store.observeState(["query"], () => this.#followQuery());
+    store.observeState(["explained"], () => this.#followExplanation());
     store.observeState(["answeredQuery"], () => this.#surface.requestDraw());
+  }
+
+  #followQuery() {
+    const { pickup, max_distance_miles } = this.#store.state.query;
+    if (max_distance_miles !== this.#shownRadiusMiles) {
+      this.#shownRadiusMiles = max_distance_miles;
+      this.#isFitted = false;
+    }
+    this.#revealPoint(projectPosition(pickup));
+    this.#placeMarker();
+    this.#surface.requestDraw();
+  }
+
+  /** Shows a newly explained truck with its rivals. A truck that was clicked on the map keeps the view if they all fit. */
+  #followExplanation() {
+    const { explained, selectedId, query } = this.#store.state;
+    if (selectedId === null) {
+      this.#followedId = null;
+    }
+    if (!explained || explained.truck.id === this.#followedId) {
+      return;
+    }
+    this.#followedId = explained.truck.id;
+    const points = [explained.truck, ...explained.rivals];
+    if (this.#followedId !== this.#clickedId || !points.every((point) => this.#isVisible(point))) {
+      this.#viewport.fitPoints(projectPosition(query.pickup), points);
+      this.#onViewportChange();
+    }
   }
 
   #addViewportControls() {
     const { canvas } = this.#surface;
     addDragListener(canvas, {
       onDrag: (deltaX, deltaY) => this.#panMap(-deltaX, -deltaY),
-      onClick: (event) => this.#layer.selectTruck(event),
+      onClick: (event) => {
+        const [previousId, clickedId] = [this.#store.state.selectedId, this.#layer.findTruckId(event)];
+        return {
+          apply: () => this.#store.updateState({ selectedId: (this.#clickedId = clickedId) }),
+          undo: () => this.#store.updateState({ selectedId: previousId }),
+        };
+      },
     });
     canvas.addEventListener("keydown", (event) => this.#onMapKeyDown(event));
     getElement("map", HTMLElement).addEventListener("wheel", (event) => this.#onWheel(event), { passive: false });
@@ -156,15 +189,21 @@ export class MapView {
 
   #fitAnswer() {
     const { query, rowsById } = this.#store.state;
-    this.#viewport.fitPoints(projectPosition(query.pickup), rowsById.values());
+    const circlePoints = this.#listCirclePoints();
+    this.#viewport.fitPoints(projectPosition(query.pickup), circlePoints.length > 0 ? circlePoints : rowsById.values());
     this.#onViewportChange();
   }
 
-  /** @param {Point | undefined} point */
+  /** @param {Point} point */
+  #isVisible(point) {
+    return this.#viewport.containsPixel(this.#viewport.convertToPixel(point));
+  }
+
+  /** @param {Point} point */
   #revealPoint(point) {
-    if (point && this.#surface.width > 0 && !this.#viewport.containsPixel(this.#viewport.convertToPixel(point))) {
-      this.#viewport.center = { x: point.x, y: point.y };
-      this.#onViewportChange();
+    if (this.#surface.width > 0 && !this.#isVisible(point)) {
+      this.#viewport.center = point;
+      this.#basemap.requestDraw();
     }
   }
 
@@ -195,25 +234,30 @@ export class MapView {
 
   /** @param {CanvasRenderingContext2D} context */
   #drawTrucks(context) {
-    if (!this.#isFitted && this.#store.state.rowsById.size > 0) {
+    const { query, answeredQuery, rowsById } = this.#store.state;
+    const hasExtent = rowsById.size > 0 || query.max_distance_miles !== undefined;
+    if (!this.#isFitted && isSameQuery(query, answeredQuery) && hasExtent) {
       this.#fitAnswer();
     }
     this.#drawDistanceLimit(context);
     this.#layer.drawTrucks(context);
   }
 
+  /** Returns the outline of the distance limit, or nothing if there is none. */
+  #listCirclePoints() {
+    const { pickup, max_distance_miles = Infinity } = this.#store.state.query;
+    const length = max_distance_miles < Math.PI * EARTH_RADIUS_MILES ? CIRCLE_SEGMENT_COUNT + 1 : 0;
+    return Array.from({ length }, (_, index) =>
+      projectPosition(computeDestination(pickup, (2 * Math.PI * index) / CIRCLE_SEGMENT_COUNT, max_distance_miles)),
+    );
+  }
+
   /** @param {CanvasRenderingContext2D} context */
   #drawDistanceLimit(context) {
-    const { pickup, limits } = this.#store.state.query;
-    const radiusMiles = limits.max_distance_miles ?? Infinity;
-    if (radiusMiles >= Math.PI * EARTH_RADIUS_MILES) {
-      return;
-    }
     const path = new Path2D();
     let previousX = NaN;
-    for (let index = 0; index <= CIRCLE_SEGMENT_COUNT; index++) {
-      const position = computeDestination(pickup, (2 * Math.PI * index) / CIRCLE_SEGMENT_COUNT, radiusMiles);
-      const { x, y } = this.#viewport.convertToPixel(projectPosition(position));
+    for (const point of this.#listCirclePoints()) {
+      const { x, y } = this.#viewport.convertToPixel(point);
       if (Math.abs(x - previousX) < this.#viewport.scale / 2) {
         path.lineTo(x, y);
       } else {

@@ -1,4 +1,4 @@
-/** @import {Position} from "../api/types.js" */
+/** @import {Position} from "../skyline-client/index.js" */
 
 /** @typedef {{x: number, y: number}} Point */
 
@@ -39,19 +39,6 @@ export function projectPosition({ lat, lon }) {
  */
 export function unprojectPoint({ x, y }) {
   return { lat: Math.atan(Math.sinh(-2 * Math.PI * y)) / RADIANS_PER_DEGREE, lon: wrapOffset(x) * 360 };
-}
-
-/**
- * @param {Position} from
- * @param {Position} to
- */
-export function computeDistanceMiles(from, to) {
-  const haversine =
-    Math.sin(((to.lat - from.lat) * RADIANS_PER_DEGREE) / 2) ** 2 +
-    Math.cos(from.lat * RADIANS_PER_DEGREE) *
-      Math.cos(to.lat * RADIANS_PER_DEGREE) *
-      Math.sin(((to.lon - from.lon) * RADIANS_PER_DEGREE) / 2) ** 2;
-  return 2 * EARTH_RADIUS_MILES * Math.asin(Math.min(1, Math.sqrt(haversine)));
 }
 
 /**

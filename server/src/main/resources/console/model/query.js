@@ -1,45 +1,92 @@
-/** @import {Limits, Position} from "../api/types.js" */
+/** @import {Query} from "../skyline-client/index.js" */
 
-/** @typedef {{pickup: Position, threshold: number, limits: Limits}} Query Immutable: a change creates a new object. */
+// A Query is immutable: a change creates a new object.
 
 /** @type {Query} */
-export const DEFAULT_QUERY = { pickup: { lat: 41.88, lon: -87.63 }, threshold: 0.3, limits: {} };
+export const DEFAULT_QUERY = { pickup: { lat: 41.88, lon: -87.63 }, threshold: 0.3 };
 
-const NUMERIC_LIMITS = /** @type {const} */ ([
-  "max_distance_miles",
-  "max_price_per_mile",
-  "min_rating",
-  "min_hours_left",
-]);
+/** @type {Record<string, {label: string, minimum: number, maximum: number, isRequired?: boolean, hint?: string}>} */
+const NUMERIC_PARAMETERS = {
+  lat: { label: "Latitude", minimum: -90, maximum: 90, isRequired: true, hint: "South is negative." },
+  lon: { label: "Longitude", minimum: -180, maximum: 180, isRequired: true, hint: "West is negative." },
+  threshold: { label: "Threshold", minimum: 0.000001, maximum: 1, isRequired: true },
+  max_distance_miles: { label: "Maximum distance", minimum: 0, maximum: 100_000 },
+  max_price_per_mile: { label: "Maximum price", minimum: 0, maximum: 1000 },
+  min_rating: { label: "Min. rating", minimum: 0, maximum: 5 },
+  min_hours_left: { label: "Min. hours", minimum: 0, maximum: 100 },
+};
+const DECIMAL_PATTERN = /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;
 
 /** The names of a query's parameters, both in the URL fragment and as the ids of the form's inputs. */
-export const PARAMETER_NAMES = ["lat", "lon", "threshold", ...NUMERIC_LIMITS, "equipment"];
+export const PARAMETER_NAMES = [...Object.keys(NUMERIC_PARAMETERS), "equipment"];
+
+const LIMIT_NAMES = PARAMETER_NAMES.filter((name) => !NUMERIC_PARAMETERS[name]?.isRequired);
+
+/** As part of a move, it removes every limit and the equipment. */
+export const NO_LIMITS = Object.fromEntries(LIMIT_NAMES.map((name) => [name, undefined]));
 
 /** @param {Query} query */
-export function encodeQuery({ pickup, threshold, limits }) {
-  const entries = Object.entries({ ...pickup, threshold, ...limits });
-  return new URLSearchParams(entries.map(([name, value]) => [name, String(value)]));
+export function encodeQuery({ pickup, ...fields }) {
+  /** @type {Record<string, unknown>} */
+  const values = { ...pickup, ...fields };
+  return new URLSearchParams(
+    PARAMETER_NAMES.filter((name) => values[name] !== undefined).map((name) => [name, String(values[name])]),
+  );
 }
 
 /**
  * @param {Query} query
- * @param {Query | null | undefined} other
+ * @param {Query | null} other
  */
 export function isSameQuery(query, other) {
-  return JSON.stringify(query) === JSON.stringify(other);
+  return other !== null && String(encodeQuery(query)) === String(encodeQuery(other));
 }
 
-/** @param {URLSearchParams} parameters Validated values. A limit that is absent or empty does not apply. */
-export function decodeQuery(parameters) {
-  /** @type {Limits} */
-  const limits = {};
-  for (const name of NUMERIC_LIMITS.filter((candidate) => parameters.get(candidate))) {
-    limits[name] = Number(parameters.get(name));
+/** @param {Query} query */
+export function hasLimits(query) {
+  return LIMIT_NAMES.some((name) => encodeQuery(query).has(name));
+}
+
+/**
+ * Returns the query, which is meaningful only without errors. A limit that is absent or empty does not apply.
+ * @param {URLSearchParams} parameters
+ */
+export function parseQuery(parameters) {
+  /** @type {Map<string, string>} */
+  const errorsByName = new Map();
+  /** @type {Record<string, number | string>} */
+  const values = {};
+  for (const name of new Set([...PARAMETER_NAMES, ...parameters.keys()])) {
+    const text = parameters.get(name)?.trim() ?? "";
+    const error =
+      parameters.getAll(name).length > 1 ? `The link has "${name}" more than once.` : validateParameter(name, text);
+    if (error) {
+      errorsByName.set(name, error);
+    } else if (text) {
+      values[name] = name === "equipment" ? text : Number(text);
+    }
   }
-  const equipment = parameters.get("equipment")?.trim();
-  if (equipment) {
-    limits.equipment = equipment;
+  const { lat, lon, ...fields } = values;
+  return { query: /** @type {Query} */ ({ pickup: { lat, lon }, ...fields }), errorsByName };
+}
+
+/**
+ * Returns an error message, or the empty string. Nothing is guessed: "2,50" could be 2.5 or 250.
+ * @param {string} name
+ * @param {string} text
+ */
+function validateParameter(name, text) {
+  if (!PARAMETER_NAMES.includes(name)) {
+    return `The link has "${name}", but the parameters are ${PARAMETER_NAMES.join(", ")}.`;
   }
-  const pickup = { lat: Number(parameters.get("lat")), lon: Number(parameters.get("lon")) };
-  return { pickup, threshold: Number(parameters.get("threshold")), limits };
+  if (name === "equipment") {
+    return "";
+  }
+  const { label, minimum, maximum, isRequired, hint = "" } = NUMERIC_PARAMETERS[name];
+  const isDecimal = DECIMAL_PATTERN.test(text);
+  if (text === "" ? !isRequired : isDecimal && Number(text) >= minimum && Number(text) <= maximum) {
+    return "";
+  }
+  const advice = isDecimal || text === "" ? "" : text.includes(",") ? "Write a decimal point, and no comma." : hint;
+  return `${label} is ${text ? `"${text}"` : "empty"}, but must be a number from ${minimum} to ${maximum}. ${advice}`.trim();
 }

@@ -1,4 +1,4 @@
-/** @import {Answer, Member} from "../api/types.js" */
+/** @import {AnswerChange, Member, Truck} from "../skyline-client/index.js" */
 import { projectPosition, wrapOffset } from "./geometry.js";
 
 /**
@@ -6,7 +6,9 @@ import { projectPosition, wrapOffset } from "./geometry.js";
  * @typedef {ReturnType<typeof createRow>} Row
  */
 
-/** @param {Member} member */
+/** @typedef {{truck: Truck, probability: number, expected_distance_miles: number, fixes_observed_at_ms?: number}} TruckDetails */
+
+/** @param {TruckDetails} details */
 export function createRow({ truck, probability, expected_distance_miles, fixes_observed_at_ms }) {
   const originX = truck.fixes[0].lon / 360;
   let totalWeight = 0;
@@ -35,11 +37,11 @@ export function createRow({ truck, probability, expected_distance_miles, fixes_o
 /** @typedef {{reset: boolean, removals: string[], rows: Row[]}} RowChanges */
 
 /**
- * @param {Answer} answer
+ * @param {AnswerChange} change Of a query with include_details.
  * @returns {RowChanges}
  */
 export function convertAnswer({ reset, removals, upserts }) {
-  return { reset, removals, rows: upserts.map(createRow) };
+  return { reset, removals, rows: /** @type {(Member & TruckDetails)[]} */ (upserts).map(createRow) };
 }
 
 /**

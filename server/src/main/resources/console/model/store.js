@@ -1,16 +1,17 @@
-/** @import {Connection} from "../api/standing-query.js" */
-/** @import {ApiError} from "../api/types.js" */
+/** @import {ApiError, Query, QueryState} from "../skyline-client/index.js" */
 /** @import {NumericColumn} from "./columns.js" */
-/** @import {Query} from "./query.js" */
 /** @import {Row} from "./rows.js" */
 import { RATING } from "./columns.js";
 
 /**
  * @typedef {object} State
- * @property {Query} query What the user asks for.
+ * @property {Query} query The latest valid query.
+ * @property {string} formError Why the form or the link is invalid, or the empty string. There is no answer meanwhile.
+ * @property {boolean} isEditing Whether the form has text that is not applied yet.
  * @property {Query | null} answeredQuery What `rowsById` answers. It trails `query` during a move.
  * @property {Map<string, Row>} rowsById The answer. It is mutated in place.
- * @property {Connection} connection
+ * @property {number} freshAtMs When the gateway sent the latest fresh frame, in the time of performance.now().
+ * @property {QueryState} connection
  * @property {ApiError | undefined} error
  * @property {NumericColumn} colorColumn
  * @property {string | null} selectedId
@@ -29,7 +30,10 @@ export class Store {
     /** @type {Readonly<State>} */
     this.state = {
       query,
+      formError: "",
+      isEditing: false,
       answeredQuery: null,
+      freshAtMs: -Infinity,
       rowsById: new Map(),
       connection: "connecting",
       error: undefined,

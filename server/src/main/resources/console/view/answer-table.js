@@ -7,6 +7,10 @@ import { createElement, getElement, setText } from "./dom.js";
 
 const ROW_HEIGHT = 28;
 const OVERSCAN_ROW_COUNT = 4;
+const MIN_ID_WIDTH = 64;
+const MAX_ID_WIDTH = 640;
+/** The indent and the padding of the first cell in dispatch.css. */
+const ID_PADDING = 22;
 const AGE_REFRESH_INTERVAL_MS = 1000;
 
 /** The sortable table. Only the rows near the viewport have elements, and those are reused. */
@@ -22,6 +26,8 @@ export class AnswerTable {
   #rows = [];
   /** @type {HTMLElement[]} */
   #rowElements = [];
+  #idWidth = MIN_ID_WIDTH;
+  #textMeter = /** @type {CanvasRenderingContext2D} */ (createElement("canvas", {}).getContext("2d"));
 
   /** @param {Store} store */
   constructor(store) {
@@ -32,7 +38,13 @@ export class AnswerTable {
       this.#header.append(createElement("div", { role: "columnheader" }, button));
     }
     this.#renderHeader();
-    store.observeState(["rowsById"], () => this.#sortRows());
+    const { fontSize, fontFamily } = getComputedStyle(this.#grid);
+    this.#textMeter.font = `${fontSize} ${fontFamily}`;
+    store.observeState(["answeredQuery"], () => {
+      this.#grid.scrollTop = 0;
+      this.#idWidth = MIN_ID_WIDTH;
+    });
+    store.observeState(["rowsById", "answeredQuery"], () => this.#sortRows());
     store.observeState(["selectedId"], () => this.#revealSelection());
     this.#grid.addEventListener("scroll", () => this.#renderRows());
     this.#grid.addEventListener("keydown", (event) => this.#onKeyDown(event));
@@ -79,6 +91,12 @@ export class AnswerTable {
     }
     this.#grid.removeAttribute("aria-activedescendant");
     this.#rowElements.forEach((element, offset) => this.#renderRow(element, firstIndex + offset));
+    // The column only grows until the next query, so that it does not jump while the table scrolls.
+    const widths = this.#rows
+      .slice(firstIndex, firstIndex + elementCount)
+      .map(({ id }) => this.#textMeter.measureText(id).width);
+    this.#idWidth = clampValue(Math.ceil(Math.max(0, ...widths)) + ID_PADDING, this.#idWidth, MAX_ID_WIDTH);
+    this.#grid.style.setProperty("--id-width", `${this.#idWidth}px`);
   }
 
   #createRowElement() {

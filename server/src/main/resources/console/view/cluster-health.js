@@ -1,45 +1,59 @@
 /** @import {Gateway} from "../api/gateway.js" */
-/** @import {Int64, NodeStatus, StatusResponse} from "../api/types.js" */
-import { formatInteger } from "../model/columns.js";
-import { createElement, createTable, getElement, getErrorMessage, setText } from "./dom.js";
+/** @import {NodeStatus, StatusResponse} from "../skyline-client/index.js" */
+import { Poller } from "../api/poller.js";
+import { formatAge, formatInteger } from "../model/columns.js";
+import { createElement, createTable, getElement, setText } from "./dom.js";
 
 const POLL_INTERVAL_MS = 2000;
+const UNKNOWN = "Unknown";
 
 /** The cluster view. It polls /v1/status only while it is visible. */
 export class ClusterHealth {
   #gateway;
-  #view = getElement("cluster", HTMLElement);
-  #isPolling = false;
+  /** @type {Poller<StatusResponse>} */
+  #poller = new Poller(POLL_INTERVAL_MS, () => this.#render());
+  /** @type {StatusResponse | undefined} */
+  #shownStatus;
 
   /** @param {Gateway} gateway */
   constructor(gateway) {
     this.#gateway = gateway;
-    setInterval(() => this.pollStatus(), POLL_INTERVAL_MS);
   }
 
-  async pollStatus() {
-    if (this.#isPolling || this.#view.hidden || document.hidden) {
-      return;
+  /** @param {boolean} isVisible */
+  setVisible(isVisible) {
+    if (isVisible) {
+      this.#poller.start(() => this.#gateway.client.getStatus());
+      this.#render();
+    } else {
+      this.#poller.stop();
     }
-    this.#isPolling = true;
-    let message = "";
-    try {
-      renderStatus(await this.#gateway.getStatus());
-    } catch (error) {
-      message = `The cluster's status is not updating: ${getErrorMessage(error)}`;
+  }
+
+  #render() {
+    const { result, error, ageMs, isOverdue } = this.#poller;
+    if (result && result !== this.#shownStatus) {
+      this.#shownStatus = result;
+      renderStatus(result);
     }
-    this.#isPolling = false;
     const banner = getElement("cluster-error", HTMLElement);
-    banner.hidden = message === "";
+    banner.hidden = !error && !(result && isOverdue);
     banner.dataset.severity = "error";
-    setText(banner, message);
-    this.#view.classList.toggle("outdated", message !== "");
+    setText(banner, `The cluster's status is not updating: ${error?.message ?? "the gateway has not responded"}.`);
+    setText(
+      getElement("cluster-age", HTMLElement),
+      result ? `Status as of ${formatAge(ageMs)} ago` : "Waiting for the status…",
+    );
+    getElement("cluster", HTMLElement).classList.toggle("outdated", isOverdue);
   }
 }
 
 /** @param {StatusResponse} status */
 function renderStatus(status) {
   const aliveIds = new Set(status.nodes.filter((node) => node.alive).map((node) => node.id));
+  const problemList = getElement("cluster-problems", HTMLElement);
+  problemList.replaceChildren(...status.problems.map((problem) => createElement("li", {}, problem)));
+  problemList.hidden = status.problems.length === 0;
   getElement("cluster-summary", HTMLElement).replaceChildren(...createSummary(status, aliveIds));
   getElement("node-table", HTMLElement).replaceChildren(createNodeTable(status));
   getElement("partition-table", HTMLElement).replaceChildren(createPartitionTable(status, aliveIds));
@@ -62,15 +76,33 @@ function createSummary({ nodes, partitions, zones, control_leader }, aliveIds) {
       control_leader === undefined ? "None" : `Node ${control_leader}`,
       control_leader !== undefined,
     ),
-    createCard("Trucks", formatSum(partitions.map((partition) => partition.truck_count)), true),
-    createCard("Queries", formatSum(zones.map((zone) => zone.query_count)), true),
+    createSumCard(
+      "Trucks",
+      partitions.map((partition) => partition.truck_count),
+    ),
+    createSumCard(
+      "Queries",
+      zones.map((zone) => zone.query_count),
+    ),
   ];
 }
 
 /** @param {StatusResponse} status */
 function createNodeTable({ nodes, partitions, zones }) {
   return createTable(
-    ["Node", "State", "URL", "Site", "Roles", "Replicas", "Leaders", "Zones", "Connections", "Memory (MB)"],
+    [
+      "Node",
+      "State",
+      "URL",
+      "Site",
+      "Roles",
+      "Replicas",
+      "Leaders",
+      "Zones",
+      "Connections",
+      "Memory (MB)",
+      "Report age",
+    ],
     nodes.map((node) => [
       String(node.id),
       createNodeBadge(node),
@@ -82,6 +114,7 @@ function createNodeTable({ nodes, partitions, zones }) {
       formatInteger(zones.filter(({ coordinator }) => coordinator === node.id).length),
       formatMetric(node, "skyline_gateway_connections", 1),
       formatMetric(node, "skyline_process_rss_bytes", 1e6),
+      node.report_age_ms === undefined ? "–" : formatAge(node.report_age_ms),
     ]),
   );
 }
@@ -96,8 +129,8 @@ function createPartitionTable({ partitions }, aliveIds) {
     partitions.map(({ partition, leader, replicas, sequence, truck_count }) => [
       String(partition),
       leader === undefined ? createBadge("None", "error") : String(leader),
-      replicas.map((id) => (aliveIds.has(id) ? id : `${id} (down)`)).join(", "),
-      ...[sequence, truck_count].map(Number).map(formatInteger),
+      replicas.map((id) => (aliveIds.has(id) ? id : `${id} (unreachable)`)).join(", "),
+      ...[sequence, truck_count].map(formatCount),
     ]),
   );
 }
@@ -109,7 +142,7 @@ function createZoneTable({ zones }) {
     zones.map(({ zone, coordinator, query_count, candidate_count, filter_count }) => [
       zone,
       String(coordinator),
-      ...[query_count, candidate_count, filter_count].map(Number).map(formatInteger),
+      ...[query_count, candidate_count, filter_count].map(formatCount),
     ]),
   );
 }
@@ -117,7 +150,7 @@ function createZoneTable({ zones }) {
 /** @param {NodeStatus} node */
 function createNodeBadge({ alive, draining }) {
   if (!alive) {
-    return createBadge("Down", "error");
+    return createBadge("Unreachable", "error");
   }
   return draining ? createBadge("Draining", "warning") : createBadge("Up", "ok");
 }
@@ -149,9 +182,20 @@ function createCard(title, value, isHealthy) {
   return createElement("div", attributes, createElement("dt", {}, title), createElement("dd", {}, value));
 }
 
-/** @param {Int64[]} values */
-function formatSum(values) {
-  return formatInteger(values.map(Number).reduce((sum, value) => sum + value, 0));
+/**
+ * @param {string} title
+ * @param {(number | undefined)[]} counts
+ */
+function createSumCard(title, counts) {
+  const sum = counts.filter((count) => count !== undefined).reduce((total, count) => total + count, 0);
+  return counts.includes(undefined)
+    ? createCard(title, sum === 0 ? UNKNOWN : `At least ${formatInteger(sum)}`, false)
+    : createCard(title, formatInteger(sum), true);
+}
+
+/** @param {number | undefined} count */
+function formatCount(count) {
+  return count === undefined ? UNKNOWN : formatInteger(count);
 }
 
 /**

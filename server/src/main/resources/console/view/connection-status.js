@@ -1,13 +1,16 @@
-/** @import {Connection} from "../api/standing-query.js" */
 /** @import {State, Store} from "../model/store.js" */
-import { formatInteger } from "../model/columns.js";
+import { formatAge, formatInteger } from "../model/columns.js";
 import { isSameQuery } from "../model/query.js";
 import { getElement, setText } from "./dom.js";
 
-/** @type {Record<Connection, {label: string, severity: string, message: string}>} */
+const AGE_REFRESH_INTERVAL_MS = 250;
+
 const DESCRIPTIONS = {
   connecting: { label: "Connecting", severity: "none", message: "" },
   live: { label: "Live", severity: "ok", message: "" },
+  moving: { label: "Updating", severity: "none", message: "" },
+  editing: { label: "Not applied", severity: "warning", message: "" },
+  invalid: { label: "Invalid query", severity: "error", message: "" },
   stale: {
     label: "Stale",
     severity: "warning",
@@ -16,14 +19,19 @@ const DESCRIPTIONS = {
   delayed: {
     label: "Stale",
     severity: "warning",
-    message: "The gateway has sent no answer for over 2 seconds, so this answer may miss recent updates.",
+    message: "The latest answer left the gateway over 2 seconds ago. The network is slow, or the gateway is silent.",
   },
   disconnected: { label: "Disconnected", severity: "error", message: "This answer is not updating. Reconnecting…" },
-  rejected: { label: "Query rejected", severity: "error", message: "" },
+  unauthenticated: {
+    label: "Token required",
+    severity: "error",
+    message: "This gateway shows nothing without a valid token.",
+  },
+  ended: { label: "Query rejected", severity: "error", message: "" },
 };
 
 /**
- * Shows whether the answer is current: the badge, the banner and the summary above the table.
+ * Shows whether the answer is current: the badge, its age, the banner and the summary above the table.
  * @param {Store} store
  */
 export function mountConnectionStatus(store) {
@@ -31,23 +39,52 @@ export function mountConnectionStatus(store) {
   const banner = getElement("banner", HTMLElement);
   const summary = getElement("answer-summary", HTMLElement);
 
-  store.observeState(["connection", "error"], () => {
-    const { connection, error } = store.state;
-    const { label, severity, message } = DESCRIPTIONS[connection];
+  store.observeState(["connection", "error", "formError", "isEditing", "query", "answeredQuery"], () => {
+    const { error, formError } = store.state;
+    const status = selectStatus(store.state);
+    const { label, severity, message } = DESCRIPTIONS[status];
     badge.dataset.severity = banner.dataset.severity = severity;
     setText(badge, label);
-    // A min_cut error means that the cluster at this address was replaced by one with another history.
-    const advice = error?.message.includes("min_cut") ? "Reload the page to start from this cluster's state." : "";
-    const details = [message, error && `${error.message} (${error.code}).`, advice].filter(Boolean).join(" ");
+    // The cluster at this address was replaced by one with another history.
+    const advice = error?.code === "OUT_OF_RANGE" ? "Reload the page to start from this cluster's state." : "";
+    const cause = error && status !== "unauthenticated" && `${error.message} (${error.code}).`;
+    const details = [message, cause, advice].filter(Boolean).join(" ");
     banner.hidden = details === "";
     setText(banner, `${label}: ${details}`);
-    getElement("dispatch", HTMLElement).classList.toggle("outdated", connection !== "live");
+    setText(getElement("query-error", HTMLElement), formError && `Not applied. ${formError}`);
+    getElement("dispatch", HTMLElement).classList.toggle("outdated", status !== "live");
   });
-  store.observeState(["query", "answeredQuery", "rowsById"], () => setText(summary, summarizeAnswer(store.state)));
+  store.observeState(["query", "answeredQuery", "rowsById", "isEditing"], () =>
+    setText(summary, summarizeAnswer(store.state)),
+  );
+  setInterval(() => {
+    const ageMs = performance.now() - store.state.freshAtMs;
+    setText(getElement("answer-age", HTMLElement), isFinite(ageMs) ? `Answer as of ${formatAge(ageMs)} ago` : "");
+  }, AGE_REFRESH_INTERVAL_MS);
+}
+
+/**
+ * @param {State} state
+ * @returns {keyof typeof DESCRIPTIONS}
+ */
+function selectStatus({ connection, error, formError, isEditing, query, answeredQuery }) {
+  if (formError) {
+    return "invalid";
+  }
+  if (connection !== "live") {
+    return error?.code === "UNAUTHENTICATED" ? "unauthenticated" : connection;
+  }
+  if (isEditing) {
+    return "editing";
+  }
+  return isSameQuery(query, answeredQuery) ? "live" : "moving";
 }
 
 /** @param {State} state */
-function summarizeAnswer({ query, answeredQuery, rowsById }) {
+function summarizeAnswer({ query, answeredQuery, rowsById, isEditing }) {
+  if (isEditing) {
+    return "Press Enter to apply the form";
+  }
   if (!answeredQuery) {
     return "No answer";
   }

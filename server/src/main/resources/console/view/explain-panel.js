@@ -1,91 +1,166 @@
 /** @import {Gateway} from "../api/gateway.js" */
-/** @import {ExplainResponse} from "../api/types.js" */
-/** @import {Query} from "../model/query.js" */
+/** @import {ExplainResponse} from "../skyline-client/index.js" */
+/** @import {Row} from "../model/rows.js" */
 /** @import {Store} from "../model/store.js" */
-import { DISTANCE, HOURS, PRICE, RATING, formatCriteria, formatProbability } from "../model/columns.js";
+import { Poller } from "../api/poller.js";
+import {
+  DISTANCE,
+  HOURS,
+  PRICE,
+  RATING,
+  formatAge,
+  formatCriteria,
+  formatInteger,
+  formatProbability,
+} from "../model/columns.js";
 import { describeVerdict } from "../model/exclusion.js";
+import { isSameQuery } from "../model/query.js";
 import { createRow } from "../model/rows.js";
-import { createElement, createTable, getElement, getErrorMessage } from "./dom.js";
+import { createElement, getElement, setText } from "./dom.js";
 
 /** A drag or a held arrow key causes one request, after it ends. */
 const DEBOUNCE_MS = 200;
-const RIVAL_TITLES = ["Beaten by", "Chance", "$/mi", "Rating", "Hours", "Miles"];
+const POLL_INTERVAL_MS = 1000;
+const RIVAL_COLUMNS = [PRICE, RATING, HOURS, DISTANCE];
 
-/**
- * Explains the selected truck, again whenever the selection or the query changes.
- * @param {Store} store
- * @param {Gateway} gateway
- */
-export function mountExplainPanel(store, gateway) {
-  const input = getElement("explain-id", HTMLInputElement);
-  const output = getElement("explanation", HTMLElement);
-  let requestCount = 0;
-  let timer = 0;
-
-  function scheduleRequest() {
-    const { selectedId, query } = store.state;
-    const requestNumber = ++requestCount;
-    clearTimeout(timer);
-    store.updateState({ explained: null });
-    const hint =
-      selectedId === null ? "Enter any truck's id, or select one, to see which trucks beat it." : "Evaluating…";
-    output.replaceChildren(createElement("p", { class: "hint" }, hint));
-    if (selectedId === null) {
-      return;
-    }
-    timer = window.setTimeout(async () => {
-      try {
-        const response = await gateway.explainTruck(selectedId, query);
-        if (requestNumber === requestCount) {
-          showExplanation(response, query);
-        }
-      } catch (error) {
-        if (requestNumber === requestCount) {
-          output.replaceChildren(createElement("p", { class: "error" }, getErrorMessage(error)));
-        }
-      }
-    }, DEBOUNCE_MS);
-  }
+/** Explains the selected truck, again every second and whenever it enters or leaves the answer. */
+export class ExplainPanel {
+  #store;
+  #gateway;
+  #input = getElement("explain-id", HTMLInputElement);
+  #verdict = getElement("verdict", HTMLElement);
+  /** @type {Poller<ExplainResponse>} */
+  #poller = new Poller(POLL_INTERVAL_MS, () => this.#render());
+  /** @type {ExplainResponse | undefined} */
+  #shownResponse;
 
   /**
-   * @param {ExplainResponse} response
-   * @param {Query} query
+   * @param {Store} store
+   * @param {Gateway} gateway
    */
-  function showExplanation(response, query) {
+  constructor(store, gateway) {
+    this.#store = store;
+    this.#gateway = gateway;
+    store.observeState(["selectedId"], () => {
+      this.#input.value = store.state.selectedId ?? "";
+    });
+    store.observeState(["selectedId", "query", "formError"], () => this.#restartPolling());
+    store.observeState(["rowsById"], () => this.#render());
+    getElement("explain-form", HTMLFormElement).addEventListener("submit", (event) => {
+      event.preventDefault();
+      store.updateState({ selectedId: this.#input.value || null });
+      store.markChanged("selectedId");
+    });
+  }
+
+  #restartPolling() {
+    const { selectedId, query, formError } = this.#store.state;
+    if (selectedId === null || formError) {
+      this.#poller.stop();
+    } else {
+      this.#poller.start(() => this.#gateway.client.explainTruck(selectedId, query), DEBOUNCE_MS);
+    }
+    this.#render();
+  }
+
+  #render() {
+    const { error, ageMs, isOverdue } = this.#poller;
+    const { query, answeredQuery, rowsById, connection } = this.#store.state;
+    const response = error ? undefined : this.#poller.result;
+    if (response !== this.#shownResponse) {
+      this.#shownResponse = response;
+      this.#showTrucks(response);
+    }
+    this.#verdict.className = error ? "error" : response ? "" : "hint";
+    if (!response) {
+      setText(this.#verdict, error?.message ?? this.#selectHint());
+      return;
+    }
+    const contradictsAnswer =
+      connection === "live" &&
+      isSameQuery(query, answeredQuery) &&
+      rowsById.has(response.truck.truck_id) !== response.in_answer;
+    if (contradictsAnswer) {
+      this.#poller.skipInterval();
+    }
+    setText(
+      this.#verdict,
+      contradictsAnswer ? "The truck or its rivals have changed. Evaluating…" : describeVerdict(response, query),
+    );
+    setText(
+      getElement("explained-age", HTMLElement),
+      `as of ${formatAge(ageMs)} ago${response.stale ? ", from stale data" : ""}`,
+    );
+    getElement("explanation", HTMLElement).classList.toggle("outdated", isOverdue || response.stale);
+  }
+
+  #selectHint() {
+    const { selectedId, formError } = this.#store.state;
+    if (selectedId === null) {
+      return "Enter any truck's id, or select one, to see which trucks beat it.";
+    }
+    return formError ? "There is no explanation, because the query is invalid." : "Evaluating…";
+  }
+
+  /** @param {ExplainResponse | undefined} response */
+  #showTrucks(response) {
+    getElement("explained", HTMLElement).hidden = !response;
+    if (!response) {
+      getElement("explanation", HTMLElement).classList.remove("outdated");
+      this.#store.updateState({ explained: null });
+      this.#showRivals([], []);
+      return;
+    }
     const truck = createRow(response);
     // A rival's own probability is unknown. NaN keeps its marker off a probability axis.
     const rivals = response.rivals.map((rival) => createRow({ ...rival, probability: NaN }));
-    store.updateState({ explained: { truck, rivals } });
-    const tableRows = rivals.map((rival, index) => [
-      createSelectButton(rival.id),
-      formatProbability(response.rivals[index].dominance_probability),
-      ...[PRICE, RATING, HOURS, DISTANCE].map((column) => column.formatCell(rival)),
-    ]);
-    const time = `${new Date().toLocaleTimeString()}${response.stale ? ", from stale data" : ""}`;
-    output.replaceChildren(
-      createElement("p", {}, describeVerdict(response, query)),
-      createElement("p", { class: "hint" }, `${formatCriteria(truck)} · at ${time}`),
-      rivals.length > 0 ? createTable(RIVAL_TITLES, tableRows) : createElement("p", {}, "No truck beats it."),
+    this.#store.updateState({ explained: { truck, rivals } });
+    setText(getElement("explained-criteria", HTMLElement), formatCriteria(truck));
+    this.#showRivals(
+      rivals,
+      response.rivals.map((rival) => rival.dominance_probability),
+    );
+    const cap =
+      response.rival_count > rivals.length
+        ? `These are the ${rivals.length} most likely of ${formatInteger(response.rival_count)}. `
+        : "";
+    setText(
+      getElement("rival-note", HTMLElement),
+      rivals.length > 0
+        ? `${cap}A truck that another rival beats with certainty changes nothing, and may be left out.`
+        : "No truck beats it.",
     );
   }
 
-  /** @param {string} truckId */
-  function createSelectButton(truckId) {
-    const button = createElement("button", { type: "button", class: "truck-id", title: truckId }, truckId);
-    button.addEventListener("click", () => {
-      store.updateState({ selectedId: truckId });
-      input.focus();
+  /**
+   * Reuses the table's rows, so that a refresh keeps the focus and the scroll position.
+   * @param {Row[]} rivals
+   * @param {number[]} probabilities
+   */
+  #showRivals(rivals, probabilities) {
+    const table = getElement("rivals", HTMLTableElement);
+    const body = table.tBodies[0];
+    table.hidden = rivals.length === 0;
+    [...body.rows].slice(rivals.length).forEach((row) => row.remove());
+    rivals.forEach((rival, index) => {
+      const [idCell, ...cells] = (body.rows[index] ?? body.appendChild(this.#createRivalRow())).cells;
+      setText(idCell.children[0], rival.id);
+      idCell.title = rival.id;
+      const texts = [
+        formatProbability(probabilities[index]),
+        ...RIVAL_COLUMNS.map((column) => column.formatCell(rival)),
+      ];
+      cells.forEach((cell, columnIndex) => setText(cell, texts[columnIndex]));
     });
-    return button;
   }
 
-  store.observeState(["selectedId"], () => {
-    input.value = store.state.selectedId ?? "";
-  });
-  store.observeState(["selectedId", "query"], scheduleRequest);
-  getElement("explain-form", HTMLFormElement).addEventListener("submit", (event) => {
-    event.preventDefault();
-    store.updateState({ selectedId: input.value || null });
-    store.markChanged("selectedId");
-  });
+  #createRivalRow() {
+    const button = createElement("button", { type: "button", class: "truck-id" });
+    button.addEventListener("click", () => {
+      this.#store.updateState({ selectedId: button.textContent });
+      this.#input.focus();
+    });
+    const cells = Array.from({ length: 1 + RIVAL_COLUMNS.length }, () => createElement("td", {}));
+    return createElement("tr", {}, createElement("td", {}, button), ...cells);
+  }
 }

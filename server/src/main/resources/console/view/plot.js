@@ -72,7 +72,7 @@ export function mountPlot(store) {
     x: xAxis.locateValue(xAxis.column.getValue(row)),
     y: yAxis.locateValue(yAxis.column.getValue(row)),
   }));
-  surface.canvas.addEventListener("click", (event) => layer.selectTruck(event));
+  surface.canvas.addEventListener("click", (event) => store.updateState({ selectedId: layer.findTruckId(event) }));
 
   /** @param {CanvasRenderingContext2D} context */
   function drawPlot(context) {

@@ -1,34 +1,37 @@
-import { getElement, setText } from "./dom.js";
+/** @import {Gateway} from "../api/gateway.js" */
+/** @import {Store} from "../model/store.js" */
+import { getElement, getErrorMessage, setText } from "./dom.js";
 
-/** The characters that a WebSocket subprotocol may hold. */
-const TOKEN_PATTERN = /^[\w!#$%&'*+.^`|~-]+$/;
+/**
+ * Asks for a bearer token when the gateway requires one. A button reopens the dialog.
+ * @param {Store} store
+ * @param {Gateway} gateway
+ * @param {() => void} onToken Runs after the gateway has a new token.
+ */
+export function mountTokenDialog(store, gateway, onToken) {
+  const dialog = getElement("token-dialog", HTMLDialogElement);
+  const input = getElement("token", HTMLInputElement);
+  const message = getElement("token-error", HTMLElement);
+  const button = getElement("enter-token", HTMLButtonElement);
 
-/** Asks for a bearer token. */
-export class TokenDialog {
-  #dialog = getElement("token-dialog", HTMLDialogElement);
-  #input = getElement("token", HTMLInputElement);
-  #error = getElement("token-error", HTMLElement);
-
-  /** @param {(token: string) => void} onToken */
-  constructor(onToken) {
-    getElement("token-form", HTMLFormElement).addEventListener("submit", (event) => {
-      event.preventDefault();
-      const token = this.#input.value.trim();
-      if (TOKEN_PATTERN.test(token)) {
-        this.#input.value = "";
-        this.#dialog.close();
-        onToken(token);
-      } else {
-        setText(this.#error, "The token must have only ASCII letters, digits and !#$%&'*+-.^_`|~.");
-      }
-    });
-  }
-
-  /** @param {boolean} isTokenRejected */
-  requestToken(isTokenRejected) {
-    if (!this.#dialog.open) {
-      setText(this.#error, isTokenRejected ? "The gateway does not know that token." : "");
-      this.#dialog.showModal();
+  button.addEventListener("click", () => dialog.showModal());
+  store.observeState(["error"], () => {
+    button.hidden = store.state.error?.code !== "UNAUTHENTICATED";
+    if (!button.hidden && !dialog.open) {
+      setText(message, gateway.options.token === undefined ? "" : "The gateway does not know that token.");
+      dialog.showModal();
     }
-  }
+  });
+  getElement("token-form", HTMLFormElement).addEventListener("submit", (event) => {
+    event.preventDefault();
+    try {
+      gateway.setToken(input.value.trim());
+    } catch (error) {
+      setText(message, `The ${getErrorMessage(error)}.`);
+      return;
+    }
+    input.value = "";
+    dialog.close();
+    onToken();
+  });
 }

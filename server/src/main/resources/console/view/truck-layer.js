@@ -35,11 +35,11 @@ export class TruckLayer {
   }
 
   /**
-   * Selects the truck under the pointer, or clears the selection.
+   * Returns the id of the truck under the pointer, or null.
    * @param {MouseEvent} event
    */
-  selectTruck(event) {
-    this.#store.updateState({ selectedId: this.#findRow(event)?.id ?? null });
+  findTruckId(event) {
+    return this.#findRow(event)?.id ?? null;
   }
 
   /** @param {CanvasRenderingContext2D} context */
@@ -95,7 +95,8 @@ export class TruckLayer {
     const pointer = this.#surface.locateEvent(event);
     let nearestRow = null;
     let nearestSquare = HIT_RADIUS ** 2;
-    for (const row of this.#store.state.rowsById.values()) {
+    const { rowsById, explained } = this.#store.state;
+    for (const row of [...rowsById.values(), ...(explained ? [explained.truck, ...explained.rivals] : [])]) {
       const { x, y } = this.#locateRow(row);
       const square = (x - pointer.x) ** 2 + (y - pointer.y) ** 2;
       if (square < nearestSquare) {

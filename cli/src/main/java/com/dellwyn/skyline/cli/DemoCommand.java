@@ -120,7 +120,8 @@ final class DemoCommand implements Callable<Integer> {
     /** Returns a cut that includes the whole fleet. */
     private static List<Long> loadFleet(SkylineClient client, FleetGenerator fleet) {
         List<Update> trucks = IntStream.range(0, fleet.getTruckCount())
-                .mapToObj(fleet::createFullUpdate).map(DemoTrucks::adaptUpdate)
+                .mapToObj(fleet::createFullUpdate)
+                .map(DemoTrucks::adaptUpdate)
                 .toList();
         Long[] cut = new Long[PARTITION_COUNT];
         Arrays.fill(cut, 0L);

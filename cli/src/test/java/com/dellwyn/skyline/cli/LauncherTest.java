@@ -32,7 +32,8 @@ final class LauncherTest {
                 echo built | tee -a builds
                 sleep 0.3
                 [ ! -e broken ] && mkdir -p cli/target/distribution/skyline/lib""");
-        for (String source : List.of("pom.xml", "cli/pom.xml", "cli/src/main/Main.java")) {
+        for (String source : List.of(
+                "pom.xml", "cli/pom.xml", "cli/src/main/Main.java", "clients/javascript/skyline-client/index.js")) {
             writeScript(source, "");
         }
         Path launcher = Path.of(System.getProperty("skyline.root"), "bin", "skyline");
