@@ -82,7 +82,11 @@ final class RestartIT {
         assertThat(stored).containsKeys(acknowledged.keySet().toArray(String[]::new));
         acknowledged.forEach((truckId, update) ->
                 assertThat(stored.get(truckId).getObservedAtMs()).isGreaterThanOrEqualTo(update.getObservedAtMs()));
-        stored.values().forEach(truck -> assertThat(truck).isEqualTo(sent.get(truck.getObservedAtMs())));
+        for (Update truck : stored.values()) {
+            Update.Builder expected = sent.get(truck.getObservedAtMs()).toBuilder();
+            expected.getFieldTimesMsBuilder().setFullUpdate(expected.getObservedAtMs());
+            assertThat(truck).isEqualTo(expected.build());
+        }
 
         List<Long> currentCut = cluster.readCurrentCut();
         AnswerSnapshot answer = query.awaitAnswer(held -> coversCut(held.cut(), currentCut), Program.TIMEOUT);

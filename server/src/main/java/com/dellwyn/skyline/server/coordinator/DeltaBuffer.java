@@ -17,7 +17,7 @@ final class DeltaBuffer implements AnswerSink {
     /** The query's last record in the log. */
     long lastAddress = DeltaLog.NO_RECORD;
 
-    private final @Nullable DeltaLog log;
+    private final DeltaLog log;
     private @Nullable Consumer<QueryDelta> output;
     private long queryKey;
     private QueryParameters parameters;
@@ -34,22 +34,10 @@ final class DeltaBuffer implements AnswerSink {
     private boolean isDeltaStarted;
 
     /** The buffer begins without an output, and expects an opening. */
-    DeltaBuffer(QueryParameters parameters, @Nullable DeltaLog log) {
+    DeltaBuffer(QueryParameters parameters, DeltaLog log) {
         this.parameters = parameters;
         this.includesDetails = parameters.includesDetails();
         this.log = log;
-    }
-
-    /** Creates the buffer of a query that cannot be resumed. */
-    DeltaBuffer(long queryKey, QueryParameters parameters, int revision, Consumer<QueryDelta> output) {
-        this(parameters, null);
-        attachOutput(
-                output,
-                OpenQuery.newBuilder()
-                        .setQueryKey(queryKey)
-                        .setRevision(revision)
-                        .build(),
-                null);
     }
 
     /** The first delta is a reset if {@code newMissedChanges} is null, and otherwise begins with those. */
@@ -75,7 +63,7 @@ final class DeltaBuffer implements AnswerSink {
     @Override
     public void onChangesComplete() {
         ByteString changes = borrowBuffer().drain();
-        if (!isCommandPending && log != null) {
+        if (!isCommandPending) {
             lastAddress = log.appendRecord(lastAddress, changes);
         }
         if (output != null) {

@@ -13,6 +13,7 @@ import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.proto.OpenQuery;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,6 +65,7 @@ public final class EngineWarmup implements Upstream {
     private final byte[][][] records;
     private final List<CandidateSource<StreamId>> sources = new ArrayList<>();
     private final List<Query> queries = new ArrayList<>();
+    private final DeltaLog deltaLog = new DeltaLog();
     private FilterSet filters = FilterSet.EMPTY;
     private long deltaCount;
 
@@ -148,6 +150,7 @@ public final class EngineWarmup implements Upstream {
     }
 
     private void openOrMoveQuery() {
+        deltaLog.discardBefore(deltaLog.getEndAddress());
         int index = queries.size() < QUERY_COUNT ? queries.size() : random.nextInt(QUERY_COUNT);
         QueryParameters parameters = new QueryParameters(
                 Point.fromE7(shiftRandomly(LAT_E7, REGION_RADIUS_E7), shiftRandomly(LON_E7, REGION_RADIUS_E7)),
@@ -156,7 +159,9 @@ public final class EngineWarmup implements Upstream {
                 Long.MAX_VALUE,
                 index % 50 == 0);
         if (index == queries.size()) {
-            queries.add(zone.openQuery(parameters, new DeltaBuffer(index, parameters, 1, _ -> deltaCount++)));
+            DeltaBuffer buffer = new DeltaBuffer(parameters, deltaLog);
+            buffer.attachOutput(_ -> deltaCount++, OpenQuery.getDefaultInstance(), null);
+            queries.add(zone.openQuery(parameters, buffer));
         } else {
             zone.moveQuery(queries.get(index), parameters);
         }
