@@ -25,3 +25,32 @@ Holding the file also lets a bad row drop its whole update, and lets an unclosed
 - A point was always read as a decimal point. A weight of `1.500` in a file with decimal commas became 1.5 instead of
   1,500. It is now refused as ambiguous.
 - An empty file was accepted as the export of an empty fleet. It is more often what a failed export leaves.
+
+## Shortening the read
+
+Reading was the only part of a CSV import that does not overlap sending: 7.5 s of 18.5 s for 500,000 trucks (237 MB). A
+profile gave a third of it to the CSV library's splitting, 14% to `Instant.parse` and its pattern, 9% to the sort, and 5%
+to a stream over each id's code points.
+
+Splitting one batch ahead on another thread, parsing the export's time form by hand and skipping that stream took the
+read from 7.2, 6.9 and 7.2 s to 5.8, 5.2 and 5.3 s (alternating runs, 3 cores of a shared machine with a load average near
+30). The three changes were not timed separately. The whole import then took 16.8 s against 15.0 s for JSON Lines, from
+18.5 s against 12.8 s; those are single runs at a load average of 50 to 65, whose noise is as large as the gain. The
+nodes spend about 150 µs of CPU time per new truck, three times as much as the importer.
+
+The sort by time is no longer needed to create a truck before its partial updates. It stays, so that the feed and the
+summary do not depend on how a file is sorted.
+
+## Columns
+
+| option | result |
+| --- | --- |
+| Refuse every unknown column (before) | Its message advised `--ignore-columns`. For `id,deviceId,fixTime,…`, following that advice moved the truck whose id was the row number. |
+| Ignore every unknown column | Loses `ratng` silently, and without `fixTime` a track becomes one cloud. |
+| Refuse a column that resembles a field which no other column supplies; refuse `id` beside a device column, even an ignored one | Chosen. |
+
+Repeated fixes add their weights. Dropping the repeats would change the probabilities of a cloud that lists one point
+twice, and so break the round trip of a CSV export.
+
+Of 190 respelled variants of four files, one kind named another truck without a message: the id `17.0` for `17`. It is
+now refused. Title and total rows parse as updates, and are left to the gateway's checks.
