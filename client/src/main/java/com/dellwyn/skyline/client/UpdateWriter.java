@@ -265,7 +265,7 @@ public final class UpdateWriter implements AutoCloseable {
 
     /**
      * Completes one truck's updates up to the first that must be retried. The later ones are repeated with it, because
-     * their results may depend on it: a partial update fails while the creation before it is missing.
+     * their results may depend on it: a partial update reports missing fields until the creation applies.
      */
     private void completeUpdates(ArrayDeque<PendingUpdate> updates, List<UpdateResult> results, long nowNanos) {
         int index = 0;
