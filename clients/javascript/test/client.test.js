@@ -128,6 +128,25 @@ test("a standing query follows bookings and moves, and agrees with explain", asy
   assert.equal(query.state, "ended");
 });
 
+test("explain lists the 100 likeliest and nearest rivals, and counts all", async () => {
+  const rivals = Array.from({ length: 150 }, (_, index) => {
+    const fixes = [{ lat: 42 + index / 1000, lon: -87.63 }, ...(index % 5 === 0 ? [{ lat: 45, lon: -87.63 }] : [])];
+    return createTruck("js-rivals", String(index), { price_per_mile: (1000 - index) / 1000, fixes });
+  });
+  await client.applyUpdates([...rivals, createTruck("js-rivals", "weak", { fixes: [{ lat: 44, lon: -87.63 }] })]);
+
+  const explanation = await client.explainTruck("js-rivals/weak", createQuery("js-rivals"));
+
+  assert.deepEqual([explanation.probability, explanation.rival_count, explanation.exclusions], [0, 150, ["threshold"]]);
+  assert.deepEqual(
+    explanation.rivals.map(({ truck }) => truck.truck_id),
+    rivals
+      .filter((_, index) => index % 5 !== 0)
+      .slice(0, 100)
+      .map((rival) => rival.truck_id),
+  );
+});
+
 test("a standing query resumes on another gateway with the changes that it missed", async (context) => {
   const { proxies, proxiedClient } = await connectThroughProxies(context, 2, { attemptTimeoutMs: 60_000 });
   await client.applyUpdates([createTruck("js-resume", "kept"), createTruck("js-resume", "removed")]);

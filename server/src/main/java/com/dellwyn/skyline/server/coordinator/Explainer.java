@@ -2,7 +2,6 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.Rival;
-import com.dellwyn.skyline.engine.geometry.Ball;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
@@ -14,26 +13,18 @@ import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** Answers "why not this truck?" from the candidates of a zone. */
 final class Explainer {
-    private static final int MAX_RIVAL_COUNT = 100;
-
     private Explainer() {}
 
     static ExplainResponse explainRecord(Zone zone, List<Long> cut, ExplainRecordRequest request) {
         QueryParameters parameters = GatewayQueries.toParameters(request.getSpec());
         Point pickup = parameters.pickup();
-        Ball pickupBall = Ball.encloseDirection(pickup.toDirection());
         byte[] truck = Candidate.fromRecord(Messages.toRecord(request.getTruck()));
         Explanation explanation = zone.explainTruck(truck, parameters);
         List<Rival> rivals = explanation.rivals().stream()
-                .sorted(Comparator.comparingDouble((Explanation.Rival rival) -> -rival.dominanceProbability())
-                        .thenComparingDouble(
-                                rival -> Candidate.getBall(rival.truck()).computeChord(pickupBall)))
-                .limit(MAX_RIVAL_COUNT)
                 .map(rival -> Rival.newBuilder()
                         .setTruck(Messages.toTruck(rival.truck()))
                         .setDominanceProbability(rival.dominanceProbability())
@@ -46,7 +37,7 @@ final class Explainer {
                 .setProbability(explanation.probability())
                 .setExpectedDistanceMiles(Candidate.computeExpectedMiles(truck, pickup))
                 .addAllRivals(rivals)
-                .setRivalCount(explanation.rivals().size())
+                .setRivalCount(explanation.rivalCount())
                 .addAllExclusions(listExclusions(request.getSpec(), TruckRecord.getCriteria(truck), explanation))
                 .build();
     }
