@@ -54,10 +54,10 @@ final class LocalPruner implements CertifiedFleet.Listener {
     private final Certificate certificate = new Certificate();
     private final Prefetcher prefetcher = new Prefetcher();
 
-    /** The changed trucks of which the streams have not been told, and the trucks that moved within their anchors. */
+    /** The changed trucks of which the streams have not been told, and those whose ball and criteria are the same. */
     private final BitSet isUnreported = new BitSet();
 
-    private final IntArrayList anchoredSlots = new IntArrayList();
+    private final IntArrayList unmovedSlots = new IntArrayList();
     private final BitSet reachesSeveralZones = new BitSet();
     private final BitSet isScattered = new BitSet();
 
@@ -99,17 +99,12 @@ final class LocalPruner implements CertifiedFleet.Listener {
         if (truck != null && isIncluded && !isNowScattered) {
             long criteria = TruckRecord.getCriteria(truck);
             Ball cloud = Candidate.getBall(truck);
-            boolean isAnchored = wasPresent && Anchors.isSuitable(table.getBall(slot), cloud);
-            if (!isAnchored) {
-                fleet.put(
-                        slot,
-                        criteria,
-                        Anchors.createAnchor(wasPresent ? table.getBall(slot) : cloud, cloud),
-                        RowKind.TRUCK);
+            if (!wasPresent || !cloud.equals(table.getBall(slot))) {
+                fleet.put(slot, criteria, cloud, RowKind.TRUCK);
             } else if (criteria != table.getCriteria(slot)) {
                 fleet.setCriteria(slot, criteria);
             } else {
-                anchoredSlots.add(slot);
+                unmovedSlots.add(slot);
             }
             isUnreported.set(slot);
             sweepCredit += wasPresent ? SWEEP_PER_CHANGE : SWEEP_PER_INSERTION;
@@ -122,11 +117,11 @@ final class LocalPruner implements CertifiedFleet.Listener {
     /** Brings the streams up to date with the trucks. */
     void recertify() {
         fleet.recertify(List.of(this), false);
-        for (int position = 0; position < anchoredSlots.size(); position++) {
-            fleet.getCertificates().prefetch(prefetcher, anchoredSlots, position);
-            reportAnchoredMove(anchoredSlots.getInt(position));
+        for (int position = 0; position < unmovedSlots.size(); position++) {
+            fleet.getCertificates().prefetch(prefetcher, unmovedSlots, position);
+            reportUnmovedChange(unmovedSlots.getInt(position));
         }
-        anchoredSlots.clear();
+        unmovedSlots.clear();
         scatteredChanges.forEach(this::reportScatteredChange);
         scatteredChanges.clear();
         scatteredChanges.trim(Prefetcher.GROUP_SIZE);
@@ -214,7 +209,7 @@ final class LocalPruner implements CertifiedFleet.Listener {
         }
     }
 
-    private void reportAnchoredMove(int slot) {
+    private void reportUnmovedChange(int slot) {
         if (isUnreported.get(slot) && !scatteredChanges.contains(slot)) {
             isUnreported.clear(slot);
             fleet.getCertificates().load(slot, certificate);

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.index.TruckTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BoundFinder implements TruckIndex.GroupVisitor {
     /** In a partition, a smaller reach would ship to the same zones and expire more often. */
-    static final float MIN_PARTITION_REACH = (float) (3_000 * Direction.METRE);
+    static final float MIN_PARTITION_REACH = (float) (500 * Direction.METRE);
 
     private static final float FIRST_RING_FACTOR = 1.15f;
     private static final float RING_GROWTH = 3;
@@ -38,6 +39,9 @@ final class BoundFinder implements TruckIndex.GroupVisitor {
     private static final int ZONE_SAMPLE_COUNT = 48;
     private static final int MAX_SAMPLED_LEAF_COUNT = 192;
 
+    /** A search for all rivals first visits a sample of a ring with more. */
+    private static final int MIN_PROBED_COUNT = 192;
+
     /** A search for all rivals gives up after this many. */
     private static final int MAX_VISIT_COUNT = 4_096;
 
@@ -56,6 +60,8 @@ final class BoundFinder implements TruckIndex.GroupVisitor {
     private final SearchRings rings = new SearchRings();
     private final Frontier frontier = new Frontier();
     private final IntArrayList listedSlots = new IntArrayList();
+    private final IntArrayList probedSlots = new IntArrayList();
+    private final BitSet isProbed = new BitSet();
     private final float[] negatedEntries = new float[Sectors.BOUNDS_SIZE];
 
     /** By open sector the floor of its bound, and infinity for the others, whose bounds are final. */
@@ -70,6 +76,8 @@ final class BoundFinder implements TruckIndex.GroupVisitor {
 
     /** The limit of a search for all rivals that is in progress. */
     private int maxOverlapCount = Integer.MAX_VALUE;
+
+    private boolean isRingTooLarge;
 
     /** The certificate whose rivals a search in progress omits. */
     private @Nullable Certificate skipped;
@@ -148,8 +156,9 @@ final class BoundFinder implements TruckIndex.GroupVisitor {
      */
     boolean tryFindAllRivals(@Nullable Certificate previous, int newMaxOverlapCount) {
         maxOverlapCount = newMaxOverlapCount;
+        isRingTooLarge = false;
         searchRings(previous, Integer.MAX_VALUE);
-        boolean isComplete = openSectors == 0 || !hasTooManyRivals();
+        boolean isComplete = openSectors == 0 || !(isRingTooLarge || hasTooManyRivals());
         maxOverlapCount = Integer.MAX_VALUE;
         return isComplete;
     }
@@ -182,7 +191,7 @@ final class BoundFinder implements TruckIndex.GroupVisitor {
     @Override
     public boolean visitDominators(int[] slots, int count) {
         int first = rivals.count;
-        rivals.addRivals(trucks, slots, skipped == null ? count : skipped.removeListed(slots, count), ownSlot);
+        rivals.addRivals(trucks, slots, removeKnown(slots, count), ownSlot);
         rivals.fitCurves(first, frame, ownRadius);
         if (trucks.hasParts()) {
             rivals.markParts(trucks, first);
@@ -223,23 +232,61 @@ final class BoundFinder implements TruckIndex.GroupVisitor {
     /** Shrinks the first ring if it has far more trucks than a positive {@code expectedCount}. */
     private void visitRings(int expectedCount, int sampleCount) {
         int maxLeafCount = sampleCount < Integer.MAX_VALUE ? MAX_SAMPLED_LEAF_COUNT : Integer.MAX_VALUE;
-        for (boolean isFirst = true; openSectors != 0 && !hasTooManyRivals(); isFirst = false) {
+        boolean isFirst = true;
+        int maxProbedCount = Integer.MAX_VALUE;
+        while (openSectors != 0 && !hasTooManyRivals()) {
             rings.updateNeeded(bounds, floors, ownRadius);
             if (rings.isComplete() || isGoodEnough()) {
                 break;
             }
             int count = index.sampleDominators(frontier, criteria, rings.selectRing(), !isFirst, maxLeafCount);
-            if (isFirst && expectedCount > 0 && count > MAX_FIRST_RING_EXCESS * expectedCount) {
+            if (isFirst
+                    && expectedCount > 0
+                    && count > MAX_FIRST_RING_EXCESS * expectedCount
+                    && probedSlots.isEmpty()) {
                 rings.shrinkRing((float) Math.sqrt((double) expectedCount / count));
-                index.sampleDominators(frontier, criteria, rings.selectRing(), false, maxLeafCount);
+                count = index.sampleDominators(frontier, criteria, rings.selectRing(), false, maxLeafCount);
             }
-
             if (count > sampleCount) {
                 frontier.sampleResult(sampleCount);
+            } else if (count > MIN_PROBED_COUNT && count <= maxProbedCount) {
+                probeRing();
+                maxProbedCount = count / 2;
+                continue;
+            } else if (count > MAX_VISIT_COUNT) {
+                isRingTooLarge = true;
+                break;
             }
             index.visitDominatorGroups(frontier, criteria, this);
             rings.growRing(countSeparateRivals() < FEW_DOMINATORS ? RING_GROWTH * RING_GROWTH : RING_GROWTH);
+            isFirst = false;
+            maxProbedCount = Integer.MAX_VALUE;
         }
+        probedSlots.forEach(isProbed::clear);
+        probedSlots.clear();
+    }
+
+    /** Visits a sample of the selected ring. Its witnesses usually close the truck, or leave a far smaller ring to visit. */
+    private void probeRing() {
+        int first = rivals.count;
+        index.visitDominatorSample(frontier, criteria, ZONE_SAMPLE_COUNT, this);
+        for (int rival = first; rival < rivals.count; rival++) {
+            probedSlots.add(rivals.slots[rival]);
+            isProbed.set(rivals.slots[rival]);
+        }
+    }
+
+    /** Removes the rivals that are known already from {@code slots[0, count)}, and returns the new count. */
+    private int removeKnown(int[] slots, int count) {
+        if (probedSlots.isEmpty()) {
+            return skipped == null ? count : skipped.removeListed(slots, count);
+        }
+        int keptCount = 0;
+        for (int position = 0; position < count; position++) {
+            slots[keptCount] = slots[position];
+            keptCount += isProbed.get(slots[position]) ? 0 : 1;
+        }
+        return keptCount;
     }
 
     /** Returns how many of the rivals found are witnesses for some pickups. */

@@ -26,6 +26,8 @@ final class CertificateBuilder {
 
     private static final float[] NO_BOUNDS = new float[Sectors.BOUNDS_SIZE];
 
+    private static final int TYPICAL_WITNESS_COUNT = 16;
+
     private final Scope scope;
     private final TruckIndex index;
     private final TruckTable trucks;
@@ -75,7 +77,7 @@ final class CertificateBuilder {
     void buildEmpty(int slot, Certificate result) {
         Ball ball = trucks.getBall(slot);
         result.reset(trucks.getCriteria(slot), ball, false, scope.getMargin(ball), 0);
-        result.setBounds(NO_BOUNDS, 0, 0, 0, index.getPlane().enclose(ball));
+        result.setBounds(NO_BOUNDS, 0, 0, 0, Box.EMPTY);
     }
 
     /** Returns false if the previous rivals, which the finder has, do not bound the reach well enough. */
@@ -122,6 +124,21 @@ final class CertificateBuilder {
         return result.isClosed() || listener.countReachedPickups(result, 1) == 0;
     }
 
+    /** Returns whether a new build would probably replace {@code certificate} with a partial one. */
+    boolean shouldBePartial(Certificate certificate, Listener listener) {
+        int savedCount = certificate.getRivalCount() - TYPICAL_WITNESS_COUNT;
+        if (savedCount < 0
+                || !(scope instanceof Scope.Inside inside)
+                || certificate.isPartial()
+                || certificate.isClosed()
+                || !listener.hasPickups()) {
+            return false;
+        }
+        // The whole list has a witness for more pickups than the bounds have.
+        int maxPickupCount = savedCount / (2 * inside.limits().rivalsPerPickup());
+        return listener.countReachedPickups(certificate, maxPickupCount + 1) <= maxPickupCount;
+    }
+
     private void buildInZone(WorkLimits limits, @Nullable Certificate previous, Listener listener, Certificate result) {
         if (!finder.tryFindAllRivals(previous, limits.maxOverlapCount())) {
             finder.clearRivals();
@@ -161,6 +178,9 @@ final class CertificateBuilder {
 
     private void selectWitnesses() {
         guardedSectors = finder.completeBounds();
+        if (finder.openSectors == 0) {
+            rivals.reduceWitnesses(finder.witnesses, guardedSectors, finder.bounds);
+        }
         witnessCount = rivals.selectWitnesses(finder.witnesses, guardedSectors);
     }
 

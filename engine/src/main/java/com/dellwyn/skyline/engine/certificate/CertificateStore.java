@@ -69,6 +69,11 @@ public final class CertificateStore {
         prefetcher.prefetchFloats(blocks, slots, position, 0);
     }
 
+    /** Prepares {@link #updateSignature} for a group of {@code slots}. */
+    void prefetchSignatures(Prefetcher prefetcher, IntArrayList slots, int position) {
+        prefetcher.prefetchRows(signatures, SIGNATURE_WORD_COUNT, slots, position);
+    }
+
     /** Prepares {@link #classify} for {@code slots}. */
     public void prefetchCurves(Prefetcher prefetcher, IntArrayList slots, int position) {
         prefetcher.prefetchFloats(blocks, slots, position, Certificate.TRAILER_SIZE + BlockStore.UNIT / 4);

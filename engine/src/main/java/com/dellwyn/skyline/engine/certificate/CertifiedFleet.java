@@ -60,6 +60,9 @@ public final class CertifiedFleet {
         /** The truck in {@code rivalSlot} changed, and was or is near the influence of the watching {@code slot}. */
         default void onWatchedRivalChanged(int slot, int rivalSlot) {}
 
+        /** Announces calls for the group of {@code slots} that starts at {@code position}. */
+        default void prefetchSlots(Prefetcher prefetcher, IntArrayList slots, int position) {}
+
         /** Returns whether there are standing pickups, from which those of the near future can be guessed. */
         default boolean hasPickups() {
             return false;
@@ -350,6 +353,8 @@ public final class CertifiedFleet {
                         group < end;
                         group += workerCount * Prefetcher.GROUP_SIZE) {
                     certificates.prefetch(worker.prefetcher, slots, group);
+                    certificates.prefetchSignatures(worker.prefetcher, slots, group);
+                    listener.prefetchSlots(worker.prefetcher, slots, group);
                     for (int position = group; position < Math.min(end, group + Prefetcher.GROUP_SIZE); position++) {
                         step.run(worker, listener, position);
                     }

@@ -23,6 +23,8 @@ final class FoundRivals {
     /** Keeps a witness strictly beyond its own bound also where it is at the antipode, and so has no direction. */
     private static final float MARGIN_SLACK_SHARE = 0.001f;
 
+    private static final int MAX_COVER_CANDIDATE_COUNT = 64;
+
     int count;
 
     /** How many of the rivals have a cloud that overlaps the truck's. */
@@ -39,6 +41,7 @@ final class FoundRivals {
     /** The indices of the rivals to list, the witnesses first. */
     int[] selection = {};
 
+    private final float[] packedBounds = new float[Sectors.COUNT];
     private int[] marks = {};
 
     private float[] xs = {};
@@ -113,6 +116,31 @@ final class FoundRivals {
                 margins[index] = -margins[index];
                 boundOffsets[index] = Curve.OVERLAP_MARGIN;
             }
+        }
+    }
+
+    /**
+     * Reassigns the {@code guardedSectors} of a closed truck in {@code witnesses} to few rivals, each of which guards as many
+     * as it can. Each witness costs an event when it changes, and enlarges the influence.
+     */
+    void reduceWitnesses(float[] witnesses, int guardedSectors, float[] bounds) {
+        Sectors.packBounds(bounds, packedBounds, 0);
+        int first = Math.max(0, count - MAX_COVER_CANDIDATE_COUNT);
+        for (int rival = first; rival < count; rival++) {
+            marks[rival] = Sectors.matchEverywhere(a[rival], b[rival], boundOffsets[rival], packedBounds, 0);
+        }
+        for (int unassigned = guardedSectors; unassigned != 0; ) {
+            long best = 0;
+            for (int rival = first; rival < count; rival++) {
+                best = Math.max(best, (long) Integer.bitCount(marks[rival] & unassigned) << Integer.SIZE | rival);
+            }
+            if (best >>> Integer.SIZE == 0) {
+                return;
+            }
+            for (int sectors = marks[(int) best] & unassigned; sectors != 0; sectors &= sectors - 1) {
+                witnesses[Integer.numberOfTrailingZeros(sectors)] = (float) (int) best;
+            }
+            unassigned &= ~marks[(int) best];
         }
     }
 

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Recertifier {
     private static final int RETAINED_ELEMENT_COUNT = 1 << 15;
 
+    /** One changed certificate in this many is tested for a list that no pickup needs, as after a build without queries. */
+    private static final int REVIEW_INTERVAL = 8;
+
     /** After a longer move, one box around both positions would meet more influences than a second search costs. */
     private static final float MAX_JOINT_CHORD = (float) (3_000 * Direction.METRE);
 
@@ -35,6 +38,8 @@ final class Recertifier {
 
     /** The events that this worker has fired in the current batch. */
     long firedCount;
+
+    private int changedCount;
 
     private final CertifiedFleet fleet;
     private final TruckIndex index;
@@ -232,7 +237,10 @@ final class Recertifier {
         for (int event = 0; event < rivalSlots.size(); event++) {
             lostSectors &= ~addRival(event);
         }
-        if (!after.isGuarded(lostSectors) || after.isOvergrown()) {
+        boolean isReviewed = ++changedCount % REVIEW_INTERVAL == 0;
+        if (!after.isGuarded(lostSectors)
+                || after.isOvergrown()
+                || (isReviewed && builder.shouldBePartial(after, listener))) {
             events.commonRivalCount = -1;
             builder.build(slot, before, true, listener, after);
         }

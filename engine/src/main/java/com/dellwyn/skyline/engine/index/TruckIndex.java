@@ -168,6 +168,14 @@ public final class TruckIndex {
         }
     }
 
+    /** Visits at most {@code count} trucks of the last search, which then does not count as visited. */
+    public void visitDominatorSample(Frontier frontier, long criteria, int count, GroupVisitor visitor) {
+        long visitedBound = frontier.visitedBound;
+        frontier.sampleResult(count);
+        visitDominatorGroups(frontier, criteria, visitor);
+        frontier.visitedBound = visitedBound;
+    }
+
     /** Visits those of {@code slots} that hold a truck no worse than {@code criteria}. */
     public void visitDominatorsAmong(Frontier frontier, IntArrayList slots, long criteria, GroupVisitor visitor) {
         frontier.reserve(slots.size() + 1);

@@ -53,6 +53,24 @@ public final class Prefetcher {
         }
     }
 
+    /** Reads the row of {@code rowSize} elements, at most a cache line, that {@code table} has for each slot. */
+    public void prefetchRows(long[] table, int rowSize, IntArrayList slots, int position) {
+        long total = 0;
+        for (int index = position; index < Math.min(slots.size(), position + GROUP_SIZE); index++) {
+            total += table[rowSize * slots.getInt(index)] + table[rowSize * slots.getInt(index) + rowSize - 1];
+        }
+        sum = (int) total;
+    }
+
+    /** Reads the element that {@code column} has for each slot. */
+    public void prefetchColumn(int[] column, IntArrayList slots, int position) {
+        int total = 0;
+        for (int index = position; index < Math.min(slots.size(), position + GROUP_SIZE); index++) {
+            total += column[slots.getInt(index)];
+        }
+        sum = total;
+    }
+
     private int collectOffsets(
             BlockStore<?> store, IntArrayList slots, int position, int skippedLength, int maxLength, int lineLength) {
         int slotCount = Math.min(GROUP_SIZE, slots.size() - position);

@@ -31,6 +31,15 @@ final class AnswerWriter {
             isUpserted = LongArrays.grow(isUpserted, (slot >>> 6) + 1);
             isUpserted[slot >>> 6] |= 1L << slot;
             upsertedSlots.add(slot);
+            sendChange(sink, includesDetails, slot, id, value);
+        }
+    }
+
+    /** The same for a truck that has no other change in this answer. It needs no {@link #completeChanges}. */
+    void sendChange(AnswerSink sink, boolean includesDetails, int slot, byte[] id, double value) {
+        if (value == 0) {
+            sink.onRemoval(id);
+        } else {
             sink.onUpsert(includesDetails ? trucks.readTruck(slot, false, buffer) : id, value);
         }
     }

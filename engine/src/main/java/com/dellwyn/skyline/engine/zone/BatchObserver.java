@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,11 @@ final class BatchObserver implements CertifiedFleet.Listener {
     public void onWatchedRivalChanged(int part, int rivalPart) {
         markWatches(part, parts.getOwner(rivalPart), true);
         markWatches(part, parts.getOwner(rivalPart), false);
+    }
+
+    @Override
+    public void prefetchSlots(Prefetcher prefetcher, IntArrayList slots, int position) {
+        parts.prefetchOwners(prefetcher, slots, position);
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.index.RowKind;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 
@@ -42,6 +43,10 @@ final class PartTable {
 
     int getOwner(int part) {
         return ownersByPart.getInt(part);
+    }
+
+    void prefetchOwners(Prefetcher prefetcher, IntArrayList parts, int position) {
+        prefetcher.prefetchColumn(ownersByPart.elements(), parts, position);
     }
 
     int getFirstPart(int owner) {

@@ -107,7 +107,7 @@ final class PickupScanner {
 
     private void completeChanges(Query query) {
         dense.drainResults(query, (slot, value) -> sendChange(query, slot, value));
-        writer.completeChanges(query.sink);
+        query.sink.onChangesComplete();
     }
 
     private void sendStoredDifference(Query query, boolean resends) {
@@ -146,7 +146,7 @@ final class PickupScanner {
 
     private void sendChange(Query query, int owner, double value) {
         if (!TruckOwners.isGroup(owner)) {
-            writer.addChange(query.sink, query.includesDetails, owner, trucks.copyId(owner), value);
+            writer.sendChange(query.sink, query.includesDetails, owner, trucks.copyId(owner), value);
             return;
         }
         for (int slot : owners.listSlots(owner, false)) {
