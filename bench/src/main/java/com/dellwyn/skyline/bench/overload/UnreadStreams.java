@@ -28,13 +28,13 @@ record UnreadStreams(int streamCount, Workload workload, Endpoints endpoints, Ou
                 sockets.add(endpoints
                         .openWebSocket(http, endpoints.urls().getFirst(), new PausedListener())
                         .get());
+            }
+            for (WebSocket socket : sockets) {
                 for (int index = 0; index < QUERIES_PER_STREAM; index++) {
                     WatchCommand command = WatchCommand.newBuilder()
                             .setSubscribe(queries.createQuery().toBuilder().setIncludeDetails(true))
                             .build();
-                    sockets.getLast()
-                            .sendText(Requests.printJson(command), true)
-                            .get();
+                    socket.sendText(Requests.printJson(command), true).get();
                 }
                 counts.served.increment();
             }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.cluster;
 
 import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import java.util.concurrent.CompletableFuture;
 
 /** The operator's calls. Futures complete in bounded time, and fail with a {@link io.grpc.StatusRuntimeException}. */
@@ -15,4 +16,7 @@ public interface ClusterAdmin {
 
     /** Returns whether this node's replicas have rejoined their groups since its start, so another node may stop. */
     boolean hasRejoined();
+
+    /** Returns control's latest assessment. It shows no lag while control has no leader. Does not block. */
+    ClusterLoad getClusterLoad();
 }

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
@@ -59,7 +60,6 @@ public final class ControlAgent implements AutoCloseable {
             .unstarted(this::runLoop);
     private volatile boolean stopping;
     private NodeReport acceptedReport = NodeReport.getDefaultInstance();
-    private long reportedLateCutCount;
     private long acceptedAtMs = ControlLeader.getMonotonicMs();
 
     public ControlAgent(ControlOptions options, ViewStore views, PeerChannels channels, LocalRoles roles) {
@@ -181,14 +181,15 @@ public final class ControlAgent implements AutoCloseable {
         ClusterState state = views.get().getState();
         Member member = options.member().toBuilder().setStopping(stopping).build();
         List<ReplicaReport> replicaReports = replicas.createReports();
+        OptionalDouble lateCutShare = roles.measureLateCutShare();
         boolean hasNews = stopping
+                || (lateCutShare.orElse(0) > 0) != (acceptedReport.getLateCutShare() > 0)
                 || state.getVersion() == 0
                 || state.getVersion() != acceptedReport.getStateVersion()
                 || !replicaReports.equals(acceptedReport.getReplicasList());
         if (!hasNews && ControlLeader.getMonotonicMs() - acceptedAtMs < getReportIntervalMs()) {
             return;
         }
-        long lateCutCount = roles.countLateCuts();
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setMember(member)
                 .setClusterId(state.getClusterId())
@@ -198,13 +199,12 @@ public final class ControlAgent implements AutoCloseable {
                 .addAllPartitionLoads(roles.getPartitionLoads())
                 .addAllZoneLoads(roles.getZoneLoads())
                 .setWarmingUp(roles.isWarmingUp())
-                .setLateCuts(lateCutCount > reportedLateCutCount)
                 .putAllMetrics(roles.getMetrics());
+        lateCutShare.ifPresent(share -> report.setLateCutShare((float) share));
         ReportResponse response = client.sendReport(report.build());
         if (response.getRequestsState()) {
             response = client.sendReport(report.clone().setState(state).build());
         }
-        reportedLateCutCount = Math.max(reportedLateCutCount, lateCutCount);
         onResponse(report.build(), response);
     }
 

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.ControlGrpc;
 import com.dellwyn.skyline.server.proto.LocalStateRequest;
 import com.dellwyn.skyline.server.proto.LocalStateResponse;
@@ -31,6 +32,7 @@ final class ControlClient implements ClusterAdmin {
     private final ReportExchange reports;
     private volatile int leaderId;
     private volatile boolean rejoined;
+    private volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
     private int nextCandidateIndex;
 
     ControlClient(List<Integer> seedIds, PeerChannels channels, ViewStore views) {
@@ -48,12 +50,16 @@ final class ControlClient implements ClusterAdmin {
     /** Makes one attempt, and selects another node for the next unless it was accepted. One thread only. */
     ReportResponse sendReport(NodeReport report) {
         reports.setLocalReport(report.toBuilder().clearState().build());
-        ReportResponse response;
+        ReportResponse response = ReportResponse.getDefaultInstance();
         try {
             response = createStub(leaderId, CALL_TIMEOUT_MS).sendReport(report);
         } catch (StatusRuntimeException e) {
             selectNextCandidate();
             throw e;
+        } finally {
+            clusterLoad = response.getAccepted()
+                    ? response.getClusterLoad()
+                    : clusterLoad.toBuilder().clearLag().build();
         }
         if (response.hasLeaderNodeId()) {
             if (!response.getLeaderPeerAddress().isEmpty()) {
@@ -98,6 +104,11 @@ final class ControlClient implements ClusterAdmin {
     @Override
     public boolean hasRejoined() {
         return rejoined;
+    }
+
+    @Override
+    public ClusterLoad getClusterLoad() {
+        return clusterLoad;
     }
 
     void markRejoined() {

@@ -1,8 +1,10 @@
 package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.server.control.plan.LoadAssessor;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.control.plan.Planner;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ReportResponse;
@@ -16,6 +18,7 @@ import org.slf4j.LoggerFactory;
 /** One leadership of the control group. {@link #acceptReport} is thread-safe, and the rest runs on one thread. */
 final class ControlLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ControlLeader.class);
+    private static final int ASSESSMENTS_PER_ROUND = 5;
 
     private final ControlOptions options;
     private final ControlStateMachine stateMachine;
@@ -24,6 +27,9 @@ final class ControlLeader {
     private final Planner planner;
     private final ClusterBootstrap bootstrap;
     private volatile ReportTable reports = new ReportTable(getMonotonicMs());
+    private final LoadAssessor assessor = new LoadAssessor();
+    private volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
+    private long lastAssessmentMs = getMonotonicMs();
     private long lastRoundMs = getMonotonicMs();
 
     ControlLeader(
@@ -70,6 +76,7 @@ final class ControlLeader {
         boolean requestsState = state.getVersion() == 0 && bootstrap.inspectReport(report);
         return reports.acceptReport(report, state, getMonotonicMs()).toBuilder()
                 .setRequestsState(requestsState)
+                .setClusterLoad(clusterLoad)
                 .build();
     }
 
@@ -77,6 +84,11 @@ final class ControlLeader {
     void runRoundIfDue() {
         ClusterState state = stateMachine.getState();
         long nowMs = getMonotonicMs();
+        if (nowMs - lastAssessmentMs
+                >= Observation.computeReportIntervalMs(state.getMembersCount()) / ASSESSMENTS_PER_ROUND) {
+            lastAssessmentMs = nowMs;
+            clusterLoad = assessor.assessLoad(state, reports.createObservation(nowMs, state.getMembersCount()));
+        }
         long elapsedMs = nowMs - lastRoundMs;
         if (state.getVersion() > 0 && elapsedMs < Observation.computeReportIntervalMs(state.getMembersCount())) {
             return;

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.StateMachine;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 
 /** What the control agent needs from the rest of its node. Called from one thread, which may block briefly. */
 public interface LocalRoles {
@@ -21,8 +22,11 @@ public interface LocalRoles {
 
     boolean isWarmingUp();
 
-    /** Returns how often the node's gateway has so far found a zone's cut older than 1 s. */
-    long countLateCuts();
+    /**
+     * Returns the share of the gateway's zones whose cuts were recently older than 1 s, or empty if it has none. Must be
+     * called several times a second.
+     */
+    OptionalDouble measureLateCutShare();
 
     Map<String, Double> getMetrics();
 }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.gateway;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
 import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.partition.Fleet;
@@ -89,13 +90,17 @@ public final class GatewayRole implements AutoCloseable {
             RequestBudget budget = new RequestBudget(limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops);
             ApiMetrics metrics = new ApiMetrics(registry);
             builder.decorator(metrics::serveTimed);
-            new HttpApi(fleet, metrics, queries, admin, workers, access, budget).addRoutes(builder);
+            RequestAdmission admission =
+                    new RequestAdmission(() -> admin.getClusterLoad().getLag(), eventLoops, workers, registry);
+            new HttpApi(fleet, metrics, queries, admin, workers, admission, access, budget).addRoutes(builder);
             builder.service(
                     "/v1/watch",
                     WebSocketWatchStream.createService(queries).decorate(access.createDecorator(AccessLevel.READ)));
             GrpcRoutes grpc = new GrpcRoutes(builder, limits.maxRequestBytes());
             grpc.addApi(
-                    ServerInterceptors.intercept(new GrpcApi(fleet, metrics, queries, admin, workers), access), budget);
+                    ServerInterceptors.intercept(
+                            new GrpcApi(fleet, metrics, queries, admin, workers, admission), access),
+                    budget);
             grpc.addHealthAndReflection(createHealthService());
             OperatorRoutes.addProbes(builder, this::checkReadiness);
             OperatorRoutes.addMetrics(builder, access, registry, workers);

@@ -21,6 +21,7 @@ import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.api.WatchFrame;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
+import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
 import com.dellwyn.skyline.server.gateway.watch.PackedEncoder;
 import com.dellwyn.skyline.server.gateway.watch.PlainEncoder;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
@@ -39,18 +40,29 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     private final QueryService queries;
     private final ClusterAdmin admin;
     private final Executor workers;
+    private final RequestAdmission admission;
 
-    GrpcApi(Fleet fleet, ApiMetrics metrics, QueryService queries, ClusterAdmin admin, Executor workers) {
+    GrpcApi(
+            Fleet fleet,
+            ApiMetrics metrics,
+            QueryService queries,
+            ClusterAdmin admin,
+            Executor workers,
+            RequestAdmission admission) {
         this.fleet = fleet;
         this.metrics = metrics;
         this.queries = queries;
         this.admin = admin;
         this.workers = workers;
+        this.admission = admission;
     }
 
     @Override
     public void applyUpdates(UpdateRequest request, StreamObserver<UpdateResponse> responses) {
-        sendResult(responses, () -> UpdateBatch.decodeProtobuf(request).applyTo(fleet, metrics));
+        sendResult(
+                responses,
+                () -> UpdateBatch.decodeProtobuf(request)
+                        .applyTo(fleet, metrics, admission, ServiceRequestContext.current()));
     }
 
     @Override
@@ -62,11 +74,10 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
 
     @Override
     public void querySkyline(SkylineRequest request, StreamObserver<SkylineResponse> responses) {
-        sendResult(responses, () -> {
-            CompletableFuture<SkylineResponse> answer = queries.querySkyline(UnknownFields.requireNone(request));
-            var _ = ServiceRequestContext.current().log().whenComplete().thenRun(() -> answer.cancel(false));
-            return answer;
-        });
+        sendResult(
+                responses,
+                () -> admission.runOneShot(
+                        ServiceRequestContext.current(), UnknownFields.requireNone(request), queries::querySkyline));
     }
 
     @Override

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.gateway.json.JsonReader;
 import com.dellwyn.skyline.server.gateway.json.JsonWriter;
+import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
 import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.model.Statuses;
@@ -49,6 +50,7 @@ final class HttpApi {
     private final QueryService queries;
     private final ClusterAdmin admin;
     private final Executor workers;
+    private final RequestAdmission admission;
     private final AccessControl access;
     private final RequestBudget budget;
 
@@ -61,6 +63,7 @@ final class HttpApi {
             QueryService queries,
             ClusterAdmin admin,
             Executor workers,
+            RequestAdmission admission,
             AccessControl access,
             RequestBudget budget) {
         this.fleet = fleet;
@@ -68,6 +71,7 @@ final class HttpApi {
         this.queries = queries;
         this.admin = admin;
         this.workers = workers;
+        this.admission = admission;
         this.access = access;
         this.budget = budget;
     }
@@ -91,7 +95,7 @@ final class HttpApi {
     }
 
     private HttpResponse applyUpdates(ServiceRequestContext context, HttpRequest request) {
-        return serveJson(request, json -> UpdateBatch.decodeJson(json).applyTo(fleet, metrics));
+        return serveJson(request, json -> UpdateBatch.decodeJson(json).applyTo(fleet, metrics, admission, context));
     }
 
     /** Reads the raw path, because routing collapses repeated slashes and drops what follows a semicolon. */
@@ -115,12 +119,13 @@ final class HttpApi {
     }
 
     private HttpResponse querySkyline(ServiceRequestContext context, HttpRequest request) {
-        return serveJson(request, json -> {
-            var answer = queries.querySkyline(
-                    JsonReader.mergeObject(json, SkylineRequest.newBuilder()).build());
-            var _ = context.log().whenComplete().thenRun(() -> answer.cancel(false));
-            return answer;
-        });
+        return serveJson(
+                request,
+                json -> admission.runOneShot(
+                        context,
+                        JsonReader.mergeObject(json, SkylineRequest.newBuilder())
+                                .build(),
+                        queries::querySkyline));
     }
 
     private HttpResponse explainTruck(ServiceRequestContext context, HttpRequest request) {

@@ -5,11 +5,13 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.gateway.json.JsonReader;
+import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
@@ -63,16 +65,20 @@ final class UpdateBatch {
         return batch;
     }
 
-    CompletableFuture<UpdateResponse> applyTo(Fleet fleet, ApiMetrics metrics) {
-        return fleet.applyUpdates(decoded.build()).thenApply(this::insertErrors).whenComplete((response, failure) -> {
-            if (failure == null) {
-                metrics.countResults(response);
-            } else {
-                metrics.countFailures(
-                        Status.fromThrowable(failure).getCode().name(),
-                        decoded.getUpdatesCount() + errorsByIndex.size());
-            }
-        });
+    CompletableFuture<UpdateResponse> applyTo(
+            Fleet fleet, ApiMetrics metrics, RequestAdmission admission, ServiceRequestContext context) {
+        return admission
+                .runUpdates(context, decoded.getUpdatesCount(), () -> fleet.applyUpdates(decoded.build()))
+                .thenApply(this::insertErrors)
+                .whenComplete((response, failure) -> {
+                    if (failure == null) {
+                        metrics.countResults(response);
+                    } else {
+                        metrics.countFailures(
+                                Status.fromThrowable(failure).getCode().name(),
+                                decoded.getUpdatesCount() + errorsByIndex.size());
+                    }
+                });
     }
 
     private static Update.Builder decodeUpdate(JsonNode json) {

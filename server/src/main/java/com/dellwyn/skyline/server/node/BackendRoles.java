@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class BackendRoles implements LocalRoles {
 
     private final WarmupSchedule warmup;
     private final NodeMetrics metrics;
+    private final LateCutMeter lateCuts;
     private final List<BindableService> services = new ArrayList<>();
     private final RaftHost raftHost;
     private final PartitionRole partitionRole;
@@ -51,6 +53,7 @@ final class BackendRoles implements LocalRoles {
         this.warmup = warmup;
         this.metrics = metrics;
         MeterRegistry registry = metrics.getRegistry();
+        lateCuts = new LateCutMeter(registry);
         int nodeId = config.getNodeId();
         EnginePools pools = resources.addResource(new EnginePools());
         if (config.hasEngineRole()) {
@@ -136,8 +139,8 @@ final class BackendRoles implements LocalRoles {
     }
 
     @Override
-    public long countLateCuts() {
-        return metrics.countLateCuts();
+    public OptionalDouble measureLateCutShare() {
+        return lateCuts.measureShare(System.nanoTime());
     }
 
     @Override

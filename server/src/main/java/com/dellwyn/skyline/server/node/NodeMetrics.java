@@ -5,25 +5,20 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
-import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
-import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /** A node's meter registry, with the meters of its process. */
 final class NodeMetrics implements AutoCloseable {
     private static final Path PROCESS_STATUS_FILE = Path.of("/proc/self/status");
-    private static final long MAX_TIMELY_CUT_AGE_MS = 1000;
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -62,22 +57,6 @@ final class NodeMetrics implements AutoCloseable {
         }
         values.values().removeIf(value -> !Double.isFinite(value));
         return values;
-    }
-
-    /** Returns the number of the gateway's samples of a cut's age that exceeded 1 s, or 0 without a gateway. */
-    long countLateCuts() {
-        Timer cutAges = registry.find("skyline.gateway.cut.age").timer();
-        if (cutAges == null) {
-            return 0;
-        }
-        // The buckets are cumulative. They are read after the total, so that a concurrent sample does not seem late.
-        long sampleCount = cutAges.count();
-        return sampleCount
-                - (long) Arrays.stream(cutAges.takeSnapshot().histogramCounts())
-                        .filter(bucket -> bucket.bucket(TimeUnit.MILLISECONDS) <= MAX_TIMELY_CUT_AGE_MS)
-                        .mapToDouble(CountAtBucket::count)
-                        .max()
-                        .orElse((double) sampleCount);
     }
 
     @Override

@@ -118,6 +118,10 @@ public final class PartitionRole implements AutoCloseable {
                 .setTruckCount(state.getTrucks().getTruckCount());
         for (byte[] row : state.getTrucks().sampleTrucks(SAMPLE_COUNT, ThreadLocalRandom.current())) {
             load.addSampleLatE7(TruckRecord.getLatE7(row, 0)).addSampleLonE7(TruckRecord.getLonE7(row, 0));
+            String equipment = TruckRecord.getEquipment(row);
+            if (!equipment.isEmpty() && !load.getSampleEquipmentNamesList().contains(equipment)) {
+                load.addSampleEquipmentNames(equipment);
+            }
         }
         return load.build();
     }

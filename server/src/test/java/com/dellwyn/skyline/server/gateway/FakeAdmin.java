@@ -3,11 +3,13 @@ package com.dellwyn.skyline.server.gateway;
 import com.dellwyn.skyline.api.NodeStatus;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 final class FakeAdmin implements ClusterAdmin {
+    volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
     final List<Integer> drainedNodeIds = new CopyOnWriteArrayList<>();
     volatile boolean hasRejoined = true;
 
@@ -27,5 +29,10 @@ final class FakeAdmin implements ClusterAdmin {
     @Override
     public boolean hasRejoined() {
         return hasRejoined;
+    }
+
+    @Override
+    public ClusterLoad getClusterLoad() {
+        return clusterLoad;
     }
 }

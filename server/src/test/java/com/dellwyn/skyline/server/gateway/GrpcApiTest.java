@@ -13,6 +13,7 @@ import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.WatchCommand;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.google.protobuf.UnknownFieldSet;
 import com.linecorp.armeria.client.WebClient;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
@@ -158,6 +159,25 @@ class GrpcApiTest {
                     .headers();
 
             assertThat(response.getInt("grpc-status")).isEqualTo(Status.Code.RESOURCE_EXHAUSTED.value());
+        }
+    }
+
+    @Test
+    void lagLimitsAHeavyWriterOnly() {
+        try (GatewayFixture gateway = new GatewayFixture()) {
+            gateway.admin.clusterLoad = ClusterLoad.newBuilder()
+                    .setLag(ClusterLoad.Lag.LAG_MOST_ZONES)
+                    .build();
+            var heavyWriter = gateway.createBlockingStub();
+
+            waitUntilAsserted(() -> assertThatThrownBy(() -> heavyWriter.applyUpdates(LARGE_REQUEST))
+                    .hasMessageStartingWith("RESOURCE_EXHAUSTED: answers have lagged"));
+
+            UpdateRequest small = UpdateRequest.newBuilder()
+                    .addUpdates(LARGE_REQUEST.getUpdates(0))
+                    .build();
+            assertThat(gateway.createBlockingStub().applyUpdates(small).getResultsCount())
+                    .isOne();
         }
     }
 

@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.server.control.plan;
 
-import com.dellwyn.skyline.server.proto.NodeReport;
-
 /**
  * Paces the moves that only even out the load, of leaders and of zones in use alike. Each costs a burst of CPU time that
  * delays cuts, so a node takes part in one at a time, and the next waits until cuts are timely again. See
@@ -22,7 +20,7 @@ final class MovePacer {
     MovePacer(Observation observation, History history) {
         this.observation = observation;
         this.history = history;
-        if (observation.getLiveReports().stream().anyMatch(NodeReport::getLateCuts)) {
+        if (observation.getLiveReports().stream().anyMatch(report -> report.getLateCutShare() > 0)) {
             history.recordAction(LATE_CUTS_KEY);
         }
     }

@@ -34,6 +34,7 @@ public final class Observation {
     private static final long REPORT_INTERVAL_MS_PER_NODE = 2;
     private static final long MIN_FAILURE_TIMEOUT_MS = 5000;
     private static final int MISSED_REPORT_LIMIT = 4;
+    private static final int LATE_REPORT_COUNT = 3;
     private static final long SETTLING_TIME_MS = 10_000;
     private static final long RECENT_FAILURE_MS = 20_000;
 
@@ -122,6 +123,14 @@ public final class Observation {
         return members.stream()
                 .map(Member::getNodeId)
                 .anyMatch(nodeId -> hasTimedOut(nodeId) && getSilenceMs(nodeId) < RECENT_FAILURE_MS);
+    }
+
+    /** Returns whether a node has just fallen silent, or has just started or returned. */
+    boolean isFailingOver(int nodeId) {
+        ReceivedReport received = liveReports.get(nodeId);
+        long silenceMs = getSilenceMs(nodeId);
+        return (silenceMs > LATE_REPORT_COUNT * getReportIntervalMs() && silenceMs < RECENT_FAILURE_MS)
+                || (received != null && nowMs - received.liveSinceMs() < SETTLING_TIME_MS);
     }
 
     boolean isCaughtUp(int nodeId, int groupId) {

@@ -152,12 +152,15 @@ final class SimulatedCluster {
             long liveSinceMs = previous == null ? nowMs : previous.liveSinceMs();
             reports.put(nodeId, new ReceivedReport(createReport(nodeId, zones), nowMs, liveSinceMs));
         }
-        Planner.Decision decision =
-                planner.planNextState(state, new Observation(nowMs, leaderStartMs, members.size(), reports.values()));
+        Planner.Decision decision = planner.planNextState(state, createObservation());
         state = decision.state();
         decision.transfers().forEach(transfer -> leaderIds.put(transfer.getGroupId(), transfer.getTargetNodeId()));
         transferRounds.add(decision.transfers());
         getGroups().forEach(this::checkGroup);
+    }
+
+    Observation createObservation() {
+        return new Observation(nowMs, leaderStartMs, members.size(), reports.values());
     }
 
     private void advanceGroup(GroupPlacement group) {
@@ -182,7 +185,7 @@ final class SimulatedCluster {
     private NodeReport createReport(int nodeId, List<ZoneAssignment> zones) {
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setWarmingUp(warmingUpNodeIds.contains(nodeId))
-                .setLateCuts(cutsAreLate)
+                .setLateCutShare(cutsAreLate ? 1 : 0)
                 .setMember(members.get(nodeId))
                 .setStateVersion(state.getVersion());
         voterIds.forEach((groupId, voters) -> {

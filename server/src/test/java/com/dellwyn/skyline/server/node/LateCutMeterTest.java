@@ -6,19 +6,24 @@ import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-final class NodeMetricsTest {
+final class LateCutMeterTest {
     @Test
-    void countsCutsOlderThanOneSecond() {
+    void measuresTheShareOfRecentCutsOlderThanOneSecond() {
         try (NodeMetrics metrics = new NodeMetrics()) {
-            assertThat(metrics.countLateCuts()).isZero();
+            LateCutMeter meter = new LateCutMeter(metrics.getRegistry());
+            assertThat(meter.measureShare(0)).isEmpty();
 
             Timer cutAges = Timer.builder("skyline.gateway.cut.age")
                     .serviceLevelObjectives(Duration.ofMillis(500), Duration.ofMillis(1000), Duration.ofMillis(1500))
                     .register(metrics.getRegistry());
+            assertThat(meter.measureShare(0)).isEmpty();
             for (long ageMs : new long[] {100, 900, 1200, 1850}) {
                 cutAges.record(Duration.ofMillis(ageMs));
             }
-            assertThat(metrics.countLateCuts()).isEqualTo(2);
+            assertThat(meter.measureShare(Duration.ofMillis(100).toNanos())).hasValue(0.5);
+
+            cutAges.record(Duration.ofMillis(100));
+            assertThat(meter.measureShare(Duration.ofMillis(700).toNanos())).hasValue(0);
         }
     }
 }

@@ -1,0 +1,48 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import com.dellwyn.skyline.server.proto.ClusterLoad;
+import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Summarizes the nodes' reports for the gateways' budgets. */
+public final class LoadAssessor {
+    static final int MAX_EQUIPMENT_NAME_COUNT = 64;
+    private static final long EQUIPMENT_RETENTION_MS = TimeUnit.MINUTES.toMillis(10);
+
+    private final Map<String, Long> equipmentSampleTimesMs = new HashMap<>();
+
+    public ClusterLoad assessLoad(ClusterState state, Observation observation) {
+        long nowMs = observation.getNowMs();
+        equipmentSampleTimesMs.values().removeIf(timeMs -> nowMs - timeMs > EQUIPMENT_RETENTION_MS);
+        observation.getLiveReports().stream()
+                .flatMap(report -> report.getPartitionLoadsList().stream())
+                .flatMap(load -> load.getSampleEquipmentNamesList().stream())
+                .filter(name -> equipmentSampleTimesMs.size() < MAX_EQUIPMENT_NAME_COUNT
+                        || equipmentSampleTimesMs.containsKey(name))
+                .forEachOrdered(name -> equipmentSampleTimesMs.put(name, nowMs));
+        return ClusterLoad.newBuilder()
+                .setLag(assessLag(state, observation))
+                .addAllEquipmentNames(equipmentSampleTimesMs.keySet())
+                .build();
+    }
+
+    private static Lag assessLag(ClusterState state, Observation observation) {
+        double lateShare = observation.getLiveReports().stream()
+                .filter(NodeReport::hasLateCutShare)
+                .mapToDouble(NodeReport::getLateCutShare)
+                .average()
+                .orElse(0);
+        if (lateShare == 0
+                || state.getMembersList().stream().anyMatch(member -> observation.isFailingOver(member.getNodeId()))
+                || state.getPartitionsList().stream()
+                        .anyMatch(group ->
+                                observation.findLeader(group.getGroupId()).isEmpty())) {
+            return Lag.LAG_NONE;
+        }
+        return lateShare > 0.5 ? Lag.LAG_MOST_ZONES : Lag.LAG_SOME_ZONES;
+    }
+}

@@ -1,0 +1,114 @@
+package com.dellwyn.skyline.server.gateway.limit;
+
+import com.dellwyn.skyline.api.SkylineRequest;
+import com.dellwyn.skyline.api.SkylineResponse;
+import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the updates and one-shot queries of all transports at once, after a delay, or not at all, as their budgets
+ * decide. A request whose client has left during its delay is dropped. Thread-safe.
+ */
+public final class RequestAdmission {
+    /** About a fifth of a core per core. See journal/overload-budgets.md. */
+    private static final double ONE_SHOT_MEMBERS_PER_CORE_SECOND = 50_000;
+
+    /** The property is for measuring the engine at a fixed update rate, however far answers lag. */
+    private static final boolean THROTTLES_WRITERS = !Boolean.getBoolean("skyline.ignoreLag");
+
+    private final WriterThrottle<ClientKey> writers = new WriterThrottle<>(System.nanoTime());
+    private final OneShotBudget<ClientKey> oneShots = new OneShotBudget<>(
+            ONE_SHOT_MEMBERS_PER_CORE_SECOND * Math.max(2, Runtime.getRuntime().availableProcessors()),
+            System.nanoTime());
+    private final Executor workers;
+    private final Counter refusedUpdateRequests;
+    private final Counter refusedOneShots;
+
+    public RequestAdmission(
+            Supplier<Lag> lags, ScheduledExecutorService timer, Executor workers, MeterRegistry registry) {
+        this.workers = workers;
+        refusedUpdateRequests = registry.counter("skyline.gateway.refusals", "request", "updates");
+        refusedOneShots = registry.counter("skyline.gateway.refusals", "request", "one_shot");
+        Gauge.builder("skyline.gateway.limited.writers", this::countLimitedWriters)
+                .register(registry);
+        TaskGuard.repeatTask(timer, WriterThrottle.TICK, () -> onTick(lags.get()));
+    }
+
+    /** Returns the result of {@code call}, or a failure with RESOURCE_EXHAUSTED. */
+    public CompletableFuture<UpdateResponse> runUpdates(
+            ServiceRequestContext context, int updateCount, Supplier<CompletableFuture<UpdateResponse>> call) {
+        return CompletableFuture.completedFuture(ClientKey.fromRequest(context))
+                .thenApply(client -> admitRequest(
+                        refusedUpdateRequests, () -> writers.admitUpdates(client, updateCount, System.nanoTime())))
+                .thenCompose(delayNs -> runAfterDelay(context, delayNs, call));
+    }
+
+    /** Throws RESOURCE_EXHAUSTED, or returns the result of {@code query}, which is cancelled when the request ends. */
+    public CompletableFuture<SkylineResponse> runOneShot(
+            ServiceRequestContext context,
+            SkylineRequest request,
+            Function<SkylineRequest, CompletableFuture<SkylineResponse>> query) {
+        ClientKey client = ClientKey.fromRequest(context);
+        OneShotBudget<ClientKey>.Permit permit =
+                admitRequest(refusedOneShots, () -> oneShots.admitQuery(client, System.nanoTime()));
+        return runAfterDelay(context, permit.delayNs, () -> {
+                    CompletableFuture<SkylineResponse> answer = query.apply(request);
+                    var _ = context.log().whenComplete().thenRun(() -> answer.cancel(false));
+                    return answer;
+                })
+                .whenComplete((response, _) -> endOneShot(permit, request, response));
+    }
+
+    private synchronized <T> T admitRequest(Counter refusals, Supplier<T> admission) {
+        try {
+            return admission.get();
+        } catch (StatusRuntimeException e) {
+            refusals.increment();
+            throw e;
+        }
+    }
+
+    private synchronized void endOneShot(
+            OneShotBudget<ClientKey>.Permit permit, SkylineRequest request, @Nullable SkylineResponse response) {
+        if (response == null) {
+            permit.endWithoutAnswer();
+        } else {
+            permit.endWithAnswer(response.getTrucksCount(), request.getIncludeDetails());
+        }
+    }
+
+    private synchronized void onTick(Lag lag) {
+        writers.onTick(THROTTLES_WRITERS ? lag : Lag.LAG_NONE, System.nanoTime());
+        oneShots.onTick(lag != Lag.LAG_NONE, System.nanoTime());
+    }
+
+    private synchronized int countLimitedWriters() {
+        return writers.countLimitedWriters();
+    }
+
+    private <T> CompletableFuture<T> runAfterDelay(
+            ServiceRequestContext context, long delayNs, Supplier<CompletableFuture<T>> call) {
+        CompletableFuture<Supplier<CompletableFuture<T>>> start = CompletableFuture.completedFuture(call);
+        return delayNs == 0
+                ? start.thenCompose(Supplier::get)
+                : start.thenComposeAsync(
+                        _ -> context.log().isComplete()
+                                ? CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException())
+                                : call.get(),
+                        CompletableFuture.delayedExecutor(delayNs, TimeUnit.NANOSECONDS, workers));
+    }
+}

@@ -1,0 +1,208 @@
+package com.dellwyn.skyline.server.gateway.limit;
+
+import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Slows the heaviest writers of a gateway while answers lag, because an acknowledgement promises freshness. A writer's
+ * <em>baseline</em> is the rate at which it wrote while answers were fresh. Only the excess over it is limited at first,
+ * so a steady writer does not pay for another's burst. Not thread-safe. See journal/overload-budgets.md.
+ *
+ * <pre>
+ * unlimited -> limited     answers lag: each tick halves the rate of the heaviest writers, down to their baselines
+ * limited -> limited       answers are fresh: the limit grows fast up to half the rate that lagged, then grows slowly
+ * limited -> unlimited     the writer has stayed below its limit for 10 s
+ * </pre>
+ *
+ * @param <K> the identity of a writer
+ */
+final class WriterThrottle<K> {
+    static final Duration TICK = Duration.ofMillis(250);
+    static final long MAX_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The updates per second that the limited writers without a baseline share. */
+    static final double SHARED_MIN_RATE = 1_000;
+
+    private static final double MIN_RATE = 10;
+    private static final int TICKS_PER_SECOND = (int) Duration.ofSeconds(1).dividedBy(TICK);
+    private static final int HISTORY_TICK_COUNT = 12 * TICKS_PER_SECOND;
+
+    /** A lag shows this late, so the newest rates may be its cause and are no part of the baseline. */
+    private static final int UNCONFIRMED_TICK_COUNT = 3 * TICKS_PER_SECOND;
+
+    private static final double BASELINE_HEADROOM = 1.25;
+
+    /** If most zones lag for longer than a burst's backlog lasts, the capacity has fallen, and baselines are lowered. */
+    private static final int BASELINE_GRACE_TICK_COUNT = 8 * TICKS_PER_SECOND;
+
+    private static final double BASELINE_DECAY_PER_TICK = 0.93;
+    private static final double BASELINE_RECOVERY_PER_TICK = 1.005;
+    private static final double MIN_BASELINE_SHARE = 0.25;
+
+    /** A few zones that still lag after this are slow for another reason, such as their queries. */
+    private static final int MAX_PARTIAL_LAG_TICK_COUNT = 20 * TICKS_PER_SECOND;
+
+    /** The growth after the first lag. It falls with the square of the number of lags, so a lasting excess causes few. */
+    private static final double FIRST_GROWTH_PER_TICK = 0.1;
+
+    private static final double FAST_GROWTH_PER_TICK = 1.4;
+    private static final int MAX_COUNTED_LAGS = 4;
+    private static final int RELEASE_TICK_COUNT = 10 * TICKS_PER_SECOND;
+    private static final int IDLE_TICK_COUNT = 60 * TICKS_PER_SECOND;
+
+    private final Map<K, Writer> writers = new HashMap<>();
+    private long tickCount;
+    private long lastTickNs;
+    private int lagTickCount;
+    private double baselineShare = 1;
+
+    WriterThrottle(long nowNs) {
+        lastTickNs = nowNs;
+    }
+
+    /** Returns how long the request must wait, or throws RESOURCE_EXHAUSTED if that would be too long. */
+    long admitUpdates(K key, int updateCount, long nowNs) {
+        Writer writer = writers.computeIfAbsent(key, _ -> new Writer());
+        writer.lastUseTick = tickCount;
+        long delayNs = 0;
+        if (writer.isLimited()) {
+            delayNs = Math.max(0, writer.nextFreeNs - nowNs);
+            if (delayNs > TICK.toNanos()) {
+                writer.lastSaturatedTick = tickCount;
+            }
+            if (delayNs > MAX_DELAY_NS) {
+                throw Status.RESOURCE_EXHAUSTED
+                        .withDescription(
+                                "answers have lagged behind updates, so this client may currently send %.0f updates per second"
+                                        .formatted(writer.limit))
+                        .asRuntimeException();
+            }
+            // An idle writer saves up the time of one tick.
+            writer.nextFreeNs = nowNs
+                    + Math.max(writer.nextFreeNs - nowNs, -TICK.toNanos())
+                    + (long) (1e9 * updateCount / writer.limit);
+        }
+        writer.tickUpdateCount += updateCount;
+        return delayNs;
+    }
+
+    int countLimitedWriters() {
+        return (int) writers.values().stream().filter(Writer::isLimited).count();
+    }
+
+    /** Must be called once per {@link #TICK}. */
+    void onTick(Lag lag, long nowNs) {
+        double elapsedSeconds = Math.max(nowNs - lastTickNs, 1) / 1e9;
+        lastTickNs = nowNs;
+        tickCount++;
+        lagTickCount = lag == Lag.LAG_NONE ? 0 : lagTickCount + 1;
+        boolean isLagging =
+                lag == Lag.LAG_MOST_ZONES || (lagTickCount > 0 && lagTickCount <= MAX_PARTIAL_LAG_TICK_COUNT);
+        writers.values().removeIf(writer -> tickCount - writer.lastUseTick > IDLE_TICK_COUNT);
+        writers.values().forEach(writer -> writer.measureRate(elapsedSeconds));
+        if (!isLagging) {
+            baselineShare = Math.min(1, baselineShare * BASELINE_RECOVERY_PER_TICK);
+            writers.values().forEach(writer -> writer.onFreshTick(tickCount));
+            return;
+        }
+        if (lag == Lag.LAG_MOST_ZONES && (lagTickCount > BASELINE_GRACE_TICK_COUNT || baselineShare < 1)) {
+            baselineShare = Math.max(MIN_BASELINE_SHARE, baselineShare * BASELINE_DECAY_PER_TICK);
+        }
+        limitHeaviestWriters(nowNs);
+    }
+
+    private void limitHeaviestWriters(long nowNs) {
+        double minRate = Math.max(MIN_RATE, SHARED_MIN_RATE / Math.max(1, countLimitedWriters()));
+        ToDoubleFunction<Writer> floor =
+                writer -> Math.max(minRate, BASELINE_HEADROOM * baselineShare * writer.computeBaseline());
+        List<Writer> excessiveWriters = writers.values().stream()
+                .filter(writer -> writer.getAllowedRate() > floor.applyAsDouble(writer))
+                .toList();
+        double level = excessiveWriters.stream()
+                        .mapToDouble(Writer::getAllowedRate)
+                        .max()
+                        .orElse(0)
+                / 2;
+        for (Writer writer : excessiveWriters) {
+            if (writer.getAllowedRate() > level) {
+                writer.lowerLimit(Math.max(level, floor.applyAsDouble(writer)), tickCount, nowNs);
+            }
+        }
+    }
+
+    private static final class Writer {
+        /** The rates of the latest ticks in which answers were fresh and this writer had no limit. */
+        private final float[] freshRates = new float[HISTORY_TICK_COUNT];
+
+        private int nextRateIndex;
+        private double tickRate;
+
+        /** A moving average over about a second. */
+        private double rate;
+
+        private double fastGrowthLimit;
+        private int lagCount;
+        private boolean isLimitFalling;
+        double limit = Double.POSITIVE_INFINITY;
+        long tickUpdateCount;
+        long nextFreeNs;
+        long lastUseTick;
+        long lastSaturatedTick;
+
+        boolean isLimited() {
+            return limit < Double.POSITIVE_INFINITY;
+        }
+
+        double getAllowedRate() {
+            return Math.min(rate, limit);
+        }
+
+        void measureRate(double elapsedSeconds) {
+            tickRate = tickUpdateCount / elapsedSeconds;
+            tickUpdateCount = 0;
+            rate += (tickRate - rate) / TICKS_PER_SECOND;
+        }
+
+        double computeBaseline() {
+            return IntStream.range(0, HISTORY_TICK_COUNT - UNCONFIRMED_TICK_COUNT)
+                    .mapToDouble(age -> freshRates[(nextRateIndex + age) % HISTORY_TICK_COUNT])
+                    .average()
+                    .orElseThrow();
+        }
+
+        void lowerLimit(double newLimit, long tick, long nowNs) {
+            if (!isLimited()) {
+                nextFreeNs = nowNs;
+            }
+            if (!isLimitFalling) {
+                isLimitFalling = true;
+                fastGrowthLimit = getAllowedRate() / 2;
+                lagCount = Math.min(lagCount + 1, MAX_COUNTED_LAGS);
+            }
+            limit = newLimit;
+            lastSaturatedTick = tick;
+        }
+
+        void onFreshTick(long tick) {
+            isLimitFalling = false;
+            if (!isLimited()) {
+                freshRates[nextRateIndex] = (float) tickRate;
+                nextRateIndex = (nextRateIndex + 1) % HISTORY_TICK_COUNT;
+            } else if (tick - lastSaturatedTick > RELEASE_TICK_COUNT) {
+                limit = Double.POSITIVE_INFINITY;
+                lagCount = 0;
+            } else if (limit < fastGrowthLimit) {
+                limit = Math.min(FAST_GROWTH_PER_TICK * limit, fastGrowthLimit);
+            } else {
+                limit *= 1 + FIRST_GROWTH_PER_TICK / (lagCount * lagCount);
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package com.dellwyn.skyline.server.gateway.limit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.StatusRuntimeException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OneShotBudgetTest {
+    private static final double RATE = 400_000;
+    private static final long MILLISECOND_NS = 1_000_000;
+
+    private final OneShotBudget<String> budget = new OneShotBudget<>(RATE, 0);
+
+    @ParameterizedTest
+    @CsvSource({"4000, false, 95", "4000, true, 11", "100, false, 1000"})
+    void floodGetsTheBudgetAndDoesNotDelayALightClient(int memberCount, boolean isLagging, int expectedRate) {
+        int servedCount = 0;
+        for (int millis = 0; millis < 40_000; millis++) {
+            long nowNs = millis * MILLISECOND_NS;
+            if (millis % 250 == 0) {
+                budget.onTick(isLagging, nowNs);
+            }
+            if (millis % 1_000 == 0) {
+                OneShotBudget<String>.Permit permit = budget.admitQuery("light", nowNs);
+                assertThat(permit.delayNs).isZero();
+                permit.endWithAnswer(memberCount, false);
+            }
+            try {
+                budget.admitQuery("flood", nowNs).endWithAnswer(memberCount, false);
+                servedCount += millis >= 10_000 ? 1 : 0;
+            } catch (StatusRuntimeException e) {
+                assertThat(e).hasMessageStartingWith("RESOURCE_EXHAUSTED");
+            }
+        }
+        assertThat(servedCount / 30.0).isBetween(0.95 * expectedRate, 1.05 * expectedRate);
+    }
+
+    @Test
+    void queriesThatNeverEndAreBounded() {
+        assertThatThrownBy(() -> {
+                    for (int index = 0; index < 1_000; index++) {
+                        budget.admitQuery("client", index * 10L * MILLISECOND_NS);
+                    }
+                })
+                .hasMessageStartingWith("RESOURCE_EXHAUSTED");
+        assertThat(budget.admitQuery("other", 10_000 * MILLISECOND_NS).delayNs).isZero();
+    }
+}
