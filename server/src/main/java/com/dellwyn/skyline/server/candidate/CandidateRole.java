@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.StreamInventory;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.BindableService;
 import io.grpc.Status;
@@ -37,8 +38,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
     private static final long MAX_RESTART_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
     private static final Logger LOG = LoggerFactory.getLogger(CandidateRole.class);
 
-    private final ScheduledExecutorService enginePool;
-    private final MeterRegistry registry;
+    private final Leadership.Services services;
     private final Map<Integer, Leadership> leaderships = new ConcurrentHashMap<>();
 
     /** Guarded by this, so that every leadership learns of each subscription exactly once. */
@@ -52,9 +52,8 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
 
     private record Restart(long timeNs, long delayNs) {}
 
-    public CandidateRole(ScheduledExecutorService enginePool, MeterRegistry registry) {
-        this.enginePool = enginePool;
-        this.registry = registry;
+    public CandidateRole(NodeRuntime runtime, ScheduledExecutorService enginePool, MeterRegistry registry) {
+        services = new Leadership.Services(runtime, enginePool, runtime.createScheduler("peer-coalescer"), registry);
     }
 
     public List<BindableService> getServices() {
@@ -82,7 +81,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
             closeAllStreams();
         }
         onLeadershipLost(partition);
-        Leadership leadership = new Leadership(partition, term, sequence, records, dependencies, enginePool, registry);
+        Leadership leadership = new Leadership(partition, term, sequence, records, dependencies, services);
         subscriptions.forEach((subscription, zone) -> startStream(leadership, subscription, zone));
         leaderships.put(partition, leadership);
         leadership.start(failure -> scheduleRestart(partition, failure, restart));
@@ -108,23 +107,24 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
     @Override
     public void close() {
         leaderships.keySet().forEach(this::onLeadershipLost);
+        services.coalescingTimer().shutdown();
     }
 
     /** The delay doubles while failures follow their restarts closely, since each restart builds all certificates. */
     private synchronized void scheduleRestart(int partition, Throwable failure, Runnable restart) {
-        long nowNs = System.nanoTime();
+        long nowNs = services.runtime().getMonotonicNs();
         Restart previous = restarts.get(partition);
         long delayNs = previous == null || nowNs - previous.timeNs() > MAX_RESTART_DELAY_NS
                 ? MIN_RESTART_DELAY_NS
                 : Math.min(2 * previous.delayNs(), MAX_RESTART_DELAY_NS);
         restarts.put(partition, new Restart(nowNs + delayNs, delayNs));
-        registry.counter("skyline.candidate.restarts").increment();
+        services.registry().counter("skyline.candidate.restarts").increment();
         LOG.error(
                 "The candidate streams of partition {} failed, and restart in {} ms",
                 partition,
                 TimeUnit.NANOSECONDS.toMillis(delayNs),
                 failure);
-        TaskGuard.scheduleTask(enginePool, delayNs, restart);
+        TaskGuard.scheduleTask(services.pool(), delayNs, restart);
     }
 
     /**

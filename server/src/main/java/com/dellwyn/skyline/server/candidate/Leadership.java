@@ -8,12 +8,13 @@ import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -27,12 +28,21 @@ import org.jspecify.annotations.Nullable;
  * A tick that throws leaves the source in an unknown state, so the leadership stops and reports the failure once.
  */
 final class Leadership implements CandidateSource.Sink<Subscription> {
+    /** What all leaderships of a node share. */
+    record Services(
+            NodeRuntime runtime,
+            ScheduledExecutorService pool,
+            ScheduledExecutorService coalescingTimer,
+            MeterRegistry registry) {}
+
+    private final Services services;
+    private final NodeRuntime runtime;
     private final int partition;
     private final long term;
     private final ScheduledExecutorService pool;
     private final CandidateSource<Subscription> source;
     private final Queue<Consumer<CandidateSource<Subscription>>> tasks = new ConcurrentLinkedQueue<>();
-    private final Map<BoundedSender<SealedBatches>, SealedBatches.Builder> messages = new HashMap<>();
+    private final Map<BoundedSender<SealedBatches>, SealedBatches.Builder> messages = new LinkedHashMap<>();
     private final Counter shippedCounter;
     private final Counter filteredCounter;
     private final Timer tickTimer;
@@ -46,9 +56,11 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
             long sequence,
             byte[] @Nullable [] records,
             Map<Integer, Long> dependencies,
-            ScheduledExecutorService pool,
-            MeterRegistry registry) {
-        this.pool = pool;
+            Services services) {
+        this.services = services;
+        pool = services.pool();
+        runtime = services.runtime();
+        MeterRegistry registry = services.registry();
         this.partition = partition;
         this.term = term;
         shippedCounter = registry.counter("skyline.candidate.changes.shipped");
@@ -62,8 +74,8 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     }
 
     void start(Consumer<Throwable> failureHandler) {
-        long delayNs = EngineTicks.computeSealDelayNanos();
-        long dueNs = System.nanoTime() + delayNs;
+        long delayNs = EngineTicks.computeSealDelayNanos(runtime);
+        long dueNs = runtime.getMonotonicNs() + delayNs;
         TaskGuard.scheduleTask(pool, delayNs, () -> {
             try {
                 if (!isStopped) {
@@ -121,17 +133,18 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
 
     @Override
     public void onSealed() {
-        messages.forEach((sender, message) -> sender.sendCoalesced(message.build()));
+        messages.forEach(
+                (sender, message) -> sender.sendCoalesced(message.build(), runtime, services.coalescingTimer()));
         messages.clear();
     }
 
     private void runTick(long dueNs) {
-        long startNs = System.nanoTime();
+        long startNs = runtime.getMonotonicNs();
         for (int count = tasks.size(); count > 0; count--) {
             tasks.remove().accept(source);
         }
         source.sealBatches();
-        long endNs = System.nanoTime();
+        long endNs = runtime.getMonotonicNs();
         tickTimer.record(endNs - startNs, TimeUnit.NANOSECONDS);
         EngineTicks.logIfSlow(() -> "partition " + partition, dueNs, startNs, endNs);
         ShippingCounters counters = source.getCounters();

@@ -72,11 +72,23 @@ final class ZoneRegistry {
         boolean isShortOfMemory = shared.admission().isFull()
                 && entries.values().stream().anyMatch(entry -> entry.actor.getState() == ZoneState.WAITING);
         for (Entry entry : List.copyOf(entries.values())) {
-            if (entry.actor.hasFailed() || isExpired(entry, view, isShortOfMemory)) {
+            if (entry.actor.hasFailed() || isSuperseded(entry, view) || isExpired(entry, view, isShortOfMemory)) {
                 entries.remove(entry.actor.getKey());
                 entry.actor.stop();
             }
         }
+    }
+
+    /**
+     * After a pause or a partition, a zone's queries are at a fallback, whose cuts differ. They can return without a reset
+     * only to a zone that starts again from the fallback's log.
+     */
+    private boolean isSuperseded(Entry entry, ClusterView view) {
+        ZoneKey key = entry.actor.getKey();
+        return entry.userCount == 0
+                && entry.actor.getState() == ZoneState.LIVE
+                && !view.getWarmingZones(services.nodeId()).contains(key)
+                && shared.standbys().isServedElsewhere(key);
     }
 
     private boolean isExpired(Entry entry, ClusterView view, boolean isShortOfMemory) {

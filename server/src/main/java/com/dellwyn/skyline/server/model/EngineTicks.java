@@ -30,15 +30,15 @@ public final class EngineTicks {
 
     private EngineTicks() {}
 
-    public static long computeSealDelayNanos() {
-        return Ticks.computeDelayNanos(PERIOD, SEAL_PHASE);
+    public static long computeSealDelayNanos(NodeRuntime runtime) {
+        return Ticks.computeDelayNanos(runtime, PERIOD, SEAL_PHASE);
     }
 
     public static long computeZoneDelayNanos(NodeRuntime runtime) {
         return Ticks.computeDelayNanos(runtime, PERIOD, ZONE_PHASE);
     }
 
-    /** Logs some of the ticks that end over a second after they were due. The times are from {@link System#nanoTime}. */
+    /** Logs some of the ticks that end over a second after they were due. */
     public static void logIfSlow(Supplier<String> engineName, long dueNs, long startNs, long endNs) {
         if (endNs - dueNs > MIN_LOGGED_LATENCY_NS && LOG_LIMITER.tryAcquire()) {
             LOG.warn(

@@ -59,7 +59,8 @@ final class BackendRoles implements LocalRoles {
         if (config.hasEngineRole()) {
             pools.startThreads();
         }
-        CandidateRole candidateRole = resources.addResource(new CandidateRole(pools.getPartitionPool(), registry));
+        CandidateRole candidateRole =
+                resources.addResource(new CandidateRole(SystemRuntime.INSTANCE, pools.getPartitionPool(), registry));
         raftHost = new RaftHost(nodeId, config.getDataDirectory(), channels, registry);
         raftHost.setPlacementHint(
                 groupId -> StateView.getPossibleVoterNodeIds(views.get().getPlacement(groupId)));

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.peer;
 
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.google.protobuf.MessageLite;
 import io.grpc.Status;
@@ -8,19 +9,12 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 
 /** The thread-safe sending side of a server stream, which it ends when the peer leaves too many bytes unread. */
 public final class BoundedSender<T extends MessageLite> {
     private static final Duration COALESCING_PERIOD = Duration.ofNanos(2_500_000);
     private static final int MAX_COALESCED_MESSAGE_BYTES = 64 << 10;
-    private static final ScheduledExecutorService COALESCING_TIMER =
-            Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform()
-                    .name("peer-coalescer")
-                    .daemon()
-                    .priority(Thread.NORM_PRIORITY)
-                    .factory());
 
     private final Queue<T> heldMessages = new ArrayDeque<>();
     private final ServerCallStreamObserver<T> observer;
@@ -52,14 +46,14 @@ public final class BoundedSender<T extends MessageLite> {
      * Does what {@link #send} does, but holds a small message for up to 2.5 ms. gRPC writes messages that follow each
      * other closely with one system call, and their receiver wakes once.
      */
-    public synchronized void sendCoalesced(T message) {
+    public synchronized void sendCoalesced(T message, NodeRuntime runtime, ScheduledExecutorService timer) {
         if (isClosed || message.getSerializedSize() > MAX_COALESCED_MESSAGE_BYTES) {
             send(message);
             return;
         }
         if (heldMessages.isEmpty()) {
             TaskGuard.scheduleTask(
-                    COALESCING_TIMER, Ticks.computeDelayNanos(COALESCING_PERIOD), this::onCoalescingTimer);
+                    timer, Ticks.computeDelayNanos(runtime, COALESCING_PERIOD, Duration.ZERO), this::onCoalescingTimer);
         }
         heldMessages.add(message);
     }

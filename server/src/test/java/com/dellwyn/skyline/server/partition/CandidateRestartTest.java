@@ -13,6 +13,7 @@ import com.dellwyn.skyline.server.proto.TileBounds;
 import com.dellwyn.skyline.server.proto.ZoneBatch;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneSubscription;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.google.common.base.Throwables;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
@@ -67,7 +68,7 @@ class CandidateRestartTest {
     @MethodSource("createFailures")
     void streamsRestartInTheSameTermWithEveryTruck(Throwable failure, @TempDir Path directory) throws Exception {
         try (ScheduledExecutorService pool = Executors.newScheduledThreadPool(1);
-                CandidateRole role = new CandidateRole(pool, registry);
+                CandidateRole role = new CandidateRole(SystemRuntime.INSTANCE, pool, registry);
                 PartitionCluster cluster = new PartitionCluster(directory, List.of(List.of(1)), role)) {
             String name = InProcessServerBuilder.generateName();
             Server server = InProcessServerBuilder.forName(name)

@@ -3,8 +3,10 @@ package com.dellwyn.skyline.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.google.protobuf.StringValue;
 import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -18,10 +20,13 @@ class BoundedSenderTest {
                 .map(StringValue::of)
                 .toList();
 
-        expected.subList(0, 3).forEach(sender::sendCoalesced);
+        ScheduledExecutorService timer = SystemRuntime.INSTANCE.createScheduler("coalescer");
+
+        expected.subList(0, 3).forEach(message -> sender.sendCoalesced(message, SystemRuntime.INSTANCE, timer));
         sender.send(expected.get(3));
-        sender.sendCoalesced(expected.get(4));
+        sender.sendCoalesced(expected.get(4), SystemRuntime.INSTANCE, timer);
 
         await().untilAsserted(() -> assertThat(call.messages).isEqualTo(expected));
+        timer.shutdown();
     }
 }

@@ -55,10 +55,19 @@ public final class StandbyRegistry extends ZoneLogGrpc.ZoneLogImplBase {
         return standbys.stream()
                 .filter(standby -> ZoneKeys.covers(standby.getKey(), zone))
                 .filter(standby -> standby.hasCheckpoint() || !standby.hasEnded())
-                .max(Comparator.comparing(Standby::hasCheckpoint)
+                .max(Comparator.comparing(Standby::hasClients)
+                        .thenComparing(Standby::hasCheckpoint)
                         .thenComparing(standby -> standby.getKey().getShard() == zone.getShard())
-                        .thenComparing(Standby::hasClients)
                         .thenComparing((left, right) -> Long.signum(left.getLastCutNs() - right.getLastCutNs())));
+    }
+
+    /** Returns whether another coordinator has clients in {@code zone}, and its log can be followed. */
+    public boolean isServedElsewhere(ZoneKey zone) {
+        return standbys.stream()
+                .anyMatch(standby -> standby.getKey().equals(zone)
+                        && standby.hasCheckpoint()
+                        && standby.hasClients()
+                        && !standby.hasEnded());
     }
 
     /** Discards the standbys of {@code zone} whose streams have ended, once this node has a newer state. */

@@ -1,0 +1,19 @@
+package com.dellwyn.skyline.server.simulation.zone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.server.simulation.SeedRunner;
+import org.junit.jupiter.api.Test;
+
+final class ZoneSimulationTest {
+    @Test
+    void randomSeedsKeepAnswersExactAndResumeThemInTime() {
+        assertThat(SeedRunner.findViolations(12, ZoneScenario::runScenario)).isEmpty();
+    }
+
+    @Test
+    void seedReplaysExactly() {
+        assertThat(SeedRunner.runSeed(1, ZoneScenario::runScenario))
+                .isEqualTo(SeedRunner.runSeed(1, ZoneScenario::runScenario));
+    }
+}
