@@ -37,3 +37,27 @@ between moves, and sends the next one anyway after 2 s, so that an unreachable z
 
 Markers were first colored by probability. In the demo's answer nearly every probability is 1, so the map had one
 color. The column is now selectable, and defaults to the rating, which the plot's default axes do not show.
+
+## Keeping the explanation current
+
+An explanation was evaluated once, so it said "Qualifies" of a removed truck. Refreshing it when the answer changes misses a truck outside the answer, and a standing explanation
+would need its own engine state. The page polls once a second instead, and at once when the answer contradicts it.
+
+That made the call's cost matter. Timing the clients on large inputs showed it as the worst gap: for a weak truck among 60,000 candidates, the zone's thread copied and sorted every rival.
+
+| Medians of 31 calls, load average 25 to 40 | 59,000 rivals | No rival |
+| --- | --- | --- |
+| Copy all, sort, keep 100 | 137 to 149 ms | 26 to 28 ms |
+| A heap of 100, copying only what enters it | 44 to 76 ms | 36 to 55 ms (a younger cluster, under more load) |
+
+Listing every rival, also those that another rival dominates with certainty, would need a scan of all partitions, because a zone never receives most of them. They change no probability, so the API and the page say that they may be missing.
+
+## The form
+
+`<input type="number">` drops the characters that it does not like, so "2,50" became 250 and "87.63 W" became east. The inputs are text now, with one strict parser for the form and the link.
+Applying each keystroke was rejected: every prefix of an equipment name would build an index, and count against the gateway's 64 names.
+
+## Firefox
+
+Playwright drives Debian's Firefox through WebDriver BiDi. Version 1.66 fails at `newPage` with `emulation.setMediaFeaturesOverride: unknown command`; 1.58 and 1.61 work. Its
+double-click arrives as two single clicks even on an empty page, so that one test dispatches the events itself in Firefox.
