@@ -31,7 +31,11 @@ class CrowdedFleetTest {
 
     @Test
     void equalTrucksCauseNoEvents() {
-        IntStream.range(0, TRUCK_COUNT).forEach(slot -> putTruck(slot, 2, createFix(LAT, LON)));
+        IntStream.range(0, TRUCK_COUNT)
+                .forEach(slot -> putTruck(
+                        slot,
+                        2,
+                        createFix(LAT, LON).toBuilder().setWeight(1 + slot).build()));
         verifyBatch();
         openQuery(LAT + 0.1, LON, 0.5);
         assertThat(queries.getFirst().getProbabilities()).hasSize(TRUCK_COUNT);
@@ -41,6 +45,21 @@ class CrowdedFleetTest {
         verifyBatch();
 
         assertThat(evaluator.countEvents()).isZero();
+    }
+
+    /** Without the result of one search for all, each member would read every other truck. */
+    @Test
+    void trucksThatTieOnTheirNearestFixAreAllMembers() {
+        IntStream.range(0, 2_000)
+                .forEach(slot -> putTruck(slot, 2, createFix(LAT, LON), drawFix(LAT - 0.002, LON, 0.001)));
+        verifyBatch();
+        openQuery(LAT + 0.1, LON, 0.4);
+        assertThat(queries.getFirst().getProbabilities()).hasSize(2_000);
+
+        putTruck(0, 2, createFix(LAT + 1e-6, LON), createFix(LAT - 0.002, LON));
+        verifyBatch();
+
+        assertThat(queries.getFirst().getProbabilities()).containsOnlyKeys("T0");
     }
 
     @Test

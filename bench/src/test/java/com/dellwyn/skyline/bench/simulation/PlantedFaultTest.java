@@ -51,6 +51,7 @@ class PlantedFaultTest {
         skipped rank of a new criterion ; index/KeyEncoder ; secondCost)) - 1L ; secondCost))
         dropped deferred rival ; zone/PartProver ; deferredRivals.add(rival) ; deferredRivals.clear()
         certain verdict despite a new rival ; certificate/Events ; changed | changed >>> TileBlock.WIDTH ; changed
+        search remembered across batches ; zone/PartProver ; safeSquaredChords.clear() ; safeSquaredChords.size()
         stale count of a group ; zone/TruckOwners ; group.slots.size() != group.publishedCount ; false
         removal that outlives an upsert ; zone/AnswerWriter ; !isUpserted(removedSlots.getInt(position)) ; true
         unwatched member ; zone/ProofEvaluator ; isMember ? liveSquaredChords[rank] ; false ? liveSquaredChords[rank]

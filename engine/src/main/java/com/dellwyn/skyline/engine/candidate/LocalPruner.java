@@ -2,7 +2,6 @@ package com.dellwyn.skyline.engine.candidate;
 
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
-import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.Scope;
 import com.dellwyn.skyline.engine.geometry.Area;
@@ -19,15 +18,15 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ships each truck of one equipment type to the zones for which it has no witness in its own partition. A
  * <em>scattered</em> cloud has none for most zones and is a witness for few, so it stays out of the fleet and reaches all.
  */
-final class LocalPruner implements CertifiedFleet.Listener {
+final class LocalPruner {
     /** What makes two zones able to share a pruner. An empty equipment stands for all trucks. */
     record Key(String equipment, boolean includesAntipode) {}
 
@@ -53,6 +52,9 @@ final class LocalPruner implements CertifiedFleet.Listener {
     private final TruckTable table;
     private final Certificate certificate = new Certificate();
     private final Prefetcher prefetcher = new Prefetcher();
+    private final List<ReachLog> logs = Stream.generate(ReachLog::new)
+            .limit(CertifiedFleet.MAX_WORKER_COUNT)
+            .toList();
 
     /** The changed trucks of which the streams have not been told, and those whose ball and criteria are the same. */
     private final BitSet isUnreported = new BitSet();
@@ -77,7 +79,7 @@ final class LocalPruner implements CertifiedFleet.Listener {
             putTruck(slot, trucks.contains(slot) ? trucks.readTruck(slot, buffer) : null);
         }
         sweepCredit = 0;
-        fleet.recertify(Collections.nCopies(CertifiedFleet.MAX_WORKER_COUNT, NONE), false);
+        fleet.recertify(Collections.nCopies(CertifiedFleet.MAX_WORKER_COUNT, CertifiedFleet.Listener.NONE), false);
         isUnreported.clear();
         scatteredChanges.clear();
         for (int slot = table.findNextSlot(0); slot >= 0; slot = table.findNextSlot(slot + 1)) {
@@ -116,7 +118,8 @@ final class LocalPruner implements CertifiedFleet.Listener {
 
     /** Brings the streams up to date with the trucks. */
     void recertify() {
-        fleet.recertify(List.of(this), false);
+        fleet.recertify(logs, false);
+        reportLogs();
         for (int position = 0; position < unmovedSlots.size(); position++) {
             fleet.getCertificates().prefetch(prefetcher, unmovedSlots, position);
             reportUnmovedChange(unmovedSlots.getInt(position));
@@ -128,9 +131,10 @@ final class LocalPruner implements CertifiedFleet.Listener {
         for (sweepCredit = Math.min(sweepCredit, table.getSlotLimit()); sweepCredit >= 1; sweepCredit--) {
             sweepSlot = (sweepSlot + 1) % table.getSlotLimit();
             if (reachesSeveralZones.get(sweepSlot)) {
-                fleet.tightenCertificate(sweepSlot, this);
+                fleet.tightenCertificate(sweepSlot, logs.getFirst());
             }
         }
+        reportLogs();
     }
 
     /** Adds streams, and writes the snapshot of each for its inventory. The fleet must be between batches. */
@@ -149,28 +153,34 @@ final class LocalPruner implements CertifiedFleet.Listener {
         });
     }
 
-    @Override
-    public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
-        if ((before != null || after != null) && !scatteredChanges.contains(slot)) {
-            reportReach(slot, encloseReaches(before, after), after);
+    private void reportLogs() {
+        for (ReachLog log : logs) {
+            for (int position = 0; position < log.slots.size(); position++) {
+                fleet.getCertificates().prefetch(prefetcher, log.slots, position);
+                if (!scatteredChanges.contains(log.slots.getInt(position))) {
+                    reportReach(log.slots.getInt(position), log.extents.get(position));
+                }
+            }
+            log.clear();
         }
     }
 
     private void reportScatteredChange(int slot) {
         isUnreported.set(slot);
-        if (table.contains(slot)) {
-            fleet.getCertificates().load(slot, certificate);
-        }
-        reportReach(slot, WHOLE_SPHERE, table.contains(slot) ? certificate : null);
+        reportReach(slot, WHOLE_SPHERE);
     }
 
     /** Tells the streams near {@code extent} whether the truck reaches their zones. */
-    private void reportReach(int slot, Ball extent, @Nullable Certificate after) {
+    private void reportReach(int slot, Ball extent) {
+        boolean isPresent = table.contains(slot);
+        if (isPresent) {
+            fleet.getCertificates().load(slot, certificate);
+        }
         streams.selectStreams(extent, streamIndices);
         int zoneCount = 0;
         for (int position = 0; position < streamIndices.size(); position++) {
             CandidateStream stream = streams.getStream(streamIndices.getInt(position));
-            if (after != null ? mayReach(after, table.getBall(slot), stream.area) : isScattered.get(slot)) {
+            if (isPresent ? mayReach(certificate, table.getBall(slot), stream.area) : isScattered.get(slot)) {
                 stream.updateSlot(slot, isUnreported.get(slot));
                 zoneCount++;
             } else {
@@ -178,14 +188,7 @@ final class LocalPruner implements CertifiedFleet.Listener {
             }
         }
         isUnreported.clear(slot);
-        reachesSeveralZones.set(slot, after != null && (zoneCount > 1 || after.getReach() >= 1));
-    }
-
-    @Override
-    public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events) {
-        if (events.isRebuilt() && !(before.isClosed() && after.isClosed())) {
-            onReplaced(slot, before, after);
-        }
+        reachesSeveralZones.set(slot, isPresent && (zoneCount > 1 || certificate.getReach() >= 1));
     }
 
     /** Reads each certificate once for all streams, because it is rarely in the cache. */
@@ -200,7 +203,7 @@ final class LocalPruner implements CertifiedFleet.Listener {
             int slot = slots.getInt(position);
             fleet.getCertificates().load(slot, loaded);
             Ball ball = table.getBall(slot);
-            newStreams.selectStreams(encloseReaches(null, loaded), indices);
+            newStreams.selectStreams(ReachLog.encloseReaches(null, loaded), indices);
             for (int rank = 0; rank < indices.size(); rank++) {
                 if (mayReach(loaded, ball, newStreams.getStream(indices.getInt(rank)).area)) {
                     reachingSlots[indices.getInt(rank)][slot / Long.SIZE] |= 1L << slot;
@@ -213,7 +216,7 @@ final class LocalPruner implements CertifiedFleet.Listener {
         if (isUnreported.get(slot) && !scatteredChanges.contains(slot)) {
             isUnreported.clear(slot);
             fleet.getCertificates().load(slot, certificate);
-            streams.selectStreams(encloseReaches(null, certificate), streamIndices);
+            streams.selectStreams(ReachLog.encloseReaches(null, certificate), streamIndices);
             for (int position = 0; position < streamIndices.size(); position++) {
                 streams.getStream(streamIndices.getInt(position)).updateIfReaching(slot);
             }
@@ -222,11 +225,5 @@ final class LocalPruner implements CertifiedFleet.Listener {
 
     private boolean mayReach(Certificate certificate, Ball ball, Area area) {
         return (!key.includesAntipode() && area.isNearAntipode(ball)) || certificate.mayReach(area);
-    }
-
-    private static Ball encloseReaches(@Nullable Certificate before, @Nullable Certificate after) {
-        Ball first = Objects.requireNonNull(before != null ? before : after).encloseReach();
-        Ball last = after != null ? after.encloseReach() : first;
-        return last.withRadius(Math.max(last.radius(), first.radius() + last.computeChord(first)) + Ball.MARGIN);
     }
 }

@@ -52,25 +52,30 @@ public final class Candidate {
                 Bytes.INT.get(truck, offset + 8));
     }
 
-    /** Returns whether two trucks have the same fixes and weights, in the same order. */
+    /** Returns whether two trucks have the same fixes in the same order, and the same weights unless they have one fix. */
     public static boolean hasSameFixes(byte[] left, byte[] right) {
         return Arrays.equals(
                 left,
                 TruckRecord.getFixOffset(left, 0),
-                TruckRecord.getByteCount(left),
+                getComparedEnd(left),
                 right,
                 TruckRecord.getFixOffset(right, 0),
-                TruckRecord.getByteCount(right));
+                getComparedEnd(right));
     }
 
-    /** Returns a hash of the criteria, the fixes and the weights. */
+    /** Returns a hash of the criteria and of what {@link #hasSameFixes} compares. */
     public static int hashCriteriaAndFixes(byte[] truck) {
         long hash = TruckRecord.getCriteria(truck);
-        int end = TruckRecord.getByteCount(truck);
+        int end = getComparedEnd(truck);
         for (int offset = TruckRecord.getFixOffset(truck, 0); offset < end; offset += Long.BYTES) {
             hash = HashCommon.mix(hash) + (long) Bytes.LONG.get(truck, offset);
         }
         return (int) HashCommon.murmurHash3(hash);
+    }
+
+    /** The weight of a fix ends it, and that of a single fix changes no probability. */
+    private static int getComparedEnd(byte[] truck) {
+        return TruckRecord.getByteCount(truck) - (TruckRecord.getFixCount(truck) == 1 ? Double.BYTES : 0);
     }
 
     /** Returns the lowest squared chord from {@code pickup} to a fix. */

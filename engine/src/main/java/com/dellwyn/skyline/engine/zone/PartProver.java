@@ -9,10 +9,13 @@ import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Bounds the share of one part's fixes in its owner's probability at one pickup: first by the listed rivals, and then, for
@@ -24,6 +27,14 @@ final class PartProver implements TruckIndex.GroupVisitor {
 
     /** Among thousands of rivals, those of a few leaves of the index usually make a proof. */
     private static final int FIRST_LEAF_COUNT = 48;
+
+    /** A search that reads more rivals is remembered. */
+    private static final int MIN_REMEMBERED_COUNT = 64;
+
+    private static final int MAX_DECISIVE_COUNT = 4;
+    private static final int WORK_PER_READ = 20;
+
+    private record Search(Point pickup, long criteria) {}
 
     /** The rivals that the searches added to copies of certificates, which the stored certificates still lack. */
     final IntArrayList addedRivals = new IntArrayList();
@@ -46,6 +57,15 @@ final class PartProver implements TruckIndex.GroupVisitor {
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private final long[] sortKeys = new long[TruckIndex.MAX_GROUP_SIZE];
 
+    /**
+     * By search since the trucks last changed, a squared chord within which no rival dominates. Thousands of trucks that tie on
+     * their criteria and nearest fix would otherwise each read all the others.
+     */
+    private final Map<Search, Long> safeSquaredChords = new HashMap<>();
+
+    /** The last rivals that ended long searches since the trucks last changed. They often end the next ones too. */
+    private final IntArrayList decisiveRivals = new IntArrayList();
+
     // The proof in progress.
     private Certificate certificate = new Certificate();
     private int owner;
@@ -56,6 +76,9 @@ final class PartProver implements TruckIndex.GroupVisitor {
     private Ball liveDisc = new Ball(0, 0, 0, 0);
     private long liveSquaredChord;
     private long unlistedSquaredChord;
+    private long safeSquaredChord;
+    private long nearestReadSquaredChord;
+    private int readCount;
 
     /** A rival is applied only if it dominates a fix with more than this share. The squared chord is of the farthest. */
     private double minShare;
@@ -107,13 +130,26 @@ final class PartProver implements TruckIndex.GroupVisitor {
         target = newTarget;
         unlistedSquaredChord = WatchTable.NONE;
         deferredRivals.clear();
+        Search search = new Search(pickup, criteria);
+        safeSquaredChord = safeSquaredChords.isEmpty() ? 0 : safeSquaredChords.getOrDefault(search, 0L);
+        nearestReadSquaredChord = Long.MAX_VALUE;
+        readCount = 0;
         // Rivals of fixes that are far below the target would fill the list, and shorten no proof.
         setMinShare(Math.max(NEGLIGIBLE_SHARE, target / (2 * probability.getFixCount())));
+        for (int position = decisiveRivals.size() - 1; position >= 0 && isUndecided(); position--) {
+            if (Criteria.isNoWorse(rows.getCriteria(decisiveRivals.getInt(position)), criteria)) {
+                considerRival(decisiveRivals.getInt(position));
+            }
+        }
         if (isUndecided()) {
             searchRivals(parameters, FIRST_LEAF_COUNT);
         }
         if (isUndecided() && frontier.isSampled()) {
             searchRivals(parameters, Integer.MAX_VALUE);
+        }
+        if (isUndecided() && readCount > MIN_REMEMBERED_COUNT) {
+            safeSquaredChords.put(
+                    search, Math.max(safeSquaredChord, Math.min(nearestReadSquaredChord, liveSquaredChord + 1)));
         }
         setMinShare(NEGLIGIBLE_SHARE);
         for (int position = 0; position < deferredRivals.size() && isUndecided(); position++) {
@@ -122,9 +158,17 @@ final class PartProver implements TruckIndex.GroupVisitor {
         return bound;
     }
 
+    /** Must precede each change of the trucks. */
+    void forgetSearches() {
+        safeSquaredChords.clear();
+        decisiveRivals.clear();
+    }
+
     /** See {@link Probability#takeWork}. */
     int takeWork() {
-        return probability.takeWork();
+        int work = probability.takeWork() + WORK_PER_READ * readCount;
+        readCount = 0;
+        return work;
     }
 
     /** Returns the disc that holds a fix of each rival that the last search applied but could not list. */
@@ -157,13 +201,14 @@ final class PartProver implements TruckIndex.GroupVisitor {
     }
 
     private boolean isUndecided() {
-        return bound >= target && liveSquaredChord >= 0;
+        return bound >= target && liveSquaredChord >= safeSquaredChord;
     }
 
     private void setMinShare(double share) {
         minShare = share;
         liveSquaredChord = probability.measureFarthestFix(NEGLIGIBLE_SHARE);
-        neededSquaredChord = probability.measureFarthestFix(share);
+        long farthest = probability.measureFarthestFix(share);
+        neededSquaredChord = farthest < safeSquaredChord ? liveSquaredChord : farthest;
     }
 
     private void searchRivals(QueryParameters parameters, int maxLeafCount) {
@@ -177,6 +222,8 @@ final class PartProver implements TruckIndex.GroupVisitor {
         int rivalOwner = parts.getOwner(rival);
         byte[] truck = owners.readTruck(rivalOwner, false, buffer);
         long nearestDominated = Probability.measureNearestDominated(truck, pickup, criteria);
+        nearestReadSquaredChord = Math.min(nearestReadSquaredChord, nearestDominated);
+        readCount++;
         if (nearestDominated > liveSquaredChord
                 || rivalOwner == owner
                 || certificate.listsRival(rival)
@@ -199,6 +246,12 @@ final class PartProver implements TruckIndex.GroupVisitor {
         }
         applyRival(rivalOwner, truck);
         setMinShare(minShare);
+        if (bound < target && readCount > MIN_REMEMBERED_COUNT) {
+            if (decisiveRivals.size() == MAX_DECISIVE_COUNT) {
+                decisiveRivals.removeInt(0);
+            }
+            decisiveRivals.add(rival);
+        }
     }
 
     private void applyRival(int rivalOwner, byte[] truck) {

@@ -18,6 +18,9 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 final class PartTable {
     static final int NONE = -1;
 
+    /** Bounds the memory of a zone in which most clouds have many distant fixes. The clouds beyond it stay whole. */
+    private static final int MAX_PARTS_PER_SLOT = 3;
+
     private final CertifiedFleet fleet;
     private final TruckOwners owners;
     private final CloudSplitter splitter;
@@ -118,7 +121,8 @@ final class PartTable {
     private void putWide(int owner, TruckIndex index) {
         byte[] truck = owners.readTruck(owner, false, buffer);
         splitter.splitCloud(truck, index, masks);
-        if (masks.size() == 1) {
+        int partCount = fleet.getTrucks().getTruckCount() - countParts(owner) + masks.size();
+        if (masks.size() == 1 || partCount > MAX_PARTS_PER_SLOT * owners.trucks.current.getSlotLimit()) {
             putWhole(owner, truck);
             return;
         }

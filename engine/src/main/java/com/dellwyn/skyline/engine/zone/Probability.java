@@ -41,6 +41,10 @@ final class Probability {
         // The lanes after the last fix would otherwise shrink to subnormal numbers, which are slow.
         Arrays.fill(unbeatenWeights, 0, fixCount, 0);
         fixCount = Candidate.measureFixes(truck, pickup, chords, unbeatenWeights);
+        if (fixCount == 1) {
+            // Trucks that differ only in this weight count as equal, so it must not change even the rounding.
+            unbeatenWeights[0] = 1;
+        }
         totalWeight = sumWeights(unbeatenWeights, fixCount);
         work += 2 * fixCount + 16;
         for (int fix = 0; fix < fixCount; fix++) {

@@ -101,6 +101,7 @@ final class ProofEvaluator {
         watches.forEach(watch -> table.setWatch(watch.part(), watch.query(), watch.squaredChord()));
         extensions.clear();
         watches.clear();
+        prover.forgetSearches();
     }
 
     private boolean canReuseTotal(QueryParameters parameters) {
