@@ -73,7 +73,8 @@ final class BackendRoles implements LocalRoles {
                 views,
                 candidateRole,
                 Duration.ofSeconds(config.getSettings().getPolicy().getPositionTtlSeconds()),
-                registry));
+                registry,
+                SystemRuntime.INSTANCE));
         // Closed before the partition role, whose change feeds must have every applied entry.
         resources.addResource(raftHost);
         services.addAll(raftHost.getServices());

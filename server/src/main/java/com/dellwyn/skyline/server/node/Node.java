@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.peer.HostPort;
 import com.dellwyn.skyline.server.peer.PeerIdentity;
 import com.dellwyn.skyline.server.peer.PeerNetwork;
 import com.dellwyn.skyline.server.proto.NodeSettings;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.security.Credentials;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.dellwyn.skyline.server.security.TokenTable;
@@ -88,7 +89,8 @@ final class Node implements AutoCloseable {
         CompletableFuture.anyOf(CompletableFuture.allOf(agent.getJoined(), warmup.getKernelsEnd()), agent.getFailure())
                 .join();
         if (config.hasRole(Roles.GATEWAY)) {
-            FleetClient fleet = gatewayResources.addResource(new FleetClient(network, views, metrics.getRegistry()));
+            FleetClient fleet = gatewayResources.addResource(
+                    new FleetClient(network, views, metrics.getRegistry(), SystemRuntime.INSTANCE));
             gatewayResources.addResource(
                     new GatewayRole(gatewayOptions, fleet, network, views, agent.getAdmin(), metrics.getRegistry()));
         } else {

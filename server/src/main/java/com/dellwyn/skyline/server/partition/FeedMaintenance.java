@@ -3,9 +3,9 @@ package com.dellwyn.skyline.server.partition;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.feed.FeedRepair;
 import com.dellwyn.skyline.server.partition.routing.Peers;
-import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
 import com.dellwyn.skyline.server.proto.partition.FeedRequest;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,19 +25,24 @@ final class FeedMaintenance implements AutoCloseable {
     private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(1);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
+    private final NodeRuntime runtime;
     private final int nodeId;
     private final Collection<HostedPartition> partitions;
     private final Peers peers;
     private final Supplier<ClusterView> views;
     private final FeedRepair repair = new FeedRepair();
-    private final ScheduledExecutorService writer = Tasks.createScheduler("feed-writer");
-    private final ScheduledExecutorService repairer = Tasks.createScheduler("feed-repair");
+    private final ScheduledExecutorService writer;
+    private final ScheduledExecutorService repairer;
 
     /** The sequence up to which each feed needs no repair. Only the repair thread uses it. */
     private final Map<HostedPartition, Long> checkedSequences = new HashMap<>();
 
     /** {@code partitions} is a live, thread-safe view. */
     FeedMaintenance(int nodeId, Collection<HostedPartition> partitions, Peers peers, Supplier<ClusterView> views) {
+        runtime = peers.getRuntime();
+        writer = runtime.createScheduler("feed-writer");
+        repairer = runtime.createScheduler("feed-repair");
+
         this.nodeId = nodeId;
         this.partitions = partitions;
         this.peers = peers;

@@ -15,6 +15,7 @@ import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.routing.TruckReader;
 import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
 import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -26,6 +27,7 @@ import java.util.function.Supplier;
 public final class FleetClient implements Fleet, AutoCloseable {
     private static final int MAX_PENDING_READ_COUNT = 10_000;
 
+    private final NodeRuntime runtime;
     private final Peers peers;
     private final Supplier<ClusterView> views;
     private final Leaders leaders;
@@ -35,8 +37,10 @@ public final class FleetClient implements Fleet, AutoCloseable {
     private final SequenceConfirmer confirmer;
     private final Semaphore readPermits = new Semaphore(MAX_PENDING_READ_COUNT);
 
-    public FleetClient(PeerChannels channels, Supplier<ClusterView> views, MeterRegistry registry) {
-        this.peers = new Peers(channels);
+    public FleetClient(
+            PeerChannels channels, Supplier<ClusterView> views, MeterRegistry registry, NodeRuntime runtime) {
+        this.runtime = runtime;
+        this.peers = new Peers(channels, runtime);
         this.views = views;
         this.leaders = new Leaders(peers, views);
         OwnerCache owners = new OwnerCache();
@@ -100,7 +104,7 @@ public final class FleetClient implements Fleet, AutoCloseable {
                     .withDescription("the gateway has " + MAX_PENDING_READ_COUNT + " pending reads, which is the limit")
                     .asRuntimeException());
         }
-        return Tasks.startBlocking(() -> {
+        return Tasks.startBlocking(runtime, () -> {
             try {
                 return read.get();
             } finally {

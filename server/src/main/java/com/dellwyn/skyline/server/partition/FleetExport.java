@@ -16,9 +16,9 @@ import com.dellwyn.skyline.server.proto.partition.CloseExportRequest;
 import com.dellwyn.skyline.server.proto.partition.CloseExportResponse;
 import com.dellwyn.skyline.server.proto.partition.ExportRows;
 import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -45,9 +45,10 @@ final class FleetExport implements Fleet.Export {
 
     private record PartitionPage(int partition, ExportPage content, OptionalInt nextSlot) {}
 
+    private final NodeRuntime runtime;
     private final Peers peers;
     private final Leaders leaders;
-    private final long exportId = new SecureRandom().nextLong();
+    private final long exportId;
     private final Set<Integer> usedNodeIds = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Leaders.Answer<Capture>> captures = new TreeMap<>();
     private final Queue<CompletableFuture<PartitionPage>> pendingPages = new ArrayDeque<>();
@@ -55,26 +56,30 @@ final class FleetExport implements Fleet.Export {
     private int nextPartition;
 
     FleetExport(Peers peers, Leaders leaders) {
+        runtime = peers.getRuntime();
+        exportId = runtime.createUniqueId();
+
         this.peers = peers;
         this.leaders = leaders;
     }
 
     /** Blocks until the captures form a cut. Closes this export if it fails. */
     synchronized void captureCut(int partitionCount) {
-        long startNanos = System.nanoTime();
+        long startNanos = runtime.getMonotonicNs();
         Collection<Integer> lagging = IntStream.range(0, partitionCount).boxed().toList();
         try {
             while (!lagging.isEmpty()) {
-                if (System.nanoTime() - startNanos > CAPTURE_TIMEOUT.toNanos()) {
+                if (runtime.getMonotonicNs() - startNanos > CAPTURE_TIMEOUT.toNanos()) {
                     throw Tasks.createUnavailable("partitions %s did not reach a common cut within %d ms"
                             .formatted(lagging, CAPTURE_TIMEOUT.toMillis()));
                 }
                 Map<Integer, CompletableFuture<Leaders.Answer<Capture>>> calls = new TreeMap<>();
-                lagging.forEach(
-                        partition -> calls.put(partition, Tasks.startBlocking(() -> capturePartition(partition))));
+                lagging.forEach(partition ->
+                        calls.put(partition, Tasks.startBlocking(runtime, () -> capturePartition(partition))));
                 // Every call must end before a failure closes the export, or a late capture would stay on its node.
-                Tasks.collectResults(calls.values(), CALL_TIMEOUT);
-                calls.forEach((partition, call) -> captures.put(partition, Tasks.awaitResult(call, Duration.ZERO)));
+                Tasks.collectResults(runtime, calls.values(), CALL_TIMEOUT);
+                calls.forEach(
+                        (partition, call) -> captures.put(partition, Tasks.awaitResult(runtime, call, Duration.ZERO)));
                 cut = new ExportCut(
                         captures.values().stream().map(Leaders.Answer::response).toList());
                 lagging = cut.findLaggingPartitions();
@@ -87,7 +92,7 @@ final class FleetExport implements Fleet.Export {
 
     @Override
     public CompletableFuture<Optional<ExportPage>> readPage() {
-        return Tasks.startBlocking(this::readNextPage);
+        return Tasks.startBlocking(runtime, this::readNextPage);
     }
 
     @Override
@@ -117,14 +122,14 @@ final class FleetExport implements Fleet.Export {
             return Optional.empty();
         }
         // A failed read stays at the head, so that no later call can skip its rows.
-        PartitionPage page = Tasks.awaitResult(pendingPages.element(), CALL_TIMEOUT.multipliedBy(2));
+        PartitionPage page = Tasks.awaitResult(runtime, pendingPages.element(), CALL_TIMEOUT.multipliedBy(2));
         var _ = pendingPages.remove();
         page.nextSlot().ifPresent(slot -> startRead(page.partition(), slot));
         return Optional.of(page.content());
     }
 
     private void startRead(int partition, int firstSlot) {
-        pendingPages.add(Tasks.startBlocking(() -> readPartitionPage(partition, firstSlot)));
+        pendingPages.add(Tasks.startBlocking(runtime, () -> readPartitionPage(partition, firstSlot)));
     }
 
     private PartitionPage readPartitionPage(int partition, int firstSlot) {

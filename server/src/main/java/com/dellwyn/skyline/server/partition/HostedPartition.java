@@ -18,6 +18,7 @@ import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.StateMachine;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.Counter;
@@ -26,9 +27,6 @@ import java.io.IOError;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,7 +40,8 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             RemotePartitions remotes,
             Supplier<ClusterView> views,
             Duration positionTtl,
-            MeterRegistry registry) {}
+            MeterRegistry registry,
+            NodeRuntime runtime) {}
 
     static final long NOT_LEADER = -1;
 
@@ -51,6 +50,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     private static final long IDLE_DURATION_MS = 1_000;
 
+    private final NodeRuntime runtime;
     private final int partition;
     private final ChangeFeed feed;
     private final Environment environment;
@@ -64,9 +64,12 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private @Nullable LeaderTasks leaderTasks;
     private volatile long leaderTerm = NOT_LEADER;
     private volatile long appliedSequence;
-    private volatile long lastUpdateMs = readMonotonicMs();
+    private volatile long lastUpdateMs;
 
     HostedPartition(int partition, ChangeFeed feed, Environment environment) {
+        runtime = environment.runtime();
+        lastUpdateMs = runtime.getMonotonicMs();
+
         this.partition = partition;
         this.feed = feed;
         this.environment = environment;
@@ -83,7 +86,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     }
 
     Replica<Effects> getReplica() {
-        return Tasks.awaitResult(replica, REPLICA_TIMEOUT);
+        return Tasks.awaitResult(runtime, replica, REPLICA_TIMEOUT);
     }
 
     ChangeFeed getFeed() {
@@ -106,13 +109,13 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             return CompletableFuture.failedFuture(createNotLeader(partition));
         }
         if (appliedSequence == 0) {
-            command.setSequenceBase(Sequences.drawBase(ThreadLocalRandom.current()));
+            command.setSequenceBase(Sequences.drawBase(runtime.getRandom()));
         }
-        long nowMs = readMonotonicMs();
+        long nowMs = runtime.getMonotonicMs();
         long elapsedMs = Math.max(0, nowMs - lastProposalMs.getAndAccumulate(nowMs, Math::max));
         return getReplica()
                 .propose(command.setFormatVersion(Formats.VERSION)
-                        .setTimeMs(System.currentTimeMillis())
+                        .setTimeMs(runtime.getWallTime().toEpochMilli())
                         .setElapsedMs(elapsedMs)
                         .build()
                         .toByteArray());
@@ -135,8 +138,8 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         return state.screenBatch(batch);
     }
 
-    static <T> T awaitReplica(Future<T> future) {
-        return Tasks.awaitResult(future, REPLICA_TIMEOUT);
+    <T> T awaitReplica(CompletableFuture<T> future) {
+        return Tasks.awaitResult(runtime, future, REPLICA_TIMEOUT);
     }
 
     static StatusRuntimeException createNotLeader(int partition) {
@@ -171,7 +174,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         if (leaderTerm != NOT_LEADER) {
             int[] slots = effects.copySlots();
             if (!effects.getUpdatedRows().isEmpty()) {
-                lastUpdateMs = readMonotonicMs();
+                lastUpdateMs = runtime.getMonotonicMs();
             }
             entryCounter.increment();
             (command.hasExpirePositions() ? expiredCounter : appliedCounter)
@@ -201,7 +204,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     @Override
     public void onLeadershipAcquired(long term) {
-        lastProposalMs.set(readMonotonicMs());
+        lastProposalMs.set(runtime.getMonotonicMs());
         leaderTerm = term;
         startObserver(term);
         leaderTasks = new LeaderTasks(
@@ -209,7 +212,8 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                 environment.remotes(),
                 environment.views(),
                 environment.positionTtl(),
-                () -> readMonotonicMs() - lastUpdateMs > IDLE_DURATION_MS);
+                () -> runtime.getMonotonicMs() - lastUpdateMs > IDLE_DURATION_MS,
+                runtime);
         leaderTasks.startTasks();
     }
 
@@ -249,9 +253,5 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         } catch (IllegalArgumentException exception) {
             throw new IOError(exception);
         }
-    }
-
-    private static long readMonotonicMs() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 }

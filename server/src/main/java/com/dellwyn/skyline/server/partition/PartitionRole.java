@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** The partitions of one node. Close the {@link ReplicaHost} first, so that the feeds have every applied entry. */
@@ -33,6 +33,7 @@ public final class PartitionRole implements AutoCloseable {
     private static final Duration LOAD_TIMEOUT = Duration.ofMillis(200);
     private static final int SAMPLE_COUNT = 64;
 
+    private final NodeRuntime runtime;
     private final Path feedDirectory;
     private final ReplicaHost host;
     private final HostedPartition.Environment environment;
@@ -49,16 +50,18 @@ public final class PartitionRole implements AutoCloseable {
             Supplier<ClusterView> views,
             PartitionObserver observer,
             Duration positionTtl,
-            MeterRegistry registry) {
+            MeterRegistry registry,
+            NodeRuntime runtime) {
+        this.runtime = runtime;
         this.feedDirectory = dataDirectory.resolve("feed");
         this.host = host;
-        Peers peers = new Peers(channels);
+        Peers peers = new Peers(channels, runtime);
         RemoteLeaders remotes = new RemoteLeaders(new Leaders(peers, views));
-        environment = new HostedPartition.Environment(observer, remotes, views, positionTtl, registry);
-        proposalExecutor = Tasks.createScheduler("proposal-batcher");
+        environment = new HostedPartition.Environment(observer, remotes, views, positionTtl, registry, runtime);
+        proposalExecutor = runtime.createScheduler("proposal-batcher");
         feeds = new FeedMaintenance(nodeId, partitions.values(), peers, views);
-        ExportCaptures exports = new ExportCaptures();
-        service = new PartitionService(partitions, exports, proposalExecutor, host.getExecutor());
+        ExportCaptures exports = new ExportCaptures(runtime);
+        service = new PartitionService(partitions, exports, proposalExecutor, host.getExecutor(), runtime);
         TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeIdleExports);
     }
 
@@ -71,7 +74,8 @@ public final class PartitionRole implements AutoCloseable {
         HostedPartition hosted = partitions.get(partition);
         if (hosted == null) {
             try {
-                ChangeFeed feed = new ChangeFeed(feedDirectory.resolve(Integer.toString(partition)), System::nanoTime);
+                ChangeFeed feed =
+                        new ChangeFeed(feedDirectory.resolve(Integer.toString(partition)), runtime::getMonotonicNs);
                 hosted = new HostedPartition(partition, feed, environment);
             } catch (IOException exception) {
                 throw new UncheckedIOException("cannot open the change feed of partition " + partition, exception);
@@ -98,6 +102,7 @@ public final class PartitionRole implements AutoCloseable {
     /** Returns the load of each partition that this node leads. Blocks for at most 200 ms, and omits a slower one. */
     public List<PartitionLoad> getLoads() {
         return Tasks.collectResults(
+                runtime,
                 partitions.values().stream()
                         .filter(hosted -> hosted.getLeaderTerm() != HostedPartition.NOT_LEADER)
                         .map(hosted -> hosted.readLocal(state -> measureLoad(hosted.getPartition(), state)))
@@ -111,12 +116,12 @@ public final class PartitionRole implements AutoCloseable {
         feeds.close();
     }
 
-    private static PartitionLoad measureLoad(int partition, PartitionState state) {
+    private PartitionLoad measureLoad(int partition, PartitionState state) {
         PartitionLoad.Builder load = PartitionLoad.newBuilder()
                 .setPartition(partition)
                 .setSequence(state.getSequence())
                 .setTruckCount(state.getTrucks().getTruckCount());
-        for (byte[] row : state.getTrucks().sampleTrucks(SAMPLE_COUNT, ThreadLocalRandom.current())) {
+        for (byte[] row : state.getTrucks().sampleTrucks(SAMPLE_COUNT, runtime.getRandom())) {
             load.addSampleLatE7(TruckRecord.getLatE7(row, 0)).addSampleLonE7(TruckRecord.getLonE7(row, 0));
             String equipment = TruckRecord.getEquipment(row);
             if (!equipment.isEmpty() && !load.getSampleEquipmentNamesList().contains(equipment)) {

@@ -28,6 +28,7 @@ import com.dellwyn.skyline.server.proto.partition.ReadTruckResponse;
 import com.dellwyn.skyline.server.proto.partition.StepRequest;
 import com.dellwyn.skyline.server.proto.partition.StepResponse;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -49,6 +50,7 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
 
     private static final Duration SEARCH_TIMEOUT = Duration.ofMillis(200);
 
+    private final NodeRuntime runtime;
     private final Map<Integer, HostedPartition> partitions;
     private final Executor groupExecutor;
     private final ProposalBatcher batcher;
@@ -58,10 +60,12 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
             Map<Integer, HostedPartition> partitions,
             ExportCaptures exports,
             ScheduledExecutorService executor,
-            Executor groupExecutor) {
+            Executor groupExecutor,
+            NodeRuntime runtime) {
+        this.runtime = runtime;
         this.groupExecutor = groupExecutor;
         this.partitions = partitions;
-        this.batcher = new ProposalBatcher(executor);
+        this.batcher = new ProposalBatcher(executor, runtime);
         this.exports = exports;
     }
 
@@ -90,11 +94,12 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
                 .filter(Objects::nonNull)
                 .map(hosted -> hosted.readLinearizable(state -> Map.entry(hosted.getPartition(), state.getSequence())))
                 .toList();
-        sendResponse(observer, Tasks.gatherResults(reads, CONFIRM_TIMEOUT).thenApply(results -> {
-            ConfirmResponse.Builder response = ConfirmResponse.newBuilder();
-            results.forEach(read -> response.putSequences(read.getKey(), read.getValue()));
-            return response.build();
-        }));
+        sendResponse(
+                observer, Tasks.gatherResults(runtime, reads, CONFIRM_TIMEOUT).thenApply(results -> {
+                    ConfirmResponse.Builder response = ConfirmResponse.newBuilder();
+                    results.forEach(read -> response.putSequences(read.getKey(), read.getValue()));
+                    return response.build();
+                }));
     }
 
     @Override
@@ -110,7 +115,7 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
                     .map(hosted -> hosted.readLocal(state -> state.findOwnedTrucks(request.getTruckIdsList())))
                     .toList();
             FindOwnersResponse.Builder response = FindOwnersResponse.newBuilder();
-            Tasks.collectResults(reads, SEARCH_TIMEOUT).forEach(response::addAllTrucks);
+            Tasks.collectResults(runtime, reads, SEARCH_TIMEOUT).forEach(response::addAllTrucks);
             return response.build();
         });
     }
@@ -182,15 +187,16 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     }
 
     private <T> T readLinearizable(int partition, Function<PartitionState, T> reader) {
-        return HostedPartition.awaitReplica(getPartition(partition).readLinearizable(reader));
+        HostedPartition hosted = getPartition(partition);
+        return hosted.awaitReplica(hosted.readLinearizable(reader));
     }
 
     private static StatusRuntimeException toInvalidArgument(IllegalArgumentException exception) {
         return Status.INVALID_ARGUMENT.withDescription(exception.getMessage()).asRuntimeException();
     }
 
-    private static <T> void respondBlocking(StreamObserver<T> observer, Supplier<T> handler) {
-        sendResponse(observer, Tasks.startBlocking(handler));
+    private <T> void respondBlocking(StreamObserver<T> observer, Supplier<T> handler) {
+        sendResponse(observer, Tasks.startBlocking(runtime, handler));
     }
 
     private static <T> void sendResponse(StreamObserver<T> observer, CompletableFuture<T> result) {

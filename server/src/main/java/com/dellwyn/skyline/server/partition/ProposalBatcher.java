@@ -10,11 +10,12 @@ import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -48,8 +49,8 @@ final class ProposalBatcher {
     private final Map<Integer, AtomicLong> pendingBytesByPartition = new ConcurrentHashMap<>();
     private final Pacer pacer;
 
-    ProposalBatcher(ScheduledExecutorService executor) {
-        pacer = new Pacer(executor, FLUSH_PERIOD, FLUSH_PHASE, this::flushQueue);
+    ProposalBatcher(ScheduledExecutorService executor, NodeRuntime runtime) {
+        pacer = new Pacer(executor, FLUSH_PERIOD, FLUSH_PHASE, this::flushQueue, runtime);
     }
 
     /** Queues {@code batch} until the next flush. {@code callback} must not block. */
@@ -76,7 +77,7 @@ final class ProposalBatcher {
     }
 
     private int flushQueue() {
-        Map<HostedPartition, List<Submission>> submissionsByTarget = new HashMap<>();
+        Map<HostedPartition, List<Submission>> submissionsByTarget = new LinkedHashMap<>();
         int updateCount = 0;
         for (Submission submission; (submission = queue.poll()) != null; ) {
             submissionsByTarget

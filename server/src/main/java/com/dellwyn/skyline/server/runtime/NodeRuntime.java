@@ -40,6 +40,10 @@ public interface NodeRuntime {
     /** Returns a factory of cheap threads for tasks that mostly block. */
     ThreadFactory getVirtualThreadFactory();
 
+    default void startVirtualThread(Runnable task) {
+        getVirtualThreadFactory().newThread(task).start();
+    }
+
     /**
      * Returns an executor with one daemon thread, which discards delayed and new tasks after its shutdown. Schedule on it
      * through {@link TaskGuard}.

@@ -20,6 +20,7 @@ import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.google.common.collect.Collections2;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -201,7 +202,7 @@ class FleetClientTest {
         assertAllApplied(applyUpdates(
                 gateway, listIds(50).map(id -> createTruck(id, id.hashCode() % PARTITION_COUNT))));
         AtomicBoolean isStopped = new AtomicBoolean();
-        CompletableFuture<List<UpdateResult>> writer = Tasks.startBlocking(() -> {
+        CompletableFuture<List<UpdateResult>> writer = Tasks.startBlocking(SystemRuntime.INSTANCE, () -> {
             List<UpdateResult> results = new ArrayList<>();
             for (int round = 1; !isStopped.get(); round++) {
                 int region = round % PARTITION_COUNT;

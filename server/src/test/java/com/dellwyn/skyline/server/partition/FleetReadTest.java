@@ -14,6 +14,7 @@ import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
 import com.dellwyn.skyline.server.replication.RaftTestCluster;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,7 +76,8 @@ class FleetReadTest {
         ChangesRequest invalidRequest =
                 ChangesRequest.newBuilder().setPartition(1).build();
         try (var raft = new RaftTestCluster(directory);
-                var gateway = new FleetClient(raft.getChannels(1), views, new SimpleMeterRegistry())) {
+                var gateway = new FleetClient(
+                        raft.getChannels(1), views, new SimpleMeterRegistry(), SystemRuntime.INSTANCE)) {
             List<CompletableFuture<ChangesResponse>> reads = Stream.generate(() -> gateway.getChanges(invalidRequest))
                     .limit(10_000)
                     .toList();

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.replication.RaftTestCluster;
 import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,7 +71,8 @@ final class PartitionCluster implements AutoCloseable {
 
     /** Returns a gateway with an empty cache. */
     FleetClient createGateway() {
-        gateways.add(new FleetClient(raft.getChannels(GATEWAY_NODE_ID), () -> view, new SimpleMeterRegistry()));
+        gateways.add(new FleetClient(
+                raft.getChannels(GATEWAY_NODE_ID), () -> view, new SimpleMeterRegistry(), SystemRuntime.INSTANCE));
         return gateways.getLast();
     }
 
@@ -111,7 +113,8 @@ final class PartitionCluster implements AutoCloseable {
                             () -> view,
                             observer,
                             Duration.ofDays(1),
-                            new SimpleMeterRegistry()));
+                            new SimpleMeterRegistry(),
+                            SystemRuntime.INSTANCE));
             return roles.get(nodeId).getServices();
         });
         openReplicas(nodeId);

@@ -50,7 +50,7 @@ public final class SimulatedMachine {
             simulation.log("node %d starts", nodeId);
             process = new SimulatedProcess(simulation, nodeId);
             disk = new SimulatedDisk(simulation, process, storedFiles);
-            process.startThread(() -> program.accept(this));
+            process.startVirtualThread(() -> program.accept(this));
         }
     }
 

@@ -96,10 +96,6 @@ public final class SimulatedProcess implements NodeRuntime {
         return simulation.schedule(delayNs, () -> runAction(action));
     }
 
-    public void startThread(Runnable task) {
-        virtualThreads.newThread(task).start();
-    }
-
     @Override
     public long getMonotonicNs() {
         return simulation.getTimeNs() + monotonicOffsetNs;

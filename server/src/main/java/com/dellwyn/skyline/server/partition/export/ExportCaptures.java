@@ -4,6 +4,7 @@ import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.proto.partition.Capture;
 import com.dellwyn.skyline.server.proto.partition.CaptureRequest;
 import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,12 +19,17 @@ public final class ExportCaptures {
 
     private record CaptureKey(int partition, long sequence) {}
 
-    private static final class OpenExport {
+    private final class OpenExport {
         final Map<CaptureKey, CapturedPartition> captures = new HashMap<>();
-        long lastUseNanos = System.nanoTime();
+        long lastUseNanos = runtime.getMonotonicNs();
     }
 
     private final Map<Long, OpenExport> exports = new HashMap<>();
+    private final NodeRuntime runtime;
+
+    public ExportCaptures(NodeRuntime runtime) {
+        this.runtime = runtime;
+    }
 
     public synchronized Capture addCapture(CaptureRequest request, CapturedPartition capture) {
         if (!exports.containsKey(request.getExportId()) && exports.size() >= MAX_EXPORT_COUNT) {
@@ -39,7 +45,7 @@ public final class ExportCaptures {
 
     public synchronized CapturedPartition getCapture(ExportRowsRequest request) {
         OpenExport export = exports.getOrDefault(request.getExportId(), new OpenExport());
-        export.lastUseNanos = System.nanoTime();
+        export.lastUseNanos = runtime.getMonotonicNs();
         CapturedPartition capture = export.captures.get(new CaptureKey(request.getPartition(), request.getSequence()));
         if (capture == null) {
             throw Tasks.createUnavailable(
@@ -53,6 +59,6 @@ public final class ExportCaptures {
     }
 
     public synchronized void removeIdleExports() {
-        exports.values().removeIf(export -> System.nanoTime() - export.lastUseNanos > IDLE_TIMEOUT.toNanos());
+        exports.values().removeIf(export -> runtime.getMonotonicNs() - export.lastUseNanos > IDLE_TIMEOUT.toNanos());
     }
 }

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition.handoff;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.common.collect.Comparators;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -10,7 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -29,6 +29,7 @@ public final class LeaderTasks {
     private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(2);
     private static final Duration MIN_EXPIRY_INTERVAL = Duration.ofSeconds(1);
 
+    private final NodeRuntime runtime;
     private final LedPartition local;
     private final Supplier<ClusterView> views;
     private final Duration positionTtl;
@@ -37,14 +38,18 @@ public final class LeaderTasks {
     private final HandoffPlanner planner;
     private final RowCollector collector;
     private final Set<Integer> busyTargets = ConcurrentHashMap.newKeySet();
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService executor;
 
     public LeaderTasks(
             LedPartition local,
             RemotePartitions remotes,
             Supplier<ClusterView> views,
             Duration positionTtl,
-            BooleanSupplier isIdle) {
+            BooleanSupplier isIdle,
+            NodeRuntime runtime) {
+        this.runtime = runtime;
+        executor = Executors.newThreadPerTaskExecutor(runtime.getVirtualThreadFactory());
+
         this.positionTtl = positionTtl;
         this.isIdle = isIdle;
         this.local = local;
@@ -106,10 +111,12 @@ public final class LeaderTasks {
         while (!executor.isShutdown()) {
             runAttempt(() -> {
                 // The jitter keeps partitions from acting at the same time.
-                Tasks.sleepFor(meanInterval
-                        .get()
-                        .multipliedBy(ThreadLocalRandom.current().nextLong(75, 125))
-                        .dividedBy(100));
+                Tasks.sleepFor(
+                        runtime,
+                        meanInterval
+                                .get()
+                                .multipliedBy(runtime.getRandom().nextLong(75, 125))
+                                .dividedBy(100));
                 task.run();
             });
         }

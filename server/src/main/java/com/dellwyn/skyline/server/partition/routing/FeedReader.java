@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.partition.feed.FeedBlocks;
 import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.proto.partition.FeedRequest;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -25,11 +26,13 @@ public final class FeedReader {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(1_500);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+    private final NodeRuntime runtime;
     private final Peers peers;
     private final Supplier<ClusterView> views;
     private final Leaders leaders;
 
     public FeedReader(Peers peers, Supplier<ClusterView> views, Leaders leaders) {
+        runtime = peers.getRuntime();
         this.peers = peers;
         this.views = views;
         this.leaders = leaders;
@@ -45,14 +48,14 @@ public final class FeedReader {
                 .setPartition(partition)
                 .setAfter(request.getAfter())
                 .build();
-        long startNanos = System.nanoTime();
+        long startNanos = runtime.getMonotonicNs();
         do {
             Optional<FeedPage> page = readFromReplicas(feedRequest);
             if (page.isPresent()) {
                 return FeedBlocks.decodePage(page.get());
             }
-            Tasks.sleepFor(Leaders.RETRY_DELAY);
-        } while (System.nanoTime() - startNanos < TIMEOUT.toNanos());
+            Tasks.sleepFor(runtime, Leaders.RETRY_DELAY);
+        } while (runtime.getMonotonicNs() - startNanos < TIMEOUT.toNanos());
         throw Tasks.createUnavailable("no reachable replica of partition %d can serve the changes after sequence %d"
                 .formatted(partition, request.getAfter()));
     }

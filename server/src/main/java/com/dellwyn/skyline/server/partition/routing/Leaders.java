@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
 import com.dellwyn.skyline.server.proto.partition.Leaderships;
 import com.dellwyn.skyline.server.proto.partition.LeadershipsRequest;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc.PartitionsBlockingStub;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -52,12 +53,14 @@ public final class Leaders {
         long lastReportNanos;
     }
 
+    private final NodeRuntime runtime;
     private final Peers peers;
     private final Supplier<ClusterView> views;
     private final Map<Integer, Leadership> leaderships = new HashMap<>();
     private final Map<Integer, Long> nextPollNanosByNode = new HashMap<>();
 
     public Leaders(Peers peers, Supplier<ClusterView> views) {
+        runtime = peers.getRuntime();
         this.peers = peers;
         this.views = views;
     }
@@ -69,7 +72,7 @@ public final class Leaders {
     /** Returns whether no replica has claimed to lead {@code partition} for much longer than an election takes. */
     synchronized boolean isUnreachable(int partition) {
         Leadership leadership = getLeadership(partition);
-        long nowNanos = System.nanoTime();
+        long nowNanos = runtime.getMonotonicNs();
         return leadership.isSuspected
                 && nowNanos - leadership.lastReportNanos < REPORT_GAP_NANOS
                 && nowNanos - leadership.firstReportNanos > UNREACHABLE_NANOS;
@@ -90,7 +93,7 @@ public final class Leaders {
     void reportDelay(int partition) {
         List<Integer> nodeIds = new ArrayList<>();
         synchronized (this) {
-            long nowNanos = System.nanoTime();
+            long nowNanos = runtime.getMonotonicNs();
             Leadership leadership = getLeadership(partition);
             if (!leadership.isSuspected || nowNanos - leadership.lastReportNanos >= REPORT_GAP_NANOS) {
                 leadership.isSuspected = true;
@@ -104,7 +107,7 @@ public final class Leaders {
                 }
             }
         }
-        long startNanos = System.nanoTime();
+        long startNanos = runtime.getMonotonicNs();
         for (int nodeId : nodeIds) {
             peers.<Leaderships>startCall(
                     nodeId,
@@ -116,7 +119,7 @@ public final class Leaders {
 
     /** Blocks until the leader of {@code partition} answers an idempotent call, or throws UNAVAILABLE. */
     public <T> Answer<T> callLeader(int partition, Function<PartitionsBlockingStub, T> call) {
-        long startNanos = System.nanoTime();
+        long startNanos = runtime.getMonotonicNs();
         while (true) {
             int nodeId = getLeader(partition);
             try {
@@ -128,8 +131,8 @@ public final class Leaders {
                 }
                 reportFailure(partition, nodeId);
             }
-            Tasks.sleepFor(RETRY_DELAY);
-            if (isUnreachable(partition) || System.nanoTime() - startNanos > CALL_TIMEOUT.toNanos()) {
+            Tasks.sleepFor(runtime, RETRY_DELAY);
+            if (isUnreachable(partition) || runtime.getMonotonicNs() - startNanos > CALL_TIMEOUT.toNanos()) {
                 throw describeOutage(partition).asRuntimeException();
             }
         }
@@ -141,7 +144,7 @@ public final class Leaders {
     }
 
     private synchronized void onPollEnded(int nodeId, long startNanos, Leaderships claims) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = runtime.getMonotonicNs();
         long delayNanos = Math.clamp(
                 ROUND_TRIPS_BETWEEN_POLLS * (nowNanos - startNanos), RETRY_DELAY.toNanos(), MAX_POLL_DELAY.toNanos());
         nextPollNanosByNode.put(nodeId, nowNanos + delayNanos);

@@ -31,9 +31,10 @@ final class Outbox {
     private final Deque<PendingTruck> queue = new ArrayDeque<>();
     private final NavigableMap<Long, PendingBatch> batches = new TreeMap<>();
     private long nextNumber = 1;
-    private long lastBatchNanos = System.nanoTime() - Leaders.SLOW_CALL.toNanos();
+    private long lastBatchNanos;
 
-    Outbox(int partition, long sessionId) {
+    Outbox(int partition, long sessionId, long nowNanos) {
+        lastBatchNanos = nowNanos - Leaders.SLOW_CALL.toNanos();
         this.partition = partition;
         this.sessionId = sessionId;
     }

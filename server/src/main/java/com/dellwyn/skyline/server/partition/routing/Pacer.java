@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.routing;
 
 import com.dellwyn.skyline.server.peer.Ticks;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
@@ -19,16 +20,26 @@ public final class Pacer {
 
     private static final long LOAD_DURATION_NANOS = Duration.ofMillis(200).toNanos();
 
+    private final NodeRuntime runtime;
     private final ScheduledExecutorService executor;
     private final Duration period;
     private final Duration phase;
     private final IntSupplier flush;
     private final AtomicBoolean isScheduled = new AtomicBoolean();
-    private volatile long earliestNanos = System.nanoTime();
-    private volatile long loadEndNanos = System.nanoTime();
+    private volatile long earliestNanos;
+    private volatile long loadEndNanos;
 
     /** {@code flush} runs on {@code executor}, which must have one thread, and returns its number of operations. */
-    public Pacer(ScheduledExecutorService executor, Duration period, Duration phase, IntSupplier flush) {
+    public Pacer(
+            ScheduledExecutorService executor,
+            Duration period,
+            Duration phase,
+            IntSupplier flush,
+            NodeRuntime runtime) {
+        this.runtime = runtime;
+        earliestNanos = runtime.getMonotonicNs();
+        loadEndNanos = runtime.getMonotonicNs();
+
         this.executor = executor;
         this.period = period;
         this.phase = phase;
@@ -37,15 +48,16 @@ public final class Pacer {
 
     public void requestFlush() {
         if (!isScheduled.get() && isScheduled.compareAndSet(false, true)) {
-            long nowNanos = System.nanoTime();
-            long delayNanos =
-                    nowNanos - loadEndNanos < 0 ? Ticks.computeDelayNanos(period, phase) : earliestNanos - nowNanos;
+            long nowNanos = runtime.getMonotonicNs();
+            long delayNanos = nowNanos - loadEndNanos < 0
+                    ? Ticks.computeDelayNanos(runtime, period, phase)
+                    : earliestNanos - nowNanos;
             TaskGuard.scheduleTask(executor, delayNanos, this::runFlush);
         }
     }
 
     private void runFlush() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = runtime.getMonotonicNs();
         isScheduled.set(false);
         int operationCount = flush.getAsInt();
         if (operationCount >= LOAD_OPERATION_COUNT) {

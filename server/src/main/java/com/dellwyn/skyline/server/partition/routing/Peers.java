@@ -4,6 +4,7 @@ import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc.PartitionsBlockingStub;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.common.util.concurrent.FutureCallback;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -16,14 +17,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Stubs for the partition service of each node. */
 public final class Peers {
+    private final NodeRuntime runtime;
     private final PeerChannels channels;
 
-    public Peers(PeerChannels channels) {
+    public Peers(PeerChannels channels, NodeRuntime runtime) {
+        this.runtime = runtime;
         this.channels = channels;
     }
 
+    public NodeRuntime getRuntime() {
+        return runtime;
+    }
+
     public PartitionsBlockingStub createBlockingStub(int nodeId, Lane lane, Duration timeout) {
-        return PartitionsGrpc.newBlockingStub(channels.getChannel(nodeId, lane)).withDeadlineAfter(timeout);
+        return PartitionsGrpc.newBlockingStub(channels.getChannel(nodeId, lane))
+                .withDeadline(runtime.createDeadline(timeout));
     }
 
     PartitionsGrpc.PartitionsStub createUpdateStub(int nodeId) {
@@ -50,7 +58,7 @@ public final class Peers {
         // The call must outlive the gRPC context of the request that happened to start it.
         Context.ROOT.run(() -> Futures.addCallback(
                 call.apply(PartitionsGrpc.newFutureStub(channels.getChannel(nodeId, Lane.REQUESTS))
-                        .withDeadlineAfter(timeout)),
+                        .withDeadline(runtime.createDeadline(timeout))),
                 adapter,
                 Runnable::run));
     }

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.state.Field;
 import com.dellwyn.skyline.server.proto.partition.Absence;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -26,14 +27,17 @@ final class PendingRequest {
 
     final CompletableFuture<UpdateResponse> response = new CompletableFuture<>();
     final List<PendingTruck> trucks = new ArrayList<>();
-    final long startNanos = System.nanoTime();
+    final long startNanos;
 
+    private final NodeRuntime runtime;
     private final String[] truckIds;
     private final UpdateResult[] results;
     private int unfinishedCount;
 
     /** Validates {@code request}, and groups its valid updates by truck. */
-    PendingRequest(UpdateRequest request, long nowMs) {
+    PendingRequest(UpdateRequest request, long nowMs, NodeRuntime runtime) {
+        this.runtime = runtime;
+        startNanos = runtime.getMonotonicNs();
         unfinishedCount = request.getUpdatesCount();
         truckIds = new String[unfinishedCount];
         results = new UpdateResult[unfinishedCount];
@@ -94,7 +98,7 @@ final class PendingRequest {
         if (results.length <= MAX_INLINE_RESULT_COUNT) {
             completion.run();
         } else {
-            Thread.startVirtualThread(completion);
+            runtime.startVirtualThread(completion);
         }
     }
 }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition.routing;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.partition.ConfirmRequest;
 import com.dellwyn.skyline.server.proto.partition.ConfirmResponse;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,11 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +38,7 @@ public final class SequenceConfirmer {
 
     private record Reply(int nodeId, List<Integer> partitions, Map<Integer, Long> sequences) {}
 
+    private final NodeRuntime runtime;
     private final Peers peers;
     private final Supplier<ClusterView> views;
     private final Leaders leaders;
@@ -49,6 +50,7 @@ public final class SequenceConfirmer {
     private boolean isLatestRoundOpen;
 
     public SequenceConfirmer(Peers peers, Supplier<ClusterView> views, Leaders leaders) {
+        runtime = peers.getRuntime();
         this.peers = peers;
         this.views = views;
         this.leaders = leaders;
@@ -58,8 +60,8 @@ public final class SequenceConfirmer {
         if (!isLatestRoundOpen) {
             isLatestRoundOpen = true;
             CompletableFuture<long[]> previousRound = latestRound;
-            latestRound = Tasks.startBlocking(() -> {
-                Tasks.collectResults(List.of(previousRound), MAX_ROUND_WAIT);
+            latestRound = Tasks.startBlocking(runtime, () -> {
+                Tasks.collectResults(runtime, List.of(previousRound), MAX_ROUND_WAIT);
                 synchronized (this) {
                     isLatestRoundOpen = false;
                 }
@@ -71,22 +73,22 @@ public final class SequenceConfirmer {
 
     public boolean isLiveLeader(int nodeId) {
         Long timeNanos = confirmationTimesNanos.get(nodeId);
-        return timeNanos != null && System.nanoTime() - timeNanos < LIVE_LEADER_DURATION.toNanos();
+        return timeNanos != null && runtime.getMonotonicNs() - timeNanos < LIVE_LEADER_DURATION.toNanos();
     }
 
     private long[] runRound() {
-        long startNanos = System.nanoTime();
+        long startNanos = runtime.getMonotonicNs();
         long[] sequences = new long[views.get().getPartitionCount()];
         Arrays.fill(sequences, UNCONFIRMED);
         Map<Integer, Integer> askedNodeIds = new HashMap<>();
-        BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+        Queue<Reply> replies = new ConcurrentLinkedQueue<>();
         boolean hasFailure = false;
-        while (System.nanoTime() - startNanos < ROUND_TIMEOUT.toNanos()) {
+        while (runtime.getMonotonicNs() - startNanos < ROUND_TIMEOUT.toNanos()) {
             List<Integer> partitions = IntStream.range(0, sequences.length)
                     .filter(partition -> sequences[partition] == UNCONFIRMED)
                     .boxed()
                     .toList();
-            if (System.nanoTime() - startNanos > Leaders.SLOW_CALL.toNanos()) {
+            if (runtime.getMonotonicNs() - startNanos > Leaders.SLOW_CALL.toNanos()) {
                 partitions.forEach(leaders::reportDelay);
             }
             if (partitions.stream().allMatch(leaders::isUnreachable)) {
@@ -94,7 +96,7 @@ public final class SequenceConfirmer {
                 break;
             }
             if (hasFailure) {
-                Tasks.sleepFor(Leaders.RETRY_DELAY);
+                Tasks.sleepFor(runtime, Leaders.RETRY_DELAY);
             }
             askLeaders(partitions, askedNodeIds, replies);
             hasFailure = false;
@@ -125,22 +127,25 @@ public final class SequenceConfirmer {
                 partitionsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(partition);
             }
         }
+        Thread roundThread = Thread.currentThread();
         partitionsByNode.forEach((nodeId, asked) -> peers.<ConfirmResponse>startCall(
                 nodeId,
                 ROUND_TIMEOUT,
                 stub -> stub.confirmSequences(
                         ConfirmRequest.newBuilder().addAllPartitions(asked).build()),
-                response -> replies.add(new Reply(
-                        nodeId,
-                        asked,
-                        response.map(ConfirmResponse::getSequencesMap).orElse(Map.of())))));
+                response -> {
+                    replies.add(new Reply(
+                            nodeId,
+                            asked,
+                            response.map(ConfirmResponse::getSequencesMap).orElse(Map.of())));
+                    LockSupport.unpark(roundThread);
+                }));
     }
 
-    private static @Nullable Reply awaitReply(BlockingQueue<Reply> replies) {
-        try {
-            return replies.poll(Leaders.RETRY_DELAY.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (InterruptedException exception) {
-            throw Tasks.restoreInterrupt();
+    private @Nullable Reply awaitReply(Queue<Reply> replies) {
+        if (replies.isEmpty()) {
+            runtime.parkThread(Leaders.RETRY_DELAY.toNanos());
         }
+        return replies.poll();
     }
 }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.routing;
 
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Status;
@@ -10,41 +11,22 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Executors and blocking waits whose failures are logged or turned into a gRPC status. */
+/** Blocking tasks and waits whose failures are logged or turned into a gRPC status. */
 public final class Tasks {
     private static final Logger LOG = LoggerFactory.getLogger(Tasks.class);
 
     private Tasks() {}
 
-    /** Returns an executor with one daemon thread, which discards delayed and new tasks after its shutdown. */
-    public static ScheduledExecutorService createScheduler(String threadName) {
-        ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
-                1,
-                Thread.ofPlatform()
-                        .name(threadName)
-                        .daemon()
-                        .priority(Thread.NORM_PRIORITY)
-                        .factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
-        executor.setRemoveOnCancelPolicy(true);
-        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-        return executor;
-    }
-
     /** Runs {@code task}, which may block, on a new virtual thread that no gRPC context cancels. */
-    public static <T> CompletableFuture<T> startBlocking(Supplier<T> task) {
+    public static <T> CompletableFuture<T> startBlocking(NodeRuntime runtime, Supplier<T> task) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        Thread.startVirtualThread(() -> {
+        runtime.startVirtualThread(() -> {
             try {
                 future.complete(task.get());
             } catch (RuntimeException | Error exception) {
@@ -55,9 +37,9 @@ public final class Tasks {
     }
 
     /** Returns the result of {@code future}, or throws its status, or UNAVAILABLE after {@code timeout}. */
-    public static <T> T awaitResult(Future<T> future, Duration timeout) {
+    public static <T> T awaitResult(NodeRuntime runtime, CompletableFuture<T> future, Duration timeout) {
         try {
-            return future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            return runtime.awaitResult(future, timeout);
         } catch (ExecutionException exception) {
             throw toStatus(exception).asRuntimeException();
         } catch (TimeoutException exception) {
@@ -69,16 +51,19 @@ public final class Tasks {
 
     /** Waits until {@code futures} are done or {@code timeout} has passed, and returns the successful results. */
     @CanIgnoreReturnValue
-    public static <T> List<T> collectResults(Collection<CompletableFuture<T>> futures, Duration timeout) {
-        return gatherResults(futures, timeout).join();
+    public static <T> List<T> collectResults(
+            NodeRuntime runtime, Collection<CompletableFuture<T>> futures, Duration timeout) {
+        return gatherResults(runtime, futures, timeout).join();
     }
 
     /** Does what {@link #collectResults} does, without blocking. */
     public static <T> CompletableFuture<List<T>> gatherResults(
-            Collection<CompletableFuture<T>> futures, Duration timeout) {
-        return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
-                .handle((_, _) -> true)
-                .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+            NodeRuntime runtime, Collection<CompletableFuture<T>> futures, Duration timeout) {
+        return runtime.completeOnTimeout(
+                        CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
+                                .handle((_, _) -> true),
+                        false,
+                        timeout)
                 .thenApply(_ -> futures.stream()
                         .filter(future -> future.state() == Future.State.SUCCESS)
                         .map(CompletableFuture::resultNow)
@@ -99,9 +84,9 @@ public final class Tasks {
     }
 
     /** Sleeps for {@code duration}, or throws UNAVAILABLE if the thread is interrupted. */
-    public static void sleepFor(Duration duration) {
+    public static void sleepFor(NodeRuntime runtime, Duration duration) {
         try {
-            Thread.sleep(duration);
+            runtime.sleepFor(duration);
         } catch (InterruptedException exception) {
             throw restoreInterrupt();
         }
@@ -121,7 +106,7 @@ public final class Tasks {
         return Status.INTERNAL.withDescription(failure.toString());
     }
 
-    static StatusRuntimeException restoreInterrupt() {
+    private static StatusRuntimeException restoreInterrupt() {
         Thread.currentThread().interrupt();
         return createUnavailable("the thread was interrupted");
     }

@@ -14,11 +14,11 @@ import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.proto.partition.Screening;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.Status;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -49,6 +49,7 @@ public final class UpdateRouter implements AutoCloseable {
             "the update was not acknowledged within " + REQUEST_TIMEOUT.toMillis() + " ms, and its outcome is unknown");
     private static final Status CLOSED = Status.UNAVAILABLE.withDescription("the gateway is shutting down");
 
+    private final NodeRuntime runtime;
     private final Peers peers;
     private final Supplier<ClusterView> views;
     private final Leaders leaders;
@@ -56,11 +57,11 @@ public final class UpdateRouter implements AutoCloseable {
     private final SearchQueue fallback;
     private final Counter redirectCounter;
     private final Counter resendCounter;
-    private final long sessionId = new SecureRandom().nextLong();
-    private final ScheduledExecutorService executor = Tasks.createScheduler("update-router");
-    private final Pacer pacer = new Pacer(executor, FLUSH_PERIOD, Duration.ZERO, this::flushOutboxes);
+    private final long sessionId;
+    private final ScheduledExecutorService executor;
+    private final Pacer pacer;
     private final Queue<PendingRequest> arrivals = new ConcurrentLinkedQueue<>();
-    private final UpdateAdmission admission = new UpdateAdmission(System::nanoTime);
+    private final UpdateAdmission admission;
     private final Deque<PendingRequest> requests = new ArrayDeque<>();
     private final Map<Integer, Outbox> outboxes = new HashMap<>();
     private final Map<Integer, BatchStream> streams = new HashMap<>();
@@ -70,6 +71,12 @@ public final class UpdateRouter implements AutoCloseable {
 
     public UpdateRouter(
             Peers peers, Supplier<ClusterView> views, Leaders leaders, OwnerCache owners, MeterRegistry registry) {
+        runtime = peers.getRuntime();
+        sessionId = runtime.createUniqueId();
+        executor = runtime.createScheduler("update-router");
+        pacer = new Pacer(executor, FLUSH_PERIOD, Duration.ZERO, this::flushOutboxes, runtime);
+        admission = new UpdateAdmission(runtime::getMonotonicNs);
+
         this.peers = peers;
         this.views = views;
         this.leaders = leaders;
@@ -101,7 +108,8 @@ public final class UpdateRouter implements AutoCloseable {
             return CompletableFuture.completedFuture(UpdateResponse.getDefaultInstance());
         }
         admission.admitUpdates(updateCount);
-        PendingRequest pending = new PendingRequest(request, System.currentTimeMillis());
+        PendingRequest pending =
+                new PendingRequest(request, runtime.getWallTime().toEpochMilli(), runtime);
         synchronized (arrivals) {
             if (isClosed) {
                 throw CLOSED.asRuntimeException();
@@ -130,14 +138,15 @@ public final class UpdateRouter implements AutoCloseable {
         if (!isTimerScheduled
                 && !(requests.isEmpty() && streams.values().stream().allMatch(BatchStream::isIdle))) {
             isTimerScheduled = true;
-            TaskGuard.scheduleTask(executor, Ticks.computeDelayNanos(TIMER_PERIOD), this::onTimer);
+            TaskGuard.scheduleTask(
+                    executor, Ticks.computeDelayNanos(runtime, TIMER_PERIOD, Duration.ZERO), this::onTimer);
         }
     }
 
     private void onTimer() {
         isTimerScheduled = false;
         scheduleTimer();
-        long nowNanos = System.nanoTime();
+        long nowNanos = runtime.getMonotonicNs();
         requests.removeIf(request -> {
             if (nowNanos - request.startNanos > REQUEST_TIMEOUT.toNanos()) {
                 request.failRemaining(TIMED_OUT);
@@ -170,7 +179,7 @@ public final class UpdateRouter implements AutoCloseable {
     }
 
     private int sendDueBatches() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = runtime.getMonotonicNs();
         ClusterView view = views.get();
         int operationCount = 0;
         for (Map.Entry<Integer, Outbox> entry : outboxes.entrySet()) {
@@ -253,7 +262,7 @@ public final class UpdateRouter implements AutoCloseable {
             batch.streamTrucks().forEach(truck -> truck.failRemaining(status));
         } else if (batch.nodeId == nodeId) {
             batch.nodeId = PendingBatch.NO_NODE;
-            batch.attemptNanos = System.nanoTime();
+            batch.attemptNanos = runtime.getMonotonicNs();
             leaders.reportFailure(partition, nodeId);
         }
     }
@@ -325,6 +334,6 @@ public final class UpdateRouter implements AutoCloseable {
     }
 
     private Outbox getOutbox(int partition) {
-        return outboxes.computeIfAbsent(partition, _ -> new Outbox(partition, sessionId));
+        return outboxes.computeIfAbsent(partition, _ -> new Outbox(partition, sessionId, runtime.getMonotonicNs()));
     }
 }

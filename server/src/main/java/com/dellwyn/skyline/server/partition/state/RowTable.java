@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Random;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,7 +114,7 @@ public final class RowTable {
     }
 
     /** Returns a systematic sample of about {@code sampleCount} trucks, in which every truck is equally likely. */
-    public List<byte[]> sampleTrucks(int sampleCount, Random random) {
+    public List<byte[]> sampleTrucks(int sampleCount, RandomGenerator random) {
         double stride = Math.max(1, (double) truckCount / sampleCount);
         List<byte[]> sample = new ArrayList<>();
         for (double position = random.nextDouble(stride); position < slotCount; position += stride) {

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,11 +21,11 @@ import org.junit.jupiter.api.Test;
 class BatchStreamTest {
     private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private final ScheduledExecutorService executor = Tasks.createScheduler("test-router");
+    private final ScheduledExecutorService executor = SystemRuntime.INSTANCE.createScheduler("test-router");
     private final List<Status.Code> replyCodes = new ArrayList<>();
     private final BatchStream stream = new BatchStream(
             1,
-            new Peers((_, _) -> new RecordingChannel()),
+            new Peers((_, _) -> new RecordingChannel(), SystemRuntime.INSTANCE),
             executor,
             (_, _, reply) ->
                     replyCodes.add(Status.fromCodeValue(reply.getErrorCode()).getCode()));

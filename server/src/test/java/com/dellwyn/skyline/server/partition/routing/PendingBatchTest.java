@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.partition.TestUpdates;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,8 @@ class PendingBatchTest {
                             .addUpdates(TestUpdates.createPrice("A", 1))
                             .addUpdates(TestUpdates.createPrice("B", 1))
                             .build(),
-                    0)
+                    0,
+                    SystemRuntime.INSTANCE)
             .trucks;
     private final UpdateBatch message = UpdateBatch.newBuilder()
             .addAllOperations(

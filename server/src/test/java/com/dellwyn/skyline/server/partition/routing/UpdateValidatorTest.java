@@ -11,6 +11,7 @@ import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.server.partition.TestUpdates;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -80,8 +81,8 @@ class UpdateValidatorTest {
     @ParameterizedTest
     @MethodSource("listInvalidUpdates")
     void invalidUpdateNamesItsFieldAndValue(Update.Builder update, String expectedMessage) {
-        PendingRequest request =
-                new PendingRequest(UpdateRequest.newBuilder().addUpdates(update).build(), NOW_MS);
+        PendingRequest request = new PendingRequest(
+                UpdateRequest.newBuilder().addUpdates(update).build(), NOW_MS, SystemRuntime.INSTANCE);
 
         UpdateResult result = request.response.resultNow().getResults(0);
         assertThat(result.getError().getCode()).isEqualTo("INVALID_ARGUMENT");
