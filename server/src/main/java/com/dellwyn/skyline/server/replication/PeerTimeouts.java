@@ -13,6 +13,9 @@ final class PeerTimeouts {
     /** The batches that a longer silence held back are late because of that outage, not because the peer is slow. */
     private static final long OUTAGE_SILENCE_MS = 4 * RaftTiming.LEADER_TIMEOUT_MS;
 
+    /** The longest interval between the heartbeats of a healthy leader. */
+    private static final long MAX_SEND_INTERVAL_MS = RaftTiming.LEADER_TIMEOUT_MS / 3;
+
     private static final class Peer {
         final AdaptiveTimeout timeout = new AdaptiveTimeout(RaftTiming.LEADER_TIMEOUT_MS);
         long connectedSinceMs;
@@ -39,7 +42,9 @@ final class PeerTimeouts {
     void onBatch(RaftBatch batch, long nowMs) {
         Peer peer = peers.computeIfAbsent(batch.getSenderNodeId(), _ -> new Peer(nowMs));
         long silenceMs = nowMs - peer.lastBatchTimeMs;
-        peer.timeout.recordDelay(silenceMs, nowMs);
+        // The sender's clock skips its stalls, so a longer interval on it was a time with nothing to send.
+        long idleMs = Math.max(0, batch.getSenderTimeMs() - peer.lastSenderTimeMs - MAX_SEND_INTERVAL_MS);
+        peer.timeout.recordDelay(silenceMs - idleMs, nowMs);
         if (silenceMs > OUTAGE_SILENCE_MS) {
             peer.connectedSinceMs = nowMs;
         }

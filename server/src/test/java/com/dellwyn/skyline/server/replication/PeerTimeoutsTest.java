@@ -34,6 +34,15 @@ class PeerTimeoutsTest {
     }
 
     @Test
+    void keepsTheMinimumAfterAPeerHadNothingToSend() {
+        receiveBatches(1, 100);
+        nowMs += 1_500;
+        timeouts.onBatch(RaftBatch.newBuilder().setSenderNodeId(NODE_ID).setSenderTimeMs(1_500).build(), nowMs);
+
+        assertThat(getTimeoutMs()).isEqualTo(600);
+    }
+
+    @Test
     void returnsToTheMinimumWhenTheStreamEnds() {
         receiveBatches(2, 1_000);
         timeouts.onStreamEnded(NODE_ID);

@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
  */
 public final class FaultInjector {
     private enum Kind {
+        RESTART,
         KILL,
         POWER_LOSS,
         DISK_LOSS,
@@ -60,8 +61,8 @@ public final class FaultInjector {
     /** Starts to inject faults at most {@code maxInterval} apart, and to copy disks. */
     public void start(Duration maxInterval) {
         active = true;
-        repeat(maxInterval, () -> injectFault(simulation.drawElement(machines), simulation.drawElement(machines)));
-        repeat(Duration.ofSeconds(1), () -> simulation.drawElement(machines).backUpDisk());
+        simulation.repeat(maxInterval, () -> injectFault(simulation.drawElement(machines), simulation.drawElement(machines)));
+        simulation.repeat(Duration.ofSeconds(1), () -> { if (active) { simulation.drawElement(machines).backUpDisk(); } });
     }
 
     /** Ends all faults. */
@@ -77,15 +78,6 @@ public final class FaultInjector {
         simulation.schedule(delay, () -> injectFault(machines.get(nodeId - 1), machines.get(otherNodeId - 1)));
     }
 
-    private void repeat(Duration maxInterval, Runnable action) {
-        simulation.schedule(simulation.getRandom().nextLong(maxInterval.toNanos()), () -> {
-            if (active) {
-                action.run();
-                repeat(maxInterval, action);
-            }
-        });
-    }
-
     private void injectFault(SimulatedMachine machine, SimulatedMachine other) {
         if (!active || isLagging || !machine.isRunning()) {
             return;
@@ -97,6 +89,7 @@ public final class FaultInjector {
         Kind kind = simulation.drawElement(kinds);
         simulation.log("fault %s at node %d (other node %d)", kind, nodeId, otherNodeId);
         switch (kind) {
+            case RESTART -> machine.restart();
             case KILL -> stopMachine(machine, false);
             case POWER_LOSS -> stopMachine(machine, true);
             case DISK_LOSS -> loseDisk(machine);

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.simulation;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,7 +14,7 @@ public final class SeedRunner {
         try (Simulation simulation = new Simulation(seed)) {
             scenario.accept(simulation);
             // Throws a violation that the scenario's last checks reported.
-            simulation.runFor(java.time.Duration.ZERO);
+            simulation.runFor(Duration.ZERO);
             return simulation.getTraceHash();
         }
     }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * There is no flow control.
  */
 final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
+    private static final boolean LOGS_MESSAGES = Boolean.getBoolean("simulation.messages");
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration SEND_TIMEOUT = Duration.ofSeconds(4);
     private static final Duration KEEP_ALIVE_TIMEOUT = Duration.ofSeconds(14);
@@ -92,6 +93,9 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
     @Override
     public void sendMessage(Q message) {
         if (clientListener != null) {
+            if (LOGS_MESSAGES) {
+                simulation.log("%d -> %d %s %s", client.getNodeId(), serverNodeId, method.getBareMethodName(), message.toString().replaceAll("payload: .*|\\s+", " "));
+            }
             network.observer.onRequest(client.getNodeId(), serverNodeId, message);
             requests.send(() -> notifyServer(listener -> listener.onMessage(message)));
         }

@@ -17,6 +17,7 @@ public final class SimulatedMachine {
     private SimulatedDisk.Image storedFiles = SimulatedDisk.Image.EMPTY;
     private @Nullable SimulatedProcess process;
     private @Nullable SimulatedDisk disk;
+    private @Nullable Runnable shutdownHook;
 
     /** {@code program} runs on a thread of each new process. */
     public SimulatedMachine(
@@ -54,10 +55,29 @@ public final class SimulatedMachine {
         }
     }
 
+    /** Sets what the current process does at a clean shutdown. It may block. */
+    public void setShutdownHook(Runnable hook) { shutdownHook = hook; }
+
+    /** Shuts the process down cleanly, and starts another. Does nothing while it has no shutdown hook. */
+    public void restart() {
+        Runnable hook = shutdownHook;
+        shutdownHook = null;
+        if (hook != null && isRunning()) {
+            simulation.log("node %d shuts down", nodeId);
+            getProcess().startVirtualThread(() -> {
+                hook.run();
+                getProcess().schedule(0, () -> {
+                    stop(false);
+                    start();
+                });
+            });
+        }
+    }
+
     public void stop(boolean isPowerLoss) {
         if (isRunning()) {
             simulation.log("node %d %s", nodeId, isPowerLoss ? "loses power" : "is killed");
-            getProcess().kill();
+            getProcess().kill(); shutdownHook = null;
             network.onProcessEnded(getProcess(), isPowerLoss);
             if (isPowerLoss) {
                 getDisk().dropUnsyncedWrites();

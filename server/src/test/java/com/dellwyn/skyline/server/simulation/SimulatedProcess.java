@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.simulation;
 
+import java.util.SplittableRandom;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
@@ -51,6 +52,8 @@ public final class SimulatedProcess implements NodeRuntime {
         clockSkewNs = simulation.getRandom().nextLong(MAX_CLOCK_SKEW_NS);
         virtualThreads = createThreadFactory("task", Thread.NORM_PRIORITY);
     }
+
+    public Simulation getSimulation() { return simulation; }
 
     public int getNodeId() {
         return nodeId;
@@ -118,9 +121,11 @@ public final class SimulatedProcess implements NodeRuntime {
 
     @Override
     public ThreadFactory createThreadFactory(String threadName, int priority) {
-        Executor scheduler = continuation -> schedule(getRandom().nextLong(maxWakeDelayNs), continuation);
+        
         return task -> {
-            Thread thread = ThreadDriver.createThread(scheduler, task);
+            // A generator per thread, because an executor interrupts its threads in the order of their identity hashes.
+RandomGenerator delays = new SplittableRandom(getRandom().nextLong());
+Thread thread = ThreadDriver.createThread(continuation -> schedule(delays.nextLong(maxWakeDelayNs), continuation), task);
             thread.setName(THREAD_PREFIX + nodeId + "-" + threadName);
             thread.setUncaughtExceptionHandler(
                     (_, failure) -> simulation.reportViolation(thread.getName() + " ended with " + failure, failure));

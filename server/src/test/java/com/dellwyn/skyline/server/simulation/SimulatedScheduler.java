@@ -45,15 +45,6 @@ final class SimulatedScheduler extends ThreadPoolExecutor implements ScheduledEx
                 _ -> process.getMonotonicNs() + unit.toNanos(delay));
     }
 
-    /** Waits without a timeout, which would pass in real time. */
-    @Override
-    public void close() {
-        shutdown();
-        while (!isTerminated()) {
-            process.parkThread(TimeUnit.MILLISECONDS.toNanos(1));
-        }
-    }
-
     private final class DelayedTask<V> extends FutureTask<V> implements ScheduledFuture<V> {
         /** Maps the due time of a run to that of the next. Null if the task runs once. */
         private final @Nullable LongUnaryOperator nextDueTime;

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.simulation;
 
+import java.util.function.Supplier;
 import com.github.marschall.memoryfilesystem.MemoryFileSystemBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.FormatMethod;
@@ -118,16 +119,20 @@ public final class Simulation implements AutoCloseable {
         runUntil(nowNs + duration.toNanos());
     }
 
-    /** Runs until {@code condition} holds, which is tested every 10 ms. Returns false after {@code timeout}. */
-    public boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    /** Runs {@code action} for ever, at random intervals of at most {@code maxInterval}. */
+    public void repeat(Duration maxInterval, Runnable action) {
+        schedule(random.nextLong(maxInterval.toNanos()), () -> {
+            action.run();
+            repeat(maxInterval, action);
+        });
+    }
+
+    /** Runs until {@code obstacle}, which is polled every 10 ms, returns null. Violates {@code invariant} after {@code timeout}. */
+    public void requireWithin(Duration timeout, String invariant, Supplier<@Nullable String> obstacle) {
         long deadlineNs = nowNs + timeout.toNanos();
-        while (!condition.getAsBoolean()) {
-            if (nowNs >= deadlineNs) {
-                return false;
-            }
-            runFor(Duration.ofMillis(10));
+        for (String description; (description = obstacle.get()) != null; runFor(Duration.ofMillis(10))) {
+            check(nowNs < deadlineNs, "%s: %s", invariant, description);
         }
-        return true;
     }
 
     /** Ends the run after the current event. Unlike an exception, this cannot be caught by the simulated code. */

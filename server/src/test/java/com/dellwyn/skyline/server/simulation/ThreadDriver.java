@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.simulation;
 
+import java.util.List;
+import java.util.Arrays;
 import java.lang.reflect.Constructor;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -56,9 +58,10 @@ final class ThreadDriver {
             }
         }
         running = false;
-        if (thread.getState() == Thread.State.TIMED_WAITING) {
+        // ExecutorService.close waits for a day at a time, so its timeout never passes.
+if (thread.getState() == Thread.State.TIMED_WAITING && Arrays.stream(thread.getStackTrace()).noneMatch(frame -> frame.getMethodName().equals("awaitTermination"))) {
             throw new AssertionError(
-                    thread.getName() + " waits in real time at " + java.util.List.of(thread.getStackTrace()));
+                    thread.getName() + " waits in real time at " + List.of(thread.getStackTrace()));
         }
     }
 

@@ -56,6 +56,7 @@ final class ReplicaNode {
                 : model.getView(version).get(groupId).hosts());
         host.setSeedNodeIds(PlacementModel.SEED_NODE_IDS);
         network.startServer(process, host.getServices());
+        machine.setShutdownHook(host::close);
         if (version != NO_VIEW) {
             followView();
         }

@@ -75,8 +75,8 @@ final class ReplicationScenario {
     private void runFaultPhase() {
         machines.forEach(SimulatedMachine::start);
         network.setObserver(this::onRequest);
-        repeat(simulation.drawDuration(40, 400), this::sendRequest);
-        repeat(
+        simulation.repeat(simulation.drawDuration(40, 400), this::sendRequest);
+        simulation.repeat(
                 simulation.drawDuration(500, 6_000),
                 () -> model.startRandomMove(simulation.getRandom().nextInt(checkers.size())));
         simulation.runFor(simulation.drawDuration(100, 1_500));
@@ -98,9 +98,7 @@ final class ReplicationScenario {
         }
         List<Integer> acknowledgedCounts =
                 checkers.stream().map(LogChecker::getAcknowledgedCount).toList();
-        if (!simulation.runUntil(() -> findPendingWork(acknowledgedCounts) == null, RECOVERY_TIMEOUT)) {
-            simulation.reportViolation("no recovery: " + findPendingWork(acknowledgedCounts), null);
-        }
+        simulation.requireWithin(RECOVERY_TIMEOUT, "no recovery", () -> findPendingWork(acknowledgedCounts));
     }
 
     private @Nullable String findPendingWork(List<Integer> acknowledgedCounts) {
@@ -195,10 +193,6 @@ final class ReplicationScenario {
             return;
         }
         for (RaftEnvelope envelope : batch.getEnvelopesList()) {
-            if (Boolean.getBoolean("simulation.messages")) {
-                simulation.log(
-                        "%d -> %d %s", fromNodeId, toNodeId, envelope.toString().replaceAll("payload: .*|\\s+", " "));
-            }
             boolean isVote = envelope.getVoteResult().getGranted()
                     && !envelope.getVoteResult().getPreVote();
             RaftEnvelope.Append append = envelope.getAppend();
@@ -215,12 +209,5 @@ final class ReplicationScenario {
                 }
             }
         }
-    }
-
-    private void repeat(Duration maxInterval, Runnable action) {
-        simulation.schedule(simulation.getRandom().nextLong(maxInterval.toNanos()), () -> {
-            action.run();
-            repeat(maxInterval, action);
-        });
     }
 }
