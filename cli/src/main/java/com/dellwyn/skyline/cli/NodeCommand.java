@@ -3,7 +3,7 @@ package com.dellwyn.skyline.cli;
 import com.dellwyn.skyline.server.launch.JvmOptions;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.node.NodeMain;
-import com.dellwyn.skyline.server.replication.RaftHost;
+import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

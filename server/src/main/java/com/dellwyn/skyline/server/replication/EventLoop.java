@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * <p>Its clock is monotonic and skips most of a stall of this thread or process. Otherwise a replica would wake up and
  * time out its peers, whose messages are waiting in the queue. Safety never depends on this clock.
  */
-final class EventLoop implements Executor {
+public final class EventLoop implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
     /** Batches grow for this long after a busy cycle. See journal/replication-library.md. */
     private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -49,12 +49,12 @@ final class EventLoop implements Executor {
     /** The time of one tick on this loop's clock. */
     private long tickTimeMs;
 
-    EventLoop(NodeRuntime runtime, String threadName) {
+    public EventLoop(NodeRuntime runtime, String threadName) {
         this.runtime = runtime;
         thread = runtime.createThreadFactory(threadName, Thread.MAX_PRIORITY).newThread(this::runCycles);
     }
 
-    void start(Runnable endOfCycleAction) {
+    public void start(Runnable endOfCycleAction) {
         this.endOfCycleAction = endOfCycleAction;
         thread.start();
     }
@@ -67,7 +67,7 @@ final class EventLoop implements Executor {
     }
 
     /** Queues {@code task} from any thread. Returns false if the loop has stopped, and the task never runs. */
-    boolean tryExecute(Runnable task) {
+    public boolean tryExecute(Runnable task) {
         tasks.add(task);
         if (stopped && tasks.remove(task)) {
             return false;
@@ -79,7 +79,7 @@ final class EventLoop implements Executor {
     }
 
     /** Runs {@code task} after {@code delayMs}. For the loop's own thread only. */
-    void schedule(long delayMs, Runnable task) {
+    public void schedule(long delayMs, Runnable task) {
         scheduleAtTick(delayMs, TIMER_RESOLUTION_MS, task);
     }
 
@@ -87,17 +87,17 @@ final class EventLoop implements Executor {
      * Runs {@code task} at the first of the {@link Ticks} of {@code periodMs} that is at least {@code minDelayMs} away.
      * For the loop's own thread only.
      */
-    void scheduleAtTick(long minDelayMs, long periodMs, Runnable task) {
+    public void scheduleAtTick(long minDelayMs, long periodMs, Runnable task) {
         long earliestMs = getTimeMs() + minDelayMs;
         timers.add(new ScheduledTask(earliestMs + Math.floorMod(tickTimeMs - earliestMs, periodMs), task));
     }
 
-    long getTimeMs() {
+    public long getTimeMs() {
         return TimeUnit.NANOSECONDS.toMillis(clockNanos);
     }
 
     /** Runs the tasks that are already queued, and waits for the thread to end. */
-    void stop() {
+    public void stop() {
         stopped = true;
         LockSupport.unpark(thread);
         Uninterruptibles.joinUninterruptibly(thread);

@@ -12,12 +12,12 @@ import java.util.Set;
  * @param nodeIds the voters of all of them, and each learner that may have become one unknown to them
  * @param soleVoterNodeIds the nodes that are the only voter in one of them
  */
-record KnownVoters(long index, Set<Integer> nodeIds, Set<Integer> soleVoterNodeIds) {
+public record KnownVoters(long index, Set<Integer> nodeIds, Set<Integer> soleVoterNodeIds) {
     /** With this many voters, the leader and the promoted learner can commit a promotion that no other voter knows. */
-    static final int PAIR_SIZE = 2;
+    public static final int PAIR_SIZE = 2;
 
     /** Returns one membership, which is the committed one at {@code index} or its successor. */
-    static KnownVoters of(long index, Collection<Integer> memberNodeIds, Collection<Integer> voterNodeIds) {
+    public static KnownVoters of(long index, Collection<Integer> memberNodeIds, Collection<Integer> voterNodeIds) {
         return new KnownVoters(
                 index,
                 ImmutableSortedSet.copyOf(voterNodeIds.size() == PAIR_SIZE ? memberNodeIds : voterNodeIds),
@@ -25,7 +25,7 @@ record KnownVoters(long index, Set<Integer> nodeIds, Set<Integer> soleVoterNodeI
     }
 
     /** Returns the one with the higher index, or the union if the indices are equal. */
-    KnownVoters merge(KnownVoters other) {
+    public KnownVoters merge(KnownVoters other) {
         if (index != other.index) {
             return index > other.index ? this : other;
         }

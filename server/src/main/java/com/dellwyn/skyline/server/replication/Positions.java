@@ -4,20 +4,20 @@ import com.dellwyn.skyline.server.proto.RaftPosition;
 import java.util.Comparator;
 
 /** Helpers for log positions. */
-final class Positions {
+public final class Positions {
     /** Raft's order of logs: the one with the greater last position is more up to date. */
     static final Comparator<RaftPosition> ORDER =
             Comparator.comparingInt(RaftPosition::getTerm).thenComparingLong(RaftPosition::getIndex);
 
-    static final RaftPosition ZERO = RaftPosition.getDefaultInstance();
+    public static final RaftPosition ZERO = RaftPosition.getDefaultInstance();
 
     private Positions() {}
 
-    static RaftPosition of(int term, long index) {
+    public static RaftPosition of(int term, long index) {
         return RaftPosition.newBuilder().setTerm(term).setIndex(index).build();
     }
 
-    static boolean isBefore(RaftPosition first, RaftPosition second) {
+    public static boolean isBefore(RaftPosition first, RaftPosition second) {
         return ORDER.compare(first, second) < 0;
     }
 }

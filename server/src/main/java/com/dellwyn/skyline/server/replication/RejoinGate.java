@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * held every entry that may be committed. Any vote that it forgot is known to the candidate, and any entry that it
  * helped to commit is on another voter, so both are within those floors. docs/replication.md has the argument.
  */
-final class RejoinGate {
-    enum Phase {
+public final class RejoinGate {
+    public enum Phase {
         FENCED,
         CATCHING_UP,
         CAUGHT_UP
@@ -40,7 +40,7 @@ final class RejoinGate {
      * @param unverified whether it is fenced and has not caught up since its log was empty. It may then have deleted
      *     what it knew of the membership.
      */
-    record Report(
+    public record Report(
             int term,
             RaftPosition last,
             long commitIndex,
@@ -83,16 +83,16 @@ final class RejoinGate {
     private RaftPosition logFloor = Positions.ZERO;
     private long commitFloor;
 
-    RejoinGate(int localNodeId) {
+    public RejoinGate(int localNodeId) {
         this.localNodeId = localNodeId;
     }
 
-    Phase getPhase() {
+    public Phase getPhase() {
         return phase;
     }
 
     /** Records a report, which may be the local one. */
-    void addReport(int nodeId, Report report) {
+    public void addReport(int nodeId, Report report) {
         if (!lostNodeIds.contains(nodeId)) {
             reports.put(nodeId, report);
             absentNodeIds.remove(nodeId);
@@ -101,24 +101,24 @@ final class RejoinGate {
     }
 
     /** Records the placement in the view of {@code nodeId}, which need not have a replica. */
-    void addPlacement(int nodeId, List<Integer> placedNodeIds) {
+    public void addPlacement(int nodeId, List<Integer> placedNodeIds) {
         placements.put(nodeId, placedNodeIds);
     }
 
     /** Records that {@code nodeId} has neither a replica nor a stored log. */
-    void addAbsence(int nodeId) {
+    public void addAbsence(int nodeId) {
         reports.remove(nodeId);
         absentNodeIds.add(nodeId);
         expiredNodeIds.remove(nodeId);
     }
 
     /** Sets the nodes that this node's configuration names. Unlike its view, they do not come from its disk. */
-    void setSeedNodeIds(List<Integer> nodeIds) {
+    public void setSeedNodeIds(List<Integer> nodeIds) {
         seedNodeIds = nodeIds;
     }
 
     /** Stops waiting for {@code nodeIds}, and for what only they or a corrupt disk held. */
-    void acceptLoss(Set<Integer> nodeIds) {
+    public void acceptLoss(Set<Integer> nodeIds) {
         lossAccepted = true;
         lostNodeIds = nodeIds.stream().filter(nodeId -> nodeId != localNodeId).collect(Collectors.toSet());
         if (reports.keySet().removeAll(lostNodeIds) && phase == Phase.CATCHING_UP) {
@@ -130,7 +130,7 @@ final class RejoinGate {
      * Returns true if the group turns out to have moved since the last call. An earlier answer may then be from before
      * its sender received the log, so only answers to later requests count.
      */
-    boolean expireAnswersIfMoved() {
+    public boolean expireAnswersIfMoved() {
         Set<Integer> required = findRequiredNodeIds();
         Search previous = search;
         search = new Search(
@@ -149,7 +149,7 @@ final class RejoinGate {
     }
 
     /** Returns the latest membership that any report knows. */
-    KnownVoters getMembers() {
+    public KnownVoters getMembers() {
         return reports.values().stream()
                 .map(Report::members)
                 .reduce(KnownVoters::merge)
@@ -157,7 +157,7 @@ final class RejoinGate {
     }
 
     /** Returns the nodes whose answer the gate needs and does not have. The local report must exist. */
-    List<Integer> getAwaitedNodeIds() {
+    public List<Integer> getAwaitedNodeIds() {
         if (isConfirmedNonVoter()) {
             return List.of();
         }
@@ -174,7 +174,7 @@ final class RejoinGate {
     }
 
     /** Returns the voters that found corruption if they are a majority and no operator has accepted that. */
-    List<Integer> getDamagedMajority() {
+    public List<Integer> getDamagedMajority() {
         Report best = findBestVoterReport();
         if (best == null || lossAccepted) {
             return List.of();
@@ -188,7 +188,7 @@ final class RejoinGate {
 
     /** Returns why the replica must stay fenced, or null. */
     @Nullable
-    String findObstacle() {
+    public String findObstacle() {
         List<Integer> awaitedNodeIds = getAwaitedNodeIds();
         if (!awaitedNodeIds.isEmpty()) {
             return "waiting to hear from nodes " + awaitedNodeIds;
@@ -197,7 +197,7 @@ final class RejoinGate {
     }
 
     /** Leaves the fenced phase if possible. The caller must then raise its term to {@link #getTermFloor}. */
-    boolean tryUnfence() {
+    public boolean tryUnfence() {
         if (phase != Phase.FENCED || findObstacle() != null) {
             return false;
         }
@@ -210,14 +210,14 @@ final class RejoinGate {
     }
 
     /** Applies newer reports. The floor may have been an uncommitted entry whose only holder has since lost it. */
-    void tryLowerLogFloor() {
+    public void tryLowerLogFloor() {
         if (phase == Phase.CATCHING_UP && findObstacle() == null && Positions.isBefore(computeLogFloor(), logFloor)) {
             setLogFloor(computeLogFloor());
         }
     }
 
     /** Returns true once, when the log that ends at {@code last} completes the catch-up. */
-    boolean tryFinishCatchUp(RaftPosition last) {
+    public boolean tryFinishCatchUp(RaftPosition last) {
         if (phase != Phase.CATCHING_UP || Positions.isBefore(last, logFloor)) {
             return false;
         }
@@ -225,16 +225,16 @@ final class RejoinGate {
         return true;
     }
 
-    boolean mayVoteFor(int term, RaftPosition candidateLast) {
+    public boolean mayVoteFor(int term, RaftPosition candidateLast) {
         return phase != Phase.FENCED && term > termFloor && !Positions.isBefore(candidateLast, logFloor);
     }
 
-    int getTermFloor() {
+    public int getTermFloor() {
         return termFloor;
     }
 
     /** Returns the highest reported commit index. */
-    long getCommitFloor() {
+    public long getCommitFloor() {
         return commitFloor;
     }
 

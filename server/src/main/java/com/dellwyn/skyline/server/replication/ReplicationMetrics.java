@@ -5,7 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 
 /** The meters that all groups of a node share. */
-record ReplicationMetrics(
+public record ReplicationMetrics(
         Timer syncTime,
         Counter entries,
         Counter logBytes,
@@ -13,7 +13,7 @@ record ReplicationMetrics(
         Counter elections,
         Timer snapshotTime,
         Counter snapshotsInstalled) {
-    static ReplicationMetrics register(MeterRegistry registry) {
+    public static ReplicationMetrics register(MeterRegistry registry) {
         return new ReplicationMetrics(
                 registry.timer("skyline.raft.fsync"),
                 registry.counter("skyline.raft.entries"),

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.replication;
 
+import com.dellwyn.skyline.server.replication.raft.RaftGroup;
+import com.dellwyn.skyline.server.replication.raft.RaftReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.replication;
 
+import com.dellwyn.skyline.server.replication.log.SegmentFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,10 +8,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Changes the data directory of a stopped node. */
-final class TestFiles {
+public final class TestFiles {
     private TestFiles() {}
 
-    static void deleteDirectory(Path directory) throws IOException {
+    public static void deleteDirectory(Path directory) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
             for (Path path : paths.toList().reversed()) {
                 Files.delete(path);
@@ -19,7 +20,7 @@ final class TestFiles {
     }
 
     /** Makes {@code target} a copy of {@code source}. */
-    static void copyDirectory(Path source, Path target) throws IOException {
+    public static void copyDirectory(Path source, Path target) throws IOException {
         if (Files.exists(target)) {
             deleteDirectory(target);
         }
@@ -30,13 +31,13 @@ final class TestFiles {
         }
     }
 
-    static void flipByte(Path file, long offset) throws IOException {
+    public static void flipByte(Path file, long offset) throws IOException {
         byte[] content = Files.readAllBytes(file);
         content[(int) offset] ^= 0x40;
         Files.write(file, content);
     }
 
-    static List<Path> listSegments(Path dataDirectory) throws IOException {
+    public static List<Path> listSegments(Path dataDirectory) throws IOException {
         return Disk.listFiles(dataDirectory.resolve("raft/log"), SegmentFormat.SUFFIX);
     }
 

@@ -2,7 +2,7 @@ package com.dellwyn.skyline.bench.replication;
 
 import com.dellwyn.skyline.server.peer.PeerIdentity;
 import com.dellwyn.skyline.server.peer.PeerNetwork;
-import com.dellwyn.skyline.server.replication.RaftHost;
+import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.StateMachine;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

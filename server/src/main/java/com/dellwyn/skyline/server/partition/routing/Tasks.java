@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.routing;
 
+import java.util.concurrent.RejectedExecutionException;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -101,6 +102,9 @@ public final class Tasks {
         Status status = Status.fromThrowable(failure);
         if (status.getCode() != Status.Code.UNKNOWN) {
             return status;
+        }
+        if (failure instanceof RejectedExecutionException) {
+            return Status.UNAVAILABLE.withDescription("the node is shutting down");
         }
         LOG.error("Unexpected failure", failure);
         return Status.INTERNAL.withDescription(failure.toString());

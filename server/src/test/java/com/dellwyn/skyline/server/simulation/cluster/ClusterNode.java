@@ -14,7 +14,7 @@ import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
-import com.dellwyn.skyline.server.replication.RaftHost;
+import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.StateMachine;

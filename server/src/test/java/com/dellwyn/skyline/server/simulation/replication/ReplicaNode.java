@@ -1,6 +1,6 @@
 package com.dellwyn.skyline.server.simulation.replication;
 
-import com.dellwyn.skyline.server.replication.RaftHost;
+import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.StorageOptions;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;

@@ -1,0 +1,128 @@
+package com.dellwyn.skyline.server.replication.log;
+
+import com.dellwyn.skyline.server.replication.ReplicationMetrics;
+import com.dellwyn.skyline.server.replication.StorageOptions;
+import com.dellwyn.skyline.server.replication.EventLoop;
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.proto.RaftPosition;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The logs of all groups of a node, open or not, and the deletion of segments. For the event loop only. */
+public final class LogStore {
+    private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
+    /** This much log outlives the snapshots that cover it, for followers that lag. */
+    private static final int RETAINED_SEGMENT_COUNT = 3;
+
+    private final Map<Integer, GroupLog> groups = new HashMap<>();
+    private final WriteAheadLog log;
+    private final StorageOptions options;
+    private final ReplicationMetrics metrics;
+    private final boolean corrupt;
+    /** No segment is deleted before the records that replace its content are durable. */
+    private long replacementEndAddress;
+
+    private long unreadableSegmentEndAddress;
+
+    /** Replays the log in {@code directory} on top of the snapshots at {@code snapshotPositions}. */
+    public LogStore(
+            Path directory,
+            int nodeId,
+            Map<Integer, RaftPosition> snapshotPositions,
+            StorageOptions options,
+            ReplicationMetrics metrics,
+            NodeRuntime runtime)
+            throws IOException {
+        this.options = options;
+        this.metrics = metrics;
+        AtomicFiles.createDirectories(directory);
+        LogRecords records = new LogRecords(snapshotPositions);
+        NavigableMap<Long, Integer> segmentSizes = SegmentScanner.scanSegments(directory, nodeId, records);
+        log = new WriteAheadLog(
+                directory,
+                segmentSizes,
+                new SegmentWriter(directory, nodeId, options.disk(), metrics, runtime),
+                options);
+        corrupt = records.isCorrupt();
+        records.finishReplay()
+                .forEach((groupId, state) -> groups.put(groupId, new GroupLog(groupId, state, log, metrics.entries())));
+        appendTerms();
+    }
+
+    public WriteAheadLog getWriteAheadLog() {
+        return log;
+    }
+
+    public GroupLog openGroup(int groupId) {
+        return groups.computeIfAbsent(groupId, unused -> {
+            GroupState state = new GroupState();
+            state.damaged = corrupt;
+            return new GroupLog(groupId, state, log, metrics.entries());
+        });
+    }
+
+    public boolean hasGroup(int groupId) {
+        return groups.containsKey(groupId);
+    }
+
+    public void deleteGroup(int groupId) {
+        if (groups.remove(groupId) != null) {
+            LogRecords.appendDeleted(log, groupId);
+        }
+    }
+
+    /** Starts a sync if one is due. {@code onSynced} runs after it. */
+    public void submitWrites(EventLoop loop, Runnable onSynced) {
+        if (log.submitFrame(loop, onSynced)) {
+            appendTerms();
+        }
+    }
+
+    /**
+     * Does one step of compaction, and returns a segment file that the caller must delete. If a slow or idle group
+     * keeps the log at over twice its live size, that group's entries are copied to the end of the log.
+     */
+    public Optional<Path> compactLog() {
+        long closedBytes = log.getClosedBytes();
+        long retainedBytes = (long) RETAINED_SEGMENT_COUNT * options.segmentBytes();
+        if (closedBytes <= retainedBytes || !log.isSynced(replacementEndAddress)) {
+            return Optional.empty();
+        }
+        long endAddress = log.getOldestSegmentEndAddress();
+        Optional<GroupLog> blockingGroup = groups.values().stream()
+                .filter(group -> group.hasEntryBefore(endAddress))
+                .findAny();
+        if (blockingGroup.isEmpty()) {
+            return Optional.of(log.removeOldestSegment());
+        }
+        long liveBytes = groups.values().stream()
+                .mapToLong(group -> group.getState().getEntryBytes())
+                .sum();
+        if (closedBytes > 2 * liveBytes + 2 * retainedBytes && endAddress != unreadableSegmentEndAddress) {
+            try {
+                blockingGroup.get().relocateEntries();
+                replacementEndAddress = log.getEndAddress();
+            } catch (IOException e) {
+                LOG.error("Cannot compact the log until the next snapshot or restart", e);
+                metrics.diskErrors().increment();
+                unreadableSegmentEndAddress = endAddress;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Each segment begins with the term of every group, so that no term record keeps an old segment alive. */
+    private void appendTerms() {
+        groups.forEach((groupId, group) -> LogRecords.appendTerm(log, groupId, group.getState()));
+        if (!groups.isEmpty()) {
+            replacementEndAddress = log.getEndAddress();
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package com.dellwyn.skyline.server.replication.raft;
+
+import com.dellwyn.skyline.server.peer.AdaptiveTimeout;
+import com.dellwyn.skyline.server.proto.RaftBatch;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The leader timeout for each peer, learned from the silences of its stream and from the round trip between the two
+ * event loops, which includes their queues. For the event loop only.
+ */
+final class PeerTimeouts {
+    /** The batches that a longer silence held back are late because of that outage, not because the peer is slow. */
+    private static final long OUTAGE_SILENCE_MS = 4 * RaftTiming.LEADER_TIMEOUT_MS;
+
+    /** The longest interval between the heartbeats of a healthy leader. */
+    private static final long MAX_SEND_INTERVAL_MS = RaftTiming.LEADER_TIMEOUT_MS / 3;
+
+    private static final class Peer {
+        final AdaptiveTimeout timeout = new AdaptiveTimeout(RaftTiming.LEADER_TIMEOUT_MS);
+        long connectedSinceMs;
+        long lastBatchTimeMs;
+        long lastSenderTimeMs;
+
+        Peer(long nowMs) {
+            connectedSinceMs = nowMs;
+            lastBatchTimeMs = nowMs;
+        }
+    }
+
+    /** The peers with an open stream to this node. */
+    private final Map<Integer, Peer> peers = new HashMap<>();
+
+    void stampBatch(int receiverNodeId, RaftBatch.Builder batch, long nowMs) {
+        batch.setSenderTimeMs(nowMs);
+        Peer peer = peers.get(receiverNodeId);
+        if (peer != null) {
+            batch.setEchoTimeMs(peer.lastSenderTimeMs + nowMs - peer.lastBatchTimeMs);
+        }
+    }
+
+    void onBatch(RaftBatch batch, long nowMs) {
+        Peer peer = peers.computeIfAbsent(batch.getSenderNodeId(), _ -> new Peer(nowMs));
+        long silenceMs = nowMs - peer.lastBatchTimeMs;
+        // The sender's clock skips its stalls, so a longer interval on it was a time with nothing to send.
+        long idleMs = Math.max(0, batch.getSenderTimeMs() - peer.lastSenderTimeMs - MAX_SEND_INTERVAL_MS);
+        peer.timeout.recordDelay(silenceMs - idleMs, nowMs);
+        if (silenceMs > OUTAGE_SILENCE_MS) {
+            peer.connectedSinceMs = nowMs;
+        }
+        if (batch.getEchoTimeMs() > peer.connectedSinceMs) {
+            peer.timeout.recordDelay(nowMs - batch.getEchoTimeMs(), nowMs);
+        }
+        peer.lastBatchTimeMs = nowMs;
+        peer.lastSenderTimeMs = batch.getSenderTimeMs();
+    }
+
+    /** The end of a process closes its stream, so a killed node is always replaced after the minimum timeout. */
+    void onStreamEnded(int nodeId) {
+        peers.remove(nodeId);
+    }
+
+    long getTimeoutMs(int nodeId, long nowMs) {
+        Peer peer = peers.get(nodeId);
+        return peer == null ? RaftTiming.LEADER_TIMEOUT_MS : peer.timeout.getTimeoutMs(nowMs);
+    }
+}

@@ -1,0 +1,350 @@
+package com.dellwyn.skyline.server.replication.raft;
+
+import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
+import com.dellwyn.skyline.server.replication.StateMachine;
+import com.dellwyn.skyline.server.replication.log.Payload;
+import com.dellwyn.skyline.server.replication.RejoinGate;
+import com.dellwyn.skyline.server.replication.log.GroupLog;
+import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftGroupMembersState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.impl.task.HeartbeatTask;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One running MicroRaft node with its adapters. For the event loop only. Every call into MicroRaft goes through {@link
+ * #runStep}, which then announces what has changed.
+ */
+public final class RaftGroup {
+    public static final int MAX_UNCOMMITTED_ENTRIES = 2_048;
+
+    private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
+
+    private final int id;
+    private final HostContext host;
+    private final StateMachine<?> stateMachine;
+    private final GroupLog log;
+    private final RejoinProtocol rejoin;
+    private final ReplicaLink link;
+    private final Snapshotter snapshotter;
+    private final RaftTiming timing;
+    private final RaftNodeImpl node;
+    private final Runnable stepListener;
+    /** The term of the leadership that the state machine knows of, or 0. */
+    private int announcedTerm;
+
+    private int lastLedTerm;
+    private boolean stopped;
+
+    /** {@code stepListener} runs after each step, outside MicroRaft. */
+    RaftGroup(
+            int id,
+            List<Integer> initialNodeIds,
+            StateMachine<?> stateMachine,
+            Optional<Snapshot> snapshot,
+            HostContext host,
+            Runnable stepListener) {
+        this.id = id;
+        this.host = host;
+        this.stateMachine = stateMachine;
+        this.stepListener = stepListener;
+        log = host.logs().openGroup(id);
+        rejoin = new RejoinProtocol(this, host);
+        link = new ReplicaLink(this, host);
+        snapshotter = new Snapshotter(this, host, stateMachine, snapshot.orElse(null));
+        timing = new RaftTiming(host, this::runTimer, link::hasLiveLeader);
+        // The limit also sizes MicroRaft's ring buffer, which must hold every restored entry.
+        int maxPendingEntries =
+                2 * MAX_UNCOMMITTED_ENTRIES + log.getState().getEntries().size();
+        node = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(id)
+                .setRestoredState(RaftModels.toRestoredState(
+                        host.nodeId(), initialNodeIds, log.getState(), snapshot.map(Snapshot::header)))
+                .setConfig(RaftTiming.createConfig(host.options().maxSnapshotIntervalEntries(), maxPendingEntries))
+                .setExecutor(timing)
+                .setClock(timing)
+                .setRandom(Random.from(host.runtime().getRandom()))
+                .setTransport(link)
+                .setStore(new StoreAdapter(log))
+                .setStateMachine(new StateMachineAdapter(this, host.getWriteAheadLog(), stateMachine))
+                .setRaftNodeReportListener(report -> checkLeadershipLost())
+                .build();
+    }
+
+    /** A sole founding member would elect itself here, bypassing the rejoin gate. So it starts as a non-member. */
+    void start() {
+        runStep(() -> {
+            RaftGroupMembersState members = getState().effectiveGroupMembers();
+            boolean isSoleFounder = isSoleVoter()
+                    && members.getLogIndex() == 0
+                    && log.getState().getEntries().stream()
+                            .noneMatch(entry -> entry.payload().kind == Payload.Kind.MEMBERS);
+            if (isSoleFounder) {
+                getState().installGroupMembers(RaftModels.createForeignView());
+            }
+            node.start().join();
+            if (isSoleFounder) {
+                getState()
+                        .installGroupMembers(members.populate(RaftModels.FACTORY.createRaftGroupMembersViewBuilder()));
+            }
+        });
+    }
+
+    void onTick() {
+        runStep(() -> {
+            timing.setTimeoutMs(computeTimeoutMs());
+            rejoin.onTick();
+            rejoin.checkCatchUp();
+            electSoleVoter();
+            snapshotter.onTick();
+        });
+    }
+
+    void onMessage(int senderNodeId, RaftEnvelope envelope) {
+        // A replica that cannot write stays silent, so the others elect a leader that can.
+        if (!host.getWriteAheadLog().isFailing()) {
+            runStep(() -> {
+                rejoin.onMessage(senderNodeId, envelope);
+                link.onMessage(senderNodeId, envelope);
+            });
+        }
+    }
+
+    /**
+     * The end of a process closes its stream, so its followers need not wait for the leader timeout. If only this
+     * connection broke, the other followers refuse the pre-vote.
+     */
+    void onStreamEnded(int nodeId) {
+        if (getState().role() == RaftRole.FOLLOWER
+                && new NodeEndpoint(nodeId).equals(getState().leader())) {
+            timing.expireLeaderTimeout();
+            link.onLeaderEnded(nodeId);
+        }
+    }
+
+    /** Sends the messages that waited for the disk, and counts the leader's own copy toward commits. */
+    void onSynced() {
+        log.runSyncedActions();
+        LeaderState leader = getState().leaderState();
+        if (leader != null && (announcedTerm == 0 || log.getSyncedIndex() > leader.flushedLogIndex())) {
+            runStep(() -> {
+                leader.flushedLogIndex(Math.max(leader.flushedLogIndex(), log.getSyncedIndex()));
+                node.tryAdvanceCommitIndex();
+            });
+        }
+    }
+
+    void runStep(Runnable step) {
+        if (stopped) {
+            return;
+        }
+        try {
+            step.run();
+            if (node.getStatus() == RaftNodeStatus.TERMINATED) {
+                throw new IllegalStateException("the Raft node terminated");
+            }
+            rejoin.checkCatchUp();
+            checkLeadershipAcquired();
+        } catch (RuntimeException | Error e) {
+            stopAfterFailure(e);
+        }
+        stepListener.run();
+    }
+
+    void stopAfterFailure(Throwable failure) {
+        LOG.error("The replica of group {} stops until the node is restarted", id, failure);
+        stop();
+    }
+
+    void stop() {
+        stopped = true;
+        snapshotter.cancelDownload();
+        checkLeadershipLost();
+    }
+
+    void sendNow(int nodeId, RaftEnvelope.Builder envelope) {
+        if (!stopped && !host.getWriteAheadLog().isFailing()) {
+            host.peers().getStream(nodeId).enqueue(envelope.setGroupId(id).build());
+        }
+    }
+
+    void sendWhenSynced(int nodeId, RaftEnvelope.Builder envelope) {
+        if (!host.getWriteAheadLog().isFailing()) {
+            log.runWhenSynced(() -> sendNow(nodeId, envelope));
+        }
+    }
+
+    /** Returns whether the state machine has been told that it leads. */
+    boolean isLeading() {
+        return announcedTerm != 0;
+    }
+
+    /** Returns the last term whose leadership was announced, or 0. */
+    int getLastLedTerm() {
+        return lastLedTerm;
+    }
+
+    RejoinProtocol getRejoin() {
+        return rejoin;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    /** Returns the leader's view of a follower, or null if this is no leader or that is no member. */
+    @Nullable
+    FollowerState findFollower(int nodeId) {
+        LeaderState leader = getState().leaderState();
+        return leader == null ? null : leader.getFollowerStateOrNull(new NodeEndpoint(nodeId));
+    }
+
+    /** Returns the index up to which this leader knows the log of a member, which may be itself, to be durable. */
+    long getMatchIndex(int nodeId) {
+        if (nodeId == host.nodeId()) {
+            return log.getSyncedIndex();
+        }
+        FollowerState follower = findFollower(nodeId);
+        return follower == null ? 0 : follower.matchIndex();
+    }
+
+    /** Returns whether this leader has heard from a follower within the leader timeout. */
+    boolean isResponsive(int nodeId) {
+        FollowerState follower = findFollower(nodeId);
+        return follower != null
+                && node.getClock().millis() - follower.responseTimestamp()
+                        < TimeUnit.SECONDS.toMillis(node.getConfig().getLeaderHeartbeatTimeoutSecs());
+    }
+
+    List<Integer> findSilentVoters() {
+        return isLeading()
+                ? NodeEndpoint.toNodeIds(getState().remoteVotingMembers()).stream()
+                        .filter(nodeId -> !isResponsive(nodeId))
+                        .toList()
+                : List.of();
+    }
+
+    /** Returns {@code durationMs}, lengthened as much as the leader timeout currently is. */
+    long scaleDurationMs(long durationMs) {
+        return (long) (durationMs * timing.getSlowdownFactor());
+    }
+
+    int getEntryTerm(long index) {
+        RaftLog raftLog = getState().log();
+        return index == raftLog.snapshotIndex()
+                ? raftLog.snapshotEntry().getTerm()
+                : raftLog.getLogEntry(index).getTerm();
+    }
+
+    int getId() {
+        return id;
+    }
+
+    RaftNodeImpl getNode() {
+        return node;
+    }
+
+    RaftState getState() {
+        return node.state();
+    }
+
+    GroupLog getLog() {
+        return log;
+    }
+
+    RejoinGate getGate() {
+        return rejoin.getGate();
+    }
+
+    Snapshotter getSnapshotter() {
+        return snapshotter;
+    }
+
+    /** MicroRaft counts a candidate's own vote even if the candidate is no voter. */
+    boolean mayCampaign() {
+        return getGate().getPhase() == RejoinGate.Phase.CAUGHT_UP && getState().isVotingMember(node.getLocalEndpoint());
+    }
+
+    /** A follower waits for its leader, and any other replica for all members. */
+    private long computeTimeoutMs() {
+        RaftState state = getState();
+        RaftEndpoint leader = state.leader();
+        long timeoutMs = RaftTiming.LEADER_TIMEOUT_MS;
+        for (RaftEndpoint member :
+                leader == null || state.role() == RaftRole.LEADER ? state.remoteVotingMembers() : List.of(leader)) {
+            timeoutMs = Math.max(
+                    timeoutMs,
+                    host.timeouts()
+                            .getTimeoutMs(
+                                    NodeEndpoint.getNodeId(member), host.loop().getTimeMs()));
+        }
+        return timeoutMs;
+    }
+
+    /** MicroRaft commits the whole log of a sole voter as it takes over, so that log must be durable. */
+    private void electSoleVoter() {
+        boolean hasLeader = getState().role() == RaftRole.LEADER
+                || (getState().leader() != null && !node.isLeaderHeartbeatTimeoutElapsed());
+        if (!hasLeader && isSoleVoter() && mayCampaign() && log.isSynced()) {
+            node.toSingletonLeader();
+        }
+    }
+
+    private boolean isSoleVoter() {
+        return getState().votingMemberCount() == 1 && getState().isVotingMember(node.getLocalEndpoint());
+    }
+
+    private void runTimer(Runnable task) {
+        runStep(() -> {
+            if (task instanceof HeartbeatTask && isSoleVoter() && getState().role() != RaftRole.LEADER) {
+                // The task would elect this replica without the checks of electSoleVoter.
+                node.getExecutor().schedule(task, node.getConfig().getLeaderHeartbeatPeriodSecs(), TimeUnit.SECONDS);
+                return;
+            }
+            // Each round of an election writes a term, and none may pile up behind a failing disk.
+            if (getState().role() == RaftRole.CANDIDATE
+                    && host.getWriteAheadLog().isFailing()) {
+                node.toFollower(getState().term());
+            }
+            task.run();
+        });
+    }
+
+    /** Waits for the disk too, because a sole member commits the first entry of its term before any sync. */
+    private void checkLeadershipAcquired() {
+        RaftState state = getState();
+        if (!stopped
+                && announcedTerm == 0
+                && state.role() == RaftRole.LEADER
+                && getEntryTerm(state.lastApplied()) == state.term()
+                && log.isSynced()) {
+            announcedTerm = state.term();
+            lastLedTerm = announcedTerm;
+            host.metrics().elections().increment();
+            LOG.debug("Leading group {} in term {}", id, announcedTerm);
+            stateMachine.onLeadershipAcquired(announcedTerm);
+        }
+    }
+
+    private void checkLeadershipLost() {
+        if (announcedTerm != 0 && (stopped || getState().role() != RaftRole.LEADER)) {
+            LOG.debug("No longer leading group {} after term {}", id, announcedTerm);
+            announcedTerm = 0;
+            stateMachine.onLeadershipLost();
+        }
+    }
+}

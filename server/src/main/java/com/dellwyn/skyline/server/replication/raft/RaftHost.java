@@ -1,0 +1,227 @@
+package com.dellwyn.skyline.server.replication.raft;
+
+import com.dellwyn.skyline.server.replication.snapshot.SnapshotStore;
+import com.dellwyn.skyline.server.replication.StateMachine;
+import com.dellwyn.skyline.server.replication.ReplicationMetrics;
+import com.dellwyn.skyline.server.replication.log.LogStore;
+import com.dellwyn.skyline.server.replication.snapshot.SnapshotFiles;
+import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.replication.StorageOptions;
+import com.dellwyn.skyline.server.replication.EventLoop;
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import io.grpc.BindableService;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the Raft groups of one node on MicroRaft, with one thread, one write-ahead log and one stream per peer. */
+public final class RaftHost implements ReplicaHost {
+    /** What an operator accepts by calling {@link #forceRecovery}. */
+    public static final String FORCE_RECOVERY_WARNING =
+            "Acknowledged writes are lost if their only intact copies were on the nodes that are declared lost, or in corrupt files. Erase the data directory of a lost node before it starts again.";
+
+    private static final Logger LOG = LoggerFactory.getLogger(RaftHost.class);
+    private static final long TICK_INTERVAL_MS = 50;
+
+    private final Map<Integer, RaftReplica<?>> replicas = new ConcurrentHashMap<>();
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private final AtomicLong logBytes = new AtomicLong();
+    private final FileChannel lockFile;
+    private final HostContext context;
+    private final ReplicationService service;
+
+    /** Recovers the state under {@code dataDirectory}, which only one host may use at a time. */
+    public RaftHost(int nodeId, Path dataDirectory, PeerChannels channels, MeterRegistry registry) {
+        this(nodeId, dataDirectory, channels, registry, StorageOptions.DEFAULT, SystemRuntime.INSTANCE);
+    }
+
+    public RaftHost(
+            int nodeId,
+            Path dataDirectory,
+            PeerChannels channels,
+            MeterRegistry registry,
+            StorageOptions options,
+            NodeRuntime runtime) {
+        Path directory = dataDirectory.resolve("raft");
+        try {
+            lockFile = lockDirectory(directory);
+            try {
+                context = createContext(
+                        nodeId, directory, channels, ReplicationMetrics.register(registry), options, runtime);
+            } catch (IOException | RuntimeException e) {
+                lockFile.close();
+                throw e;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open " + directory + ": " + e.getMessage(), e);
+        }
+        service = new ReplicationService(
+                context.loop(),
+                context.timeouts(),
+                replicas,
+                (senderNodeId, envelope) -> RejoinProtocol.answerWithoutReplica(context, senderNodeId, envelope));
+        registry.gauge("skyline.raft.log.bytes", logBytes);
+        registry.gauge(
+                "skyline.raft.leaders",
+                replicas,
+                all -> all.values().stream().filter(RaftReplica::isLeading).count());
+        registry.gauge(
+                "skyline.raft.rejoining.replicas",
+                replicas,
+                all -> all.values().stream()
+                        .filter(replica -> !replica.isCaughtUp())
+                        .count());
+        context.loop().schedule(0, this::onTick);
+        context.loop().start(this::onEndOfCycle);
+    }
+
+    /** Returns the services for the node's peer port. */
+    public List<BindableService> getServices() {
+        return List.of(service);
+    }
+
+    @Override
+    public <R> Replica<R> openReplica(int groupId, List<Integer> initialNodeIds, StateMachine<R> stateMachine) {
+        if (!MembershipChange.isValidTarget(initialNodeIds)) {
+            throw new IllegalArgumentException(
+                    "initialNodeIds is " + initialNodeIds + ", expected 2 or an odd number of distinct nodes");
+        }
+        RaftReplica<R> replica = new RaftReplica<>(groupId, initialNodeIds, stateMachine, context);
+        if (replicas.putIfAbsent(groupId, replica) != null) {
+            throw new IllegalStateException("group " + groupId + " is already open");
+        }
+        context.loop().execute(replica::open);
+        return replica;
+    }
+
+    @Override
+    public Executor getExecutor() {
+        return context.loop();
+    }
+
+    @Override
+    public void deleteReplica(int groupId) {
+        RaftReplica<?> replica = replicas.remove(groupId);
+        context.loop().execute(() -> {
+            if (replica != null) {
+                replica.close();
+            }
+            context.logs().deleteGroup(groupId);
+            context.snapshots().deleteSnapshot(groupId);
+        });
+    }
+
+    /**
+     * Lets this node's replicas rejoin without hearing from {@code lostNodeIds}, and despite corruption on a majority
+     * of their disks, until the host closes. Each group still needs a running majority. Only an operator may decide
+     * this: see {@link #FORCE_RECOVERY_WARNING}.
+     */
+    public void forceRecovery(Set<Integer> lostNodeIds) {
+        LOG.warn("Forcing recovery without nodes {}. {}", lostNodeIds, FORCE_RECOVERY_WARNING);
+        context.rejoin().lostNodeIds.addAll(lostNodeIds);
+        context.rejoin().lossAccepted = true;
+    }
+
+    /**
+     * Sets the source of the nodes that currently host each group, or an empty list if unknown. A replica that starts
+     * with an empty log or as the only voter also waits to hear from those, so that it cannot found a group again that
+     * has grown or moved. Call this before {@link #openReplica}. {@code placement} runs on the groups' thread.
+     */
+    public void setPlacementHint(IntFunction<List<Integer>> placement) {
+        context.rejoin().placement = placement;
+    }
+
+    /**
+     * Sets the nodes that this node's configuration names. A replica that starts as the only voter waits for the
+     * placement hint of each, because its own may come from an old disk. Call this before {@link #openReplica}.
+     */
+    public void setSeedNodeIds(List<Integer> nodeIds) {
+        context.rejoin().seedNodeIds = List.copyOf(nodeIds);
+    }
+
+    /** Must not be called on the groups' thread. */
+    @Override
+    public void close() {
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        context.loop().execute(() -> {
+            replicas.values().forEach(RaftReplica::close);
+            context.peers().close();
+        });
+        try (lockFile) {
+            context.loop().stop();
+            context.snapshots().close();
+            context.getWriteAheadLog().close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static FileChannel lockDirectory(Path directory) throws IOException {
+        AtomicFiles.createDirectories(directory);
+        FileChannel file =
+                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (file.tryLock() == null) {
+            file.close();
+            throw new IOException("another process is using it");
+        }
+        return file;
+    }
+
+    private static HostContext createContext(
+            int nodeId,
+            Path directory,
+            PeerChannels channels,
+            ReplicationMetrics metrics,
+            StorageOptions options,
+            NodeRuntime runtime)
+            throws IOException {
+        EventLoop loop = new EventLoop(runtime, "raft-" + nodeId);
+        PeerTimeouts timeouts = new PeerTimeouts();
+        SnapshotFiles snapshotFiles = new SnapshotFiles(directory.resolve("snapshots"), options.disk());
+        LogStore logs =
+                new LogStore(directory.resolve("log"), nodeId, snapshotFiles.getPositions(), options, metrics, runtime);
+        return new HostContext(
+                nodeId,
+                runtime,
+                options,
+                loop,
+                logs,
+                new SnapshotStore(nodeId, snapshotFiles, loop, metrics, runtime),
+                new PeerClient(nodeId, channels, loop, timeouts, runtime),
+                timeouts,
+                metrics,
+                new RejoinSettings(),
+                new AtomicLong());
+    }
+
+    private void onEndOfCycle() {
+        context.logs().submitWrites(context.loop(), () -> replicas.values().forEach(RaftReplica::onSynced));
+        context.peers().flushStreams();
+    }
+
+    private void onTick() {
+        context.loop().scheduleAtTick(1, TICK_INTERVAL_MS, this::onTick);
+        replicas.values().forEach(RaftReplica::onTick);
+        context.logs().compactLog().ifPresent(context.snapshots()::deleteSegment);
+        logBytes.set(context.getWriteAheadLog().getClosedBytes());
+    }
+}

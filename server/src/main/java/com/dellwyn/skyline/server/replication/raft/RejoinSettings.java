@@ -1,0 +1,22 @@
+package com.dellwyn.skyline.server.replication.raft;
+
+import com.dellwyn.skyline.server.replication.RejoinGate;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+
+/** What the {@link RejoinGate}s of a node know from outside their groups. Thread-safe. */
+final class RejoinSettings {
+    /** The nodes that an operator has declared lost. */
+    final Set<Integer> lostNodeIds = ConcurrentHashMap.newKeySet();
+
+    /** Whether an operator has accepted the loss of acknowledged writes. */
+    volatile boolean lossAccepted;
+
+    /** See {@link RaftHost#setPlacementHint}. */
+    volatile IntFunction<List<Integer>> placement = groupId -> List.of();
+
+    /** See {@link RaftHost#setSeedNodeIds}. */
+    volatile List<Integer> seedNodeIds = List.of();
+}

@@ -1,0 +1,198 @@
+package com.dellwyn.skyline.server.replication.raft;
+
+import com.dellwyn.skyline.server.replication.Positions;
+import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
+import com.dellwyn.skyline.server.replication.StateMachine;
+import com.dellwyn.skyline.server.replication.log.GroupState;
+import static java.util.Objects.requireNonNull;
+
+import com.dellwyn.skyline.server.proto.RaftPosition;
+import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
+import io.microraft.RaftRole;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.RaftState;
+import io.microraft.report.RaftGroupMembers;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes, serves and installs the snapshots of one group. MicroRaft sees only their positions, because its own snapshots
+ * stay on the heap and are written on the group's thread.
+ */
+final class Snapshotter {
+    private static final Logger LOG = LoggerFactory.getLogger(Snapshotter.class);
+    private static final long RETRY_DELAY_MS = 1_000;
+
+    private final RaftGroup group;
+    private final HostContext host;
+    private final StateMachine<?> stateMachine;
+    /** Spreads the snapshots of groups with equal load over time. */
+    private final double intervalFactor;
+    /** The snapshot that MicroRaft is about to ask for through {@link #installStagedSnapshot}. */
+    private @Nullable Snapshot stagedSnapshot;
+
+    private long snapshotBytes;
+    /** The last index that MicroRaft's log no longer holds. */
+    private long truncatedIndex;
+
+    private boolean snapshotRequested;
+    private long retryTimeMs;
+    private @Nullable CompletableFuture<Snapshot> download;
+    private int downloadNodeId;
+
+    Snapshotter(RaftGroup group, HostContext host, StateMachine<?> stateMachine, @Nullable Snapshot restoredSnapshot) {
+        this.group = group;
+        this.host = host;
+        this.stateMachine = stateMachine;
+        intervalFactor = host.runtime().getRandom().nextDouble(1, 1.5);
+        stagedSnapshot = restoredSnapshot;
+        // Replaces a corrupt file, which would otherwise be found again at the next start.
+        snapshotRequested = group.getLog().getState().damaged;
+    }
+
+    /** Takes a snapshot if the log has outgrown the last one and no other group is writing one. */
+    void onTick() {
+        RaftState state = group.getState();
+        GroupState stored = group.getLog().getState();
+        long intervalBytes =
+                (long) (Math.max(snapshotBytes, host.options().minSnapshotIntervalBytes()) * intervalFactor);
+        boolean isDue = stored.getEntryBytes() >= intervalBytes
+                && state.lastApplied() > stored.getSnapshotPosition().getIndex();
+        if ((isDue || (snapshotRequested && state.lastApplied() > 0))
+                && host.snapshots().isIdle()
+                && host.loop().getTimeMs() >= retryTimeMs) {
+            takeSnapshot(state.lastApplied());
+        }
+    }
+
+    /** MicroRaft takes a snapshot of its own at each multiple of the interval, unless one exists at that index. */
+    void onApplied(long index) {
+        if (index % host.options().maxSnapshotIntervalEntries() == 0) {
+            takeSnapshot(index);
+        }
+    }
+
+    /** Asks for a new snapshot soon, because stored data is missing or unreadable. */
+    void requestSnapshot() {
+        snapshotRequested = true;
+    }
+
+    CompletableFuture<Snapshot> readSnapshot() {
+        return host.snapshots()
+                .readSnapshot(group.getId())
+                .thenApply(Optional::orElseThrow)
+                .whenComplete((snapshot, error) -> {
+                    if (error != null) {
+                        requestSnapshot();
+                    }
+                });
+    }
+
+    /** Starts to fetch, store and install the leader's snapshot, unless that is under way. */
+    void downloadSnapshot(int leaderNodeId) {
+        if (downloadNodeId != leaderNodeId) {
+            cancelDownload();
+        }
+        if (download != null
+                || host.loop().getTimeMs() < retryTimeMs
+                || !host.peers().canDownloadSnapshot()) {
+            return;
+        }
+        downloadNodeId = leaderNodeId;
+        download = host.peers().downloadSnapshot(leaderNodeId, group.getId());
+        var unused = download.thenCompose(snapshot -> isInstallable(snapshot)
+                        ? host.snapshots().writeSnapshot(() -> snapshot)
+                        : CompletableFuture.failedFuture(new IllegalStateException("it is outdated")))
+                .whenComplete((snapshot, error) -> {
+                    download = null;
+                    if (error == null && isInstallable(snapshot)) {
+                        group.runStep(() -> installSnapshot(snapshot));
+                    } else {
+                        LOG.info(
+                                "Group {} got no usable snapshot from node {}: {}",
+                                group.getId(),
+                                leaderNodeId,
+                                error == null ? "it is outdated" : error.toString());
+                        retryTimeMs = host.loop().getTimeMs() + RETRY_DELAY_MS;
+                    }
+                });
+    }
+
+    void cancelDownload() {
+        if (download != null) {
+            download.cancel(false);
+        }
+    }
+
+    void installStagedSnapshot() {
+        Snapshot snapshot = requireNonNull(stagedSnapshot);
+        stagedSnapshot = null;
+        snapshotBytes = snapshot.getSizeBytes();
+        truncatedIndex = snapshot.header().getPosition().getIndex();
+        stateMachine.installSnapshot(snapshot.chunks());
+    }
+
+    private boolean isInstallable(Snapshot snapshot) {
+        RaftPosition position = snapshot.header().getPosition();
+        RaftState state = group.getState();
+        return !group.isStopped()
+                && (state.role() == RaftRole.FOLLOWER || state.role() == RaftRole.LEARNER)
+                && position.getIndex() > state.commitIndex()
+                && !group.getNode().isSnapshotMatchingLog(position.getIndex(), position.getTerm());
+    }
+
+    private void installSnapshot(Snapshot snapshot) {
+        RaftPosition position = snapshot.header().getPosition();
+        if (position.getTerm() > group.getState().term()) {
+            group.getNode().toFollower(position.getTerm());
+        }
+        stagedSnapshot = snapshot;
+        group.getLog().getState().advanceSnapshot(position);
+        group.getNode().installSnapshot(RaftModels.toSnapshotEntry(snapshot.header()));
+        host.metrics().snapshotsInstalled().increment();
+        LOG.info(
+                "Group {} installed a snapshot of {} bytes at index {}",
+                group.getId(),
+                snapshotBytes,
+                position.getIndex());
+    }
+
+    private void takeSnapshot(long index) {
+        snapshotRequested = false;
+        RaftLog log = group.getState().log();
+        RaftGroupMembers members = group.getState().committedGroupMembers();
+        RaftSnapshotHeader header = RaftSnapshotHeader.newBuilder()
+                .setGroupId(group.getId())
+                .setPosition(Positions.of(group.getEntryTerm(index), index))
+                .setMembers(RaftModels.toMembers(members.getMembers(), members.getVotingMembers()))
+                .setMembersIndex(members.getLogIndex())
+                .build();
+        Supplier<List<byte[]>> encoder = stateMachine.captureSnapshot();
+        if (index > log.snapshotIndex()) {
+            int retainedEntryCount = RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(
+                    host.options().maxSnapshotIntervalEntries());
+            truncatedIndex = Math.max(truncatedIndex, index - retainedEntryCount);
+            log.setSnapshot(RaftModels.toSnapshotEntry(header), truncatedIndex);
+        }
+        var unused = host.snapshots()
+                .writeSnapshot(() -> {
+                    List<byte[]> chunks = encoder.get();
+                    return new Snapshot(
+                            header.toBuilder().setChunkCount(chunks.size()).build(), chunks);
+                })
+                .whenComplete((snapshot, error) -> {
+                    if (error == null) {
+                        snapshotBytes = snapshot.getSizeBytes();
+                        group.getLog().getState().advanceSnapshot(header.getPosition());
+                    } else {
+                        snapshotRequested = true;
+                        retryTimeMs = host.loop().getTimeMs() + RETRY_DELAY_MS;
+                    }
+                });
+    }
+}

@@ -1,0 +1,197 @@
+package com.dellwyn.skyline.server.replication.snapshot;
+
+import com.dellwyn.skyline.server.replication.Positions;
+import com.dellwyn.skyline.server.replication.Disk;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.proto.RaftPosition;
+import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One file per group with its latest snapshot: a magic number, a version, then checksummed blocks, of which the first
+ * is the header. Methods block, and are for one thread at a time.
+ */
+public final class SnapshotFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotFiles.class);
+    private static final String SUFFIX = ".snapshot";
+    private static final String TEMPORARY_SUFFIX = ".tmp";
+    private static final int MAGIC = 0x534b534e;
+    private static final int VERSION = 1;
+    private static final int FILE_HEADER_BYTES = 12;
+    private static final int BLOCK_HEADER_BYTES = 8;
+    /** A sync of the log can wait for all dirty pages of the file system, so few are left unsynced. */
+    private static final int SYNC_INTERVAL_BYTES = 2 << 20;
+
+    /** The content of a file is not what was written. */
+    public static final class CorruptFileException extends IOException {
+        CorruptFileException(Path file, String cause) {
+            super("snapshot " + file + " is corrupt: " + cause);
+        }
+    }
+
+    private final Path directory;
+    private final Disk disk;
+    private final Map<Integer, RaftPosition> positions = new HashMap<>();
+
+    public SnapshotFiles(Path directory, Disk disk) throws IOException {
+        this.directory = directory;
+        this.disk = disk;
+        AtomicFiles.createDirectories(directory);
+        for (Path file : Disk.listFiles(directory, TEMPORARY_SUFFIX)) {
+            Files.delete(file);
+        }
+        for (Path file : Disk.listFiles(directory, SUFFIX)) {
+            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
+                RaftSnapshotHeader header = readHeader(file, channel);
+                positions.put(header.getGroupId(), header.getPosition());
+            } catch (CorruptFileException e) {
+                LOG.error("{}", e.getMessage());
+            }
+        }
+        AtomicFiles.syncPath(directory);
+    }
+
+    public Map<Integer, RaftPosition> getPositions() {
+        return Map.copyOf(positions);
+    }
+
+    Optional<Snapshot> readSnapshot(int groupId) throws IOException {
+        Path file = resolveFile(groupId, SUFFIX);
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
+            RaftSnapshotHeader header = readHeader(file, channel);
+            if (header.getGroupId() != groupId) {
+                throw new CorruptFileException(file, "it belongs to group " + header.getGroupId());
+            }
+            List<byte[]> chunks = new ArrayList<>();
+            while (chunks.size() < header.getChunkCount()) {
+                chunks.add(readBlock(file, channel));
+            }
+            if (channel.position() < channel.size()) {
+                throw new CorruptFileException(file, "bytes follow the last chunk at offset " + channel.position());
+            }
+            return Optional.of(new Snapshot(header, chunks));
+        } catch (CorruptFileException e) {
+            positions.remove(groupId);
+            throw e;
+        }
+    }
+
+    /** Replaces the group's file atomically, unless that holds a later snapshot. */
+    void writeSnapshot(Snapshot snapshot) throws IOException {
+        RaftSnapshotHeader header = snapshot.header();
+        int groupId = header.getGroupId();
+        if (Positions.isBefore(header.getPosition(), positions.getOrDefault(groupId, Positions.ZERO))) {
+            return;
+        }
+        Path temporaryFile = resolveFile(groupId, TEMPORARY_SUFFIX);
+        try {
+            writeFile(temporaryFile, snapshot);
+            Files.move(
+                    temporaryFile,
+                    resolveFile(groupId, SUFFIX),
+                    StandardCopyOption.ATOMIC_MOVE,
+                    StandardCopyOption.REPLACE_EXISTING);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+        AtomicFiles.syncPath(directory);
+        positions.put(groupId, header.getPosition());
+    }
+
+    void deleteSnapshot(int groupId) throws IOException {
+        positions.remove(groupId);
+        Files.deleteIfExists(resolveFile(groupId, SUFFIX));
+        AtomicFiles.syncPath(directory);
+    }
+
+    private void writeFile(Path file, Snapshot snapshot) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            disk.write(
+                    channel,
+                    ByteBuffer.allocate(FILE_HEADER_BYTES)
+                            .putInt(MAGIC)
+                            .putInt(VERSION)
+                            .putInt(~VERSION)
+                            .flip(),
+                    0);
+            writeBlock(channel, snapshot.header().toByteArray());
+            long syncedBytes = 0;
+            for (byte[] chunk : snapshot.chunks()) {
+                if (channel.size() - syncedBytes >= SYNC_INTERVAL_BYTES) {
+                    disk.sync(channel);
+                    syncedBytes = channel.size();
+                }
+                writeBlock(channel, chunk);
+            }
+            disk.sync(channel);
+        }
+    }
+
+    private void writeBlock(FileChannel channel, byte[] block) throws IOException {
+        int checksum = computeBlockChecksum(block);
+        disk.write(
+                channel,
+                ByteBuffer.allocate(BLOCK_HEADER_BYTES)
+                        .putInt(block.length)
+                        .putInt(checksum)
+                        .flip(),
+                channel.size());
+        disk.write(channel, ByteBuffer.wrap(block), channel.size());
+    }
+
+    private static RaftSnapshotHeader readHeader(Path file, FileChannel channel) throws IOException {
+        ByteBuffer fileHeader = ByteBuffer.wrap(readNextBytes(file, channel, FILE_HEADER_BYTES));
+        int version = fileHeader.getInt(4);
+        if (fileHeader.getInt(0) != MAGIC || fileHeader.getInt(8) != ~version) {
+            throw new CorruptFileException(file, "invalid file header");
+        }
+        if (version != VERSION) {
+            throw new IOException(file + " has format version " + version + ", expected " + VERSION);
+        }
+        return RaftSnapshotHeader.parseFrom(readBlock(file, channel));
+    }
+
+    private static byte[] readBlock(Path file, FileChannel channel) throws IOException {
+        ByteBuffer blockHeader = ByteBuffer.wrap(readNextBytes(file, channel, BLOCK_HEADER_BYTES));
+        byte[] block = readNextBytes(file, channel, blockHeader.getInt());
+        if (computeBlockChecksum(block) != blockHeader.getInt()) {
+            throw new CorruptFileException(file, "checksum mismatch before offset " + channel.position());
+        }
+        return block;
+    }
+
+    /** The complement keeps a run of zero bytes from passing as empty blocks. */
+    private static int computeBlockChecksum(byte[] block) {
+        return ~Disk.computeChecksum(ByteBuffer.wrap(block));
+    }
+
+    private static byte[] readNextBytes(Path file, FileChannel channel, int length) throws IOException {
+        long offset = channel.position();
+        if (length < 0 || length > channel.size() - offset) {
+            throw new CorruptFileException(file, "no " + length + " bytes at offset " + offset);
+        }
+        channel.position(offset + length);
+        return Disk.readBytes(channel, offset, length);
+    }
+
+    private Path resolveFile(int groupId, String suffix) {
+        return directory.resolve((groupId == ReplicaHost.CONTROL_GROUP_ID ? "control" : "group-" + groupId) + suffix);
+    }
+}

@@ -1,0 +1,102 @@
+package com.dellwyn.skyline.server.replication.snapshot;
+
+import com.dellwyn.skyline.server.replication.ReplicationMetrics;
+import com.dellwyn.skyline.server.replication.EventLoop;
+import static java.util.Objects.requireNonNull;
+
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs all work on snapshot files in order on one background thread. Futures complete on the event loop. */
+public final class SnapshotStore {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
+
+    private interface FileTask<T> {
+        T run() throws IOException;
+    }
+
+    private final SnapshotFiles files;
+    private final EventLoop loop;
+    private final ReplicationMetrics metrics;
+    private final NodeRuntime runtime;
+    private final ExecutorService thread;
+    private final AtomicInteger pendingTaskCount = new AtomicInteger();
+
+    public SnapshotStore(int nodeId, SnapshotFiles files, EventLoop loop, ReplicationMetrics metrics, NodeRuntime runtime) {
+        this.files = files;
+        this.loop = loop;
+        this.metrics = metrics;
+        this.runtime = runtime;
+        thread = Executors.newFixedThreadPool(
+                1, runtime.createThreadFactory("raft-snapshot-" + nodeId, Thread.NORM_PRIORITY));
+    }
+
+    public boolean isIdle() {
+        return pendingTaskCount.get() == 0;
+    }
+
+    public CompletableFuture<Optional<Snapshot>> readSnapshot(int groupId) {
+        return submitTask(() -> files.readSnapshot(groupId));
+    }
+
+    /** Calls {@code encoder} on the background thread, and stores its result. */
+    public CompletableFuture<Snapshot> writeSnapshot(Supplier<Snapshot> encoder) {
+        return submitTask(() -> {
+            long startNanos = runtime.getMonotonicNs();
+            Snapshot snapshot = encoder.get();
+            files.writeSnapshot(snapshot);
+            metrics.snapshotTime().record(runtime.getMonotonicNs() - startNanos, TimeUnit.NANOSECONDS);
+            return snapshot;
+        });
+    }
+
+    public void deleteSnapshot(int groupId) {
+        var unused = submitTask(() -> {
+            files.deleteSnapshot(groupId);
+            return true;
+        });
+    }
+
+    /** Syncs the directory too: after a power loss, a gap in the segment numbers would count as corruption. */
+    public void deleteSegment(Path file) {
+        var unused = submitTask(() -> {
+            Files.deleteIfExists(file);
+            AtomicFiles.syncPath(requireNonNull(file.getParent()));
+            return true;
+        });
+    }
+
+    public void close() {
+        thread.close();
+    }
+
+    private <T> CompletableFuture<T> submitTask(FileTask<T> task) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        pendingTaskCount.incrementAndGet();
+        thread.execute(() -> {
+            try {
+                T result = task.run();
+                loop.tryExecute(() -> future.complete(result));
+            } catch (IOException | RuntimeException | Error e) {
+                LOG.error("A snapshot or compaction task failed", e);
+                metrics.diskErrors().increment();
+                loop.tryExecute(() -> future.completeExceptionally(e));
+            } finally {
+                loop.tryExecute(pendingTaskCount::decrementAndGet);
+            }
+        });
+        return future;
+    }
+}

@@ -1,0 +1,156 @@
+package com.dellwyn.skyline.server.replication.log;
+
+import com.dellwyn.skyline.server.replication.ReplicationMetrics;
+import com.dellwyn.skyline.server.replication.Disk;
+import com.dellwyn.skyline.server.replication.StorageOptions;
+import com.dellwyn.skyline.server.replication.TestFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dellwyn.skyline.server.fuzz.Fuzz;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writes logs of one group with conflicting terms, damages the files, and checks what a restart makes of them. */
+class LogRecoveryTest {
+    private static final int GROUP_ID = 5;
+    private static final StorageOptions OPTIONS = new StorageOptions(1_000, 1, 1, 0, new Disk() {
+        @Override
+        public void sync(FileChannel file) {}
+    });
+
+    private record RecoveredLog(List<String> commands, boolean damaged) {}
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void anyCorruptionYieldsAnEarlierLogAndIsReported() throws IOException {
+        for (int seed = 0; seed < 25; seed++) {
+            Random random = new Random(seed);
+            Path dataDirectory = directory.resolve("seed-" + seed);
+            List<List<String>> history = writeHistory(dataDirectory, random);
+            List<Path> segments = TestFiles.listSegments(dataDirectory);
+            Path copy = directory.resolve("copy");
+            TestFiles.copyDirectory(dataDirectory, copy);
+            assertThat(recoverLog(copy, 1)).isEqualTo(new RecoveredLog(history.getLast(), false));
+
+            Path segment = segments.get(random.nextInt(segments.size() - 1));
+            switch (random.nextInt(3)) {
+                case 0 ->
+                    Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), (int) Files.size(segment) - 1));
+                case 1 -> Files.delete(segments.get(1));
+                default ->
+                    TestFiles.flipByte(segment, random.nextLong(SegmentFormat.FILE_HEADER_BYTES, Files.size(segment)));
+            }
+            RecoveredLog recovered = recoverLog(dataDirectory, 1);
+            assertThat(recovered.damaged()).as("seed %d", seed).isTrue();
+            assertThat(history).as("seed %d", seed).contains(recovered.commands());
+        }
+    }
+
+    /** Corruption at the end of the last segment is indistinguishable from a torn write. */
+    @Test
+    void corruptSegmentLosesNoEntryUnreported() {
+        Fuzz.runSeeds(50, random -> {
+            Path dataDirectory = directory.resolve("fuzz");
+            List<List<String>> history = writeHistory(dataDirectory, random);
+            List<Path> segments = TestFiles.listSegments(dataDirectory);
+            Path segment = segments.get(random.nextInt(segments.size()));
+            Files.write(segment, Fuzz.corruptBytes(Files.readAllBytes(segment), random));
+
+            RecoveredLog recovered = recoverLog(dataDirectory, 1);
+
+            assertThat(history).contains(recovered.commands());
+            if (!recovered.damaged() && !segment.equals(segments.getLast())) {
+                assertThat(recovered.commands()).isEqualTo(history.getLast());
+            }
+            TestFiles.deleteDirectory(dataDirectory);
+        });
+    }
+
+    @Test
+    void tornTailIsTruncatedWithoutDamage() throws IOException {
+        List<List<String>> history = writeHistory(directory, new Random(1));
+        Path lastSegment = TestFiles.listSegments(directory).getLast();
+        Files.write(lastSegment, new byte[] {0, 0, 0, 50, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}, StandardOpenOption.APPEND);
+
+        assertThat(recoverLog(directory, 1)).isEqualTo(new RecoveredLog(history.getLast(), false));
+        assertThat(recoverLog(directory, 1)).isEqualTo(new RecoveredLog(history.getLast(), false));
+    }
+
+    @Test
+    void refusesLogOfAnotherNodeOrVersion() throws IOException {
+        writeHistory(directory, new Random(1));
+        assertThatThrownBy(() -> recoverLog(directory, 2)).hasMessageContaining("belongs to node 1, expected node 2");
+
+        Path segment = TestFiles.listSegments(directory).getFirst();
+        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(segment)).putInt(4, 2);
+        Files.write(
+                segment,
+                content.putInt(12, Disk.computeChecksum(content.slice(0, 12))).array());
+        assertThatThrownBy(() -> recoverLog(directory, 1)).hasMessageContaining("format version 2, expected 1");
+    }
+
+    /** Returns the log after each append. */
+    private static List<List<String>> writeHistory(Path dataDirectory, Random random) throws IOException {
+        List<List<String>> history = new ArrayList<>(List.of(List.of()));
+        List<String> commands = new ArrayList<>();
+        int term = 1;
+        for (int start = 0; start < 6; start++) {
+            LogStore store = openStore(dataDirectory, 1);
+            for (int i = 0; i < 10; i++) {
+                if (random.nextInt(6) == 0) {
+                    term++;
+                    commands.subList(Math.max(0, commands.size() - random.nextInt(8)), commands.size())
+                            .clear();
+                }
+                commands.add("term " + term + " index " + (commands.size() + 1));
+                Payload payload = new Payload(
+                        Payload.Kind.COMMAND,
+                        ByteString.copyFromUtf8(commands.getLast()).toByteArray());
+                store.openGroup(GROUP_ID)
+                        .appendEntry(new GroupState.Entry(commands.size(), term, payload));
+                history.add(List.copyOf(commands));
+            }
+            store.getWriteAheadLog().close();
+        }
+        return history;
+    }
+
+    private static RecoveredLog recoverLog(Path dataDirectory, int nodeId) throws IOException {
+        LogStore store = openStore(dataDirectory, nodeId);
+        GroupState state = store.openGroup(GROUP_ID).getState();
+        List<String> commands = new ArrayList<>();
+        for (GroupState.Entry entry : state.getEntries()) {
+            commands.add(ByteString.copyFrom(store.getWriteAheadLog().readPayload(entry.payload()))
+                    .toStringUtf8());
+        }
+        store.getWriteAheadLog().close();
+        return new RecoveredLog(commands, state.damaged);
+    }
+
+    private static LogStore openStore(Path dataDirectory, int nodeId) throws IOException {
+        return new LogStore(
+                dataDirectory.resolve("raft/log"),
+                nodeId,
+                Map.of(),
+                OPTIONS,
+                ReplicationMetrics.register(new SimpleMeterRegistry()),
+                SystemRuntime.INSTANCE);
+    }
+}

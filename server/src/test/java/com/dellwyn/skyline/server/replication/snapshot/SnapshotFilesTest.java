@@ -1,0 +1,82 @@
+package com.dellwyn.skyline.server.replication.snapshot;
+
+import com.dellwyn.skyline.server.replication.Positions;
+import com.dellwyn.skyline.server.replication.Disk;
+import com.dellwyn.skyline.server.replication.StorageOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dellwyn.skyline.server.fuzz.Fuzz;
+import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SnapshotFilesTest {
+    private static final int GROUP_ID = 5;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void reportsAFlippedBitATruncationOrZeroesAtEveryOffset() throws IOException {
+        Random random = new Random(1);
+        List<byte[]> chunks = List.of(new byte[40], new byte[0], new byte[25]);
+        chunks.forEach(random::nextBytes);
+        RaftSnapshotHeader header = RaftSnapshotHeader.newBuilder()
+                .setGroupId(GROUP_ID)
+                .setPosition(Positions.of(3, 1_000))
+                .setChunkCount(chunks.size())
+                .build();
+        SnapshotFiles files = new SnapshotFiles(directory, StorageOptions.DEFAULT.disk());
+        files.writeSnapshot(new Snapshot(header, chunks));
+        assertThat(files.readSnapshot(GROUP_ID).orElseThrow().chunks()).containsExactlyElementsOf(chunks);
+        Path file = Disk.listFiles(directory, ".snapshot").getFirst();
+        byte[] intact = Files.readAllBytes(file);
+
+        for (int offset = 0; offset < intact.length; offset++) {
+            byte[] flipped = intact.clone();
+            flipped[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            byte[] truncated = Arrays.copyOf(intact, offset);
+            for (byte[] content : List.of(flipped, truncated, Arrays.copyOf(truncated, intact.length))) {
+                Files.write(file, content);
+                assertThatThrownBy(() -> files.readSnapshot(GROUP_ID), "offset %d", offset)
+                        .isInstanceOf(SnapshotFiles.CorruptFileException.class);
+            }
+        }
+    }
+
+    @Test
+    void corruptFileIsReportedOrYieldsTheWrittenSnapshot() throws IOException {
+        SnapshotFiles files = new SnapshotFiles(directory, StorageOptions.DEFAULT.disk());
+        Random contentRandom = new Random(1);
+        List<byte[]> chunks = Stream.generate(() -> Fuzz.createBytes(contentRandom, 0, 60))
+                .limit(4)
+                .toList();
+        RaftSnapshotHeader header = RaftSnapshotHeader.newBuilder()
+                .setGroupId(GROUP_ID)
+                .setChunkCount(chunks.size())
+                .build();
+        files.writeSnapshot(new Snapshot(header, chunks));
+        Path file = Disk.listFiles(directory, ".snapshot").getFirst();
+        byte[] intact = Files.readAllBytes(file);
+
+        Fuzz.runSeeds(1_000, random -> {
+            Files.write(file, Fuzz.corruptBytes(intact, random));
+            try {
+                Snapshot snapshot = files.readSnapshot(GROUP_ID).orElseThrow();
+                assertThat(snapshot.header()).isEqualTo(header);
+                assertThat(snapshot.chunks()).containsExactlyElementsOf(chunks);
+            } catch (IOException e) {
+                assertThat(e)
+                        .hasMessageMatching(".*%s (is corrupt: |has format version ).+".formatted(file.getFileName()));
+            }
+        });
+    }
+}
