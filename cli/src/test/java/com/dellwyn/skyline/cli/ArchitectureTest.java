@@ -1,5 +1,9 @@
 package com.dellwyn.skyline.cli;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
@@ -50,6 +54,24 @@ final class ArchitectureTest {
     @Test
     void packagesHaveNoCycles() {
         slices().matching(ROOT + "(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void onlyOnePackageUsesMicroRaft() {
+        noClasses().that().resideOutsideOfPackage(ROOT + "server.replication.raft").should().dependOnClassesThat(resideInAnyPackage("io.microraft..")).check(CLASSES);
+    }
+
+    @Test
+    void simulatedComponentsTakeTimeAndThreadsFromTheRuntime() {
+        noClasses().that().resideInAnyPackage(ROOT + "server.replication..", ROOT + "server.partition..", ROOT + "server.control..")
+                .should().callMethod(System.class, "nanoTime")
+                .orShould().callMethod(System.class, "currentTimeMillis")
+                .orShould().callMethod(Instant.class, "now")
+                .orShould().callMethod(Thread.class, "sleep", long.class)
+                .orShould().callMethod(Thread.class, "sleep", Duration.class)
+                .orShould().callMethod(Thread.class, "startVirtualThread", Runnable.class)
+                .orShould().dependOnClassesThat().belongToAnyOf(Thread.Builder.class, ThreadLocalRandom.class, SecureRandom.class)
+                .check(CLASSES);
     }
 
     @Test

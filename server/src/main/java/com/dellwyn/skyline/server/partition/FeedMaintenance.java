@@ -30,7 +30,7 @@ final class FeedMaintenance implements AutoCloseable {
     private final Collection<HostedPartition> partitions;
     private final Peers peers;
     private final Supplier<ClusterView> views;
-    private final FeedRepair repair = new FeedRepair();
+    private final FeedRepair repair;
     private final ScheduledExecutorService writer;
     private final ScheduledExecutorService repairer;
 
@@ -39,7 +39,7 @@ final class FeedMaintenance implements AutoCloseable {
 
     /** {@code partitions} is a live, thread-safe view. */
     FeedMaintenance(int nodeId, Collection<HostedPartition> partitions, Peers peers, Supplier<ClusterView> views) {
-        runtime = peers.getRuntime();
+        runtime = peers.getRuntime(); repair = new FeedRepair(runtime);
         writer = runtime.createScheduler("feed-writer");
         repairer = runtime.createScheduler("feed-repair");
 

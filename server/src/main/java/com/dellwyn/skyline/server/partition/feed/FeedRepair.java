@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.partition.feed;
 
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.StatusRuntimeException;
@@ -16,9 +19,11 @@ public final class FeedRepair {
         FeedPage readPage(long after);
     }
 
-    private static final double MAX_BYTES_PER_SECOND = 32 << 20;
+    private static final long MAX_BYTES_PER_SECOND = 32 << 20;
 
-    private final RateLimiter byteLimiter = RateLimiter.create(MAX_BYTES_PER_SECOND);
+    private final NodeRuntime runtime;
+
+ public FeedRepair(NodeRuntime runtime) { this.runtime = runtime; }
 
     /**
      * Fills the gaps in (after, limit] as far as {@code sources} cover them. Blocks.
@@ -39,7 +44,7 @@ public final class FeedRepair {
                     continue;
                 }
                 if (!page.getBlocks().isEmpty()) {
-                    byteLimiter.acquire(page.getBlocks().size());
+                    runtime.parkThread(TimeUnit.SECONDS.toNanos(page.getBlocks().size()) / MAX_BYTES_PER_SECOND);
                     feed.fillGap(gap, page);
                     // A later segment may hide the end of the page, and be followed by another gap.
                     next = gap + 1;

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.feed;
 
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Change;
@@ -135,7 +136,7 @@ class ChangeFeedTest {
         FeedRepair.Source unreachable = _ -> {
             throw Status.UNAVAILABLE.asRuntimeException();
         };
-        FeedRepair repair = new FeedRepair();
+        FeedRepair repair = new FeedRepair(SystemRuntime.INSTANCE);
 
         assertThat(repair.fillGaps(feed, 0, 5_000, List.of(unreachable, after -> third.readPage(after, 5_000))))
                 .isZero();

@@ -27,6 +27,9 @@ final class ClusterScenario {
     /** The node whose disk was lost last. No other disk is lost until it is ready. */
     private int lostDiskNodeId = NO_NODE;
 
+    /** The change feed is promised to survive the loss of only one replica. */
+    private final boolean losesOneDisk;
+
     private boolean hasWrittenAllTrucks;
 
     private ClusterScenario(Simulation simulation) {
@@ -36,6 +39,7 @@ final class ClusterScenario {
                 simulation.getRandom().nextInt(2, 5),
                 simulation.drawElement(List.of(1, 10, 600)),
                 simulation.drawElement(List.of(32, 256, 4_096)));
+        losesOneDisk = simulation.drawBoolean(0.5);
         cluster = new SimulatedCluster(simulation, settings);
         cluster.network.setMaxLatency(simulation.drawDuration(0.2, 20));
         workload = new FleetWorkload(simulation, simulation.getRandom().nextInt(2, 20), settings.partitionCount());
@@ -71,7 +75,7 @@ final class ClusterScenario {
                 simulation.log("the final read of %s is repeated", truck.truckId);
             }
         }
-        while (!(workload.exportFleet(gateway.fleet) && workload.readFeeds(gateway.fleet))) {
+        while (!(workload.exportFleet(gateway.fleet) && (!losesOneDisk || workload.readFeeds(gateway.fleet)))) {
             simulation.log("the final export and feeds are repeated");
         }
     }
@@ -117,7 +121,7 @@ final class ClusterScenario {
     }
 
     private boolean tryRecordDiskLoss(int nodeId) {
-        if (lostDiskNodeId != NO_NODE && lostDiskNodeId != nodeId && !cluster.hasRejoined(lostDiskNodeId)) {
+        if (lostDiskNodeId != NO_NODE && lostDiskNodeId != nodeId && (losesOneDisk || !cluster.hasRejoined(lostDiskNodeId))) {
             return false;
         }
         lostDiskNodeId = nodeId;

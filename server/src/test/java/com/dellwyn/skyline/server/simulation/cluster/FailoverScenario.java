@@ -13,7 +13,9 @@ final class FailoverScenario {
         POWER_LOSS(1_000),
         PAUSE(2_000),
         ISOLATION(2_000),
-        RESTART(1_000);
+        RESTART(1_000),
+ /** A node restarts with any disk while another has been dead for long enough to be no voter. */
+ SECOND_RESTART(2_000);
 
         final long maxLatencyMs;
 
@@ -24,12 +26,17 @@ final class FailoverScenario {
 
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(6);
 
+    /** Control removes a voter that has been silent for 10 s, and may first have to elect a leader. */
+ private static final Duration SUSPENSION_TIME = Duration.ofSeconds(14);
+
     private final Simulation simulation;
     private final SimulatedCluster cluster;
     private final FleetWorkload workload;
     private final SimulatedMachine victim;
     private final Fault fault;
     private final List<Long> latenciesNs = new ArrayList<>();
+
+    private boolean isSending = true;
 
     private FailoverScenario(Simulation simulation) {
         this.simulation = simulation;
@@ -61,6 +68,16 @@ final class FailoverScenario {
                     cluster.network.blockLink(other.getNodeId(), victim.getNodeId());
                 });
             case RESTART -> victim.restart();
+            case SECOND_RESTART -> {
+                victim.backUpDisk();
+                isSending = false;
+                simulation.drawElement(cluster.machines.stream().filter(other -> other != victim).toList()).stop(true);
+                simulation.runFor(SUSPENSION_TIME);
+                isSending = true;
+                victim.stop(false);
+ if (simulation.drawBoolean(0.7)) { victim.loseDisk(); }
+                victim.start();
+            }
         }
         simulation.runFor(REQUEST_TIMEOUT.plusSeconds(1));
         if (Boolean.getBoolean("simulation.latencies")) {
@@ -70,7 +87,7 @@ final class FailoverScenario {
 
     private void sendWrite() {
         ClusterNode gateway = simulation.drawElement(cluster.listServingNodes());
-        if (gateway.process.getNodeId() == victim.getNodeId()) {
+        if (!isSending || gateway.process.getNodeId() == victim.getNodeId()) {
             return;
         }
         long startNs = simulation.getTimeNs();
