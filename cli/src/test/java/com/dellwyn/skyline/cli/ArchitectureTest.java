@@ -1,9 +1,5 @@
 package com.dellwyn.skyline.cli;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.security.SecureRandom;
-import java.time.Duration;
-import java.time.Instant;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
@@ -18,8 +14,12 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Timer;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 
 final class ArchitectureTest {
@@ -58,19 +58,35 @@ final class ArchitectureTest {
 
     @Test
     void onlyOnePackageUsesMicroRaft() {
-        noClasses().that().resideOutsideOfPackage(ROOT + "server.replication.raft").should().dependOnClassesThat(resideInAnyPackage("io.microraft..")).check(CLASSES);
+        noClasses()
+                .that()
+                .resideOutsideOfPackage(ROOT + "server.replication.raft")
+                .should()
+                .dependOnClassesThat(resideInAnyPackage("io.microraft.."))
+                .check(CLASSES);
     }
 
     @Test
     void simulatedComponentsTakeTimeAndThreadsFromTheRuntime() {
-        noClasses().that().resideInAnyPackage(ROOT + "server.replication..", ROOT + "server.partition..", ROOT + "server.control..")
-                .should().callMethod(System.class, "nanoTime")
-                .orShould().callMethod(System.class, "currentTimeMillis")
-                .orShould().callMethod(Instant.class, "now")
-                .orShould().callMethod(Thread.class, "sleep", long.class)
-                .orShould().callMethod(Thread.class, "sleep", Duration.class)
-                .orShould().callMethod(Thread.class, "startVirtualThread", Runnable.class)
-                .orShould().dependOnClassesThat().belongToAnyOf(Thread.Builder.class, ThreadLocalRandom.class, SecureRandom.class)
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        ROOT + "server.replication..", ROOT + "server.partition..", ROOT + "server.control..")
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .orShould()
+                .callMethod(Thread.class, "sleep", long.class)
+                .orShould()
+                .callMethod(Thread.class, "sleep", Duration.class)
+                .orShould()
+                .callMethod(Thread.class, "startVirtualThread", Runnable.class)
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.Builder.class, ThreadLocalRandom.class, SecureRandom.class)
                 .check(CLASSES);
     }
 

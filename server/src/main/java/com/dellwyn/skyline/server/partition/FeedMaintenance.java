@@ -39,7 +39,8 @@ final class FeedMaintenance implements AutoCloseable {
 
     /** {@code partitions} is a live, thread-safe view. */
     FeedMaintenance(int nodeId, Collection<HostedPartition> partitions, Peers peers, Supplier<ClusterView> views) {
-        runtime = peers.getRuntime(); repair = new FeedRepair(runtime);
+        runtime = peers.getRuntime();
+        repair = new FeedRepair(runtime);
         writer = runtime.createScheduler("feed-writer");
         repairer = runtime.createScheduler("feed-repair");
 

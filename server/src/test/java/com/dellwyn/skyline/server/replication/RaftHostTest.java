@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.server.replication;
 
-import com.dellwyn.skyline.server.replication.raft.RaftGroup;
-import com.dellwyn.skyline.server.replication.raft.RaftReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.server.replication.raft.RaftGroup;
+import com.dellwyn.skyline.server.replication.raft.RaftReplica;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.replication;
 
-import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;

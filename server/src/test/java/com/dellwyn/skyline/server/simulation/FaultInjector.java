@@ -61,8 +61,13 @@ public final class FaultInjector {
     /** Starts to inject faults at most {@code maxInterval} apart, and to copy disks. */
     public void start(Duration maxInterval) {
         active = true;
-        simulation.repeat(maxInterval, () -> injectFault(simulation.drawElement(machines), simulation.drawElement(machines)));
-        simulation.repeat(Duration.ofSeconds(1), () -> { if (active) { simulation.drawElement(machines).backUpDisk(); } });
+        simulation.repeat(
+                maxInterval, () -> injectFault(simulation.drawElement(machines), simulation.drawElement(machines)));
+        simulation.repeat(Duration.ofSeconds(1), () -> {
+            if (active) {
+                simulation.drawElement(machines).backUpDisk();
+            }
+        });
     }
 
     /** Ends all faults. */

@@ -94,7 +94,12 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
     public void sendMessage(Q message) {
         if (clientListener != null) {
             if (LOGS_MESSAGES) {
-                simulation.log("%d -> %d %s %s", client.getNodeId(), serverNodeId, method.getBareMethodName(), message.toString().replaceAll("payload: .*|\\s+", " "));
+                simulation.log(
+                        "%d -> %d %s %s",
+                        client.getNodeId(),
+                        serverNodeId,
+                        method.getBareMethodName(),
+                        message.toString().replaceAll("payload: .*|\\s+", " "));
             }
             network.observer.onRequest(client.getNodeId(), serverNodeId, message);
             requests.send(() -> notifyServer(listener -> listener.onMessage(message)));

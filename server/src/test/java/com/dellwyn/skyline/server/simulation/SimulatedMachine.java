@@ -56,7 +56,9 @@ public final class SimulatedMachine {
     }
 
     /** Sets what the current process does at a clean shutdown. It may block. */
-    public void setShutdownHook(Runnable hook) { shutdownHook = hook; }
+    public void setShutdownHook(Runnable hook) {
+        shutdownHook = hook;
+    }
 
     /** Shuts the process down cleanly, and starts another. Does nothing while it has no shutdown hook. */
     public void restart() {
@@ -77,7 +79,8 @@ public final class SimulatedMachine {
     public void stop(boolean isPowerLoss) {
         if (isRunning()) {
             simulation.log("node %d %s", nodeId, isPowerLoss ? "loses power" : "is killed");
-            getProcess().kill(); shutdownHook = null;
+            getProcess().kill();
+            shutdownHook = null;
             network.onProcessEnded(getProcess(), isPowerLoss);
             if (isPowerLoss) {
                 getDisk().dropUnsyncedWrites();

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.simulation;
 
-import java.util.SplittableRandom;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
@@ -8,9 +7,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +52,9 @@ public final class SimulatedProcess implements NodeRuntime {
         virtualThreads = createThreadFactory("task", Thread.NORM_PRIORITY);
     }
 
-    public Simulation getSimulation() { return simulation; }
+    public Simulation getSimulation() {
+        return simulation;
+    }
 
     public int getNodeId() {
         return nodeId;
@@ -121,11 +122,12 @@ public final class SimulatedProcess implements NodeRuntime {
 
     @Override
     public ThreadFactory createThreadFactory(String threadName, int priority) {
-        
+
         return task -> {
             // A generator per thread, because an executor interrupts its threads in the order of their identity hashes.
-RandomGenerator delays = new SplittableRandom(getRandom().nextLong());
-Thread thread = ThreadDriver.createThread(continuation -> schedule(delays.nextLong(maxWakeDelayNs), continuation), task);
+            RandomGenerator delays = new SplittableRandom(getRandom().nextLong());
+            Thread thread = ThreadDriver.createThread(
+                    continuation -> schedule(delays.nextLong(maxWakeDelayNs), continuation), task);
             thread.setName(THREAD_PREFIX + nodeId + "-" + threadName);
             thread.setUncaughtExceptionHandler(
                     (_, failure) -> simulation.reportViolation(thread.getName() + " ended with " + failure, failure));

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.simulation;
 
-import java.util.function.Supplier;
 import com.github.marschall.memoryfilesystem.MemoryFileSystemBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.FormatMethod;
@@ -13,7 +12,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.simulation;
 
-import java.util.List;
-import java.util.Arrays;
 import java.lang.reflect.Constructor;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -59,9 +59,10 @@ final class ThreadDriver {
         }
         running = false;
         // ExecutorService.close waits for a day at a time, so its timeout never passes.
-if (thread.getState() == Thread.State.TIMED_WAITING && Arrays.stream(thread.getStackTrace()).noneMatch(frame -> frame.getMethodName().equals("awaitTermination"))) {
-            throw new AssertionError(
-                    thread.getName() + " waits in real time at " + List.of(thread.getStackTrace()));
+        if (thread.getState() == Thread.State.TIMED_WAITING
+                && Arrays.stream(thread.getStackTrace())
+                        .noneMatch(frame -> frame.getMethodName().equals("awaitTermination"))) {
+            throw new AssertionError(thread.getName() + " waits in real time at " + List.of(thread.getStackTrace()));
         }
     }
 

@@ -1,13 +1,11 @@
 package com.dellwyn.skyline.server.partition.feed;
 
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
-import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
-import com.google.common.util.concurrent.RateLimiter;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Copies the changes that a replica lacks from the other replicas, so that retention survives one replacement after
@@ -23,7 +21,9 @@ public final class FeedRepair {
 
     private final NodeRuntime runtime;
 
- public FeedRepair(NodeRuntime runtime) { this.runtime = runtime; }
+    public FeedRepair(NodeRuntime runtime) {
+        this.runtime = runtime;
+    }
 
     /**
      * Fills the gaps in (after, limit] as far as {@code sources} cover them. Blocks.

@@ -7,12 +7,15 @@ import com.dellwyn.skyline.server.proto.partition.LeadershipsRequest;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc.PartitionsBlockingStub;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -122,16 +125,13 @@ public final class Leaders {
         long startNanos = runtime.getMonotonicNs();
         while (true) {
             int nodeId = getLeader(partition);
-            try {
-                return new Answer<>(
-                        nodeId, call.apply(peers.createBlockingStub(nodeId, Lane.REQUESTS, ATTEMPT_TIMEOUT)));
-            } catch (StatusRuntimeException exception) {
-                if (exception.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED) {
-                    throw exception;
-                }
-                reportFailure(partition, nodeId);
+            Optional<T> response = attemptCall(partition, nodeId, call);
+            if (response.isPresent()) {
+                return new Answer<>(nodeId, response.get());
             }
-            Tasks.sleepFor(runtime, RETRY_DELAY);
+            if (getLeader(partition) == nodeId) {
+                Tasks.sleepFor(runtime, RETRY_DELAY);
+            }
             if (isUnreachable(partition) || runtime.getMonotonicNs() - startNanos > CALL_TIMEOUT.toNanos()) {
                 throw describeOutage(partition).asRuntimeException();
             }
@@ -141,6 +141,33 @@ public final class Leaders {
     static Status describeOutage(int partition) {
         return Status.UNAVAILABLE.withDescription(
                 "partition " + partition + " has no reachable leader with a majority of its replicas");
+    }
+
+    /**
+     * Returns empty after a failure, or as soon as another node leads. A truck in a handoff takes no update until its
+     * step is answered, so a silent leader must not hold the call until its deadline.
+     */
+    private <T> Optional<T> attemptCall(int partition, int nodeId, Function<PartitionsBlockingStub, T> call) {
+        CompletableFuture<T> attempt = CompletableFuture.supplyAsync(
+                () -> call.apply(peers.createBlockingStub(nodeId, Lane.REQUESTS, ATTEMPT_TIMEOUT)),
+                runtime::startVirtualThread);
+        for (Duration wait = SLOW_CALL; getLeader(partition) == nodeId; wait = RETRY_DELAY) {
+            try {
+                return Optional.of(runtime.awaitResult(attempt, wait));
+            } catch (TimeoutException exception) {
+                reportDelay(partition);
+            } catch (InterruptedException exception) {
+                throw Tasks.restoreInterrupt();
+            } catch (ExecutionException exception) {
+                Status status = Status.fromThrowable(exception);
+                if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+                    throw status.asRuntimeException();
+                }
+                reportFailure(partition, nodeId);
+                break;
+            }
+        }
+        return Optional.empty();
     }
 
     private synchronized void onPollEnded(int nodeId, long startNanos, Leaderships claims) {

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.partition.routing;
 
-import java.util.concurrent.RejectedExecutionException;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -110,7 +110,7 @@ public final class Tasks {
         return Status.INTERNAL.withDescription(failure.toString());
     }
 
-    private static StatusRuntimeException restoreInterrupt() {
+    static StatusRuntimeException restoreInterrupt() {
         Thread.currentThread().interrupt();
         return createUnavailable("the thread was interrupted");
     }

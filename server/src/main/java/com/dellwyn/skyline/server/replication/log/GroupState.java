@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.replication.log;
 
-import com.dellwyn.skyline.server.replication.Positions;
 import com.dellwyn.skyline.server.proto.RaftPosition;
+import com.dellwyn.skyline.server.replication.Positions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

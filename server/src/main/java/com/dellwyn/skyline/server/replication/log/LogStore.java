@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.server.replication.log;
 
-import com.dellwyn.skyline.server.replication.ReplicationMetrics;
-import com.dellwyn.skyline.server.replication.StorageOptions;
-import com.dellwyn.skyline.server.replication.EventLoop;
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.proto.RaftPosition;
+import com.dellwyn.skyline.server.replication.EventLoop;
+import com.dellwyn.skyline.server.replication.ReplicationMetrics;
+import com.dellwyn.skyline.server.replication.StorageOptions;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.replication.log;
 
-import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.replication.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.replication.log;
 
-import com.dellwyn.skyline.server.replication.ReplicationMetrics;
-import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.replication.Disk;
+import com.dellwyn.skyline.server.replication.ReplicationMetrics;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.replication.log;
 
 import com.dellwyn.skyline.server.replication.Disk;
-import com.dellwyn.skyline.server.replication.StorageOptions;
 import com.dellwyn.skyline.server.replication.EventLoop;
+import com.dellwyn.skyline.server.replication.StorageOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.snapshot.SnapshotStore;
-import com.dellwyn.skyline.server.replication.log.WriteAheadLog;
-import com.dellwyn.skyline.server.replication.ReplicationMetrics;
-import com.dellwyn.skyline.server.replication.log.LogStore;
-import com.dellwyn.skyline.server.replication.StorageOptions;
 import com.dellwyn.skyline.server.replication.EventLoop;
+import com.dellwyn.skyline.server.replication.ReplicationMetrics;
+import com.dellwyn.skyline.server.replication.StorageOptions;
+import com.dellwyn.skyline.server.replication.log.LogStore;
+import com.dellwyn.skyline.server.replication.log.WriteAheadLog;
+import com.dellwyn.skyline.server.replication.snapshot.SnapshotStore;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.util.concurrent.atomic.AtomicLong;
 

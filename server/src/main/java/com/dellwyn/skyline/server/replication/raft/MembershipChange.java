@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.replication.raft;
 
+import com.dellwyn.skyline.server.proto.RaftMembers;
 import com.dellwyn.skyline.server.replication.KnownVoters;
 import com.dellwyn.skyline.server.replication.RejoinGate;
-import com.dellwyn.skyline.server.proto.RaftMembers;
 import io.microraft.impl.state.RaftState;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.Positions;
-import com.dellwyn.skyline.server.replication.log.WriteAheadLog;
-import com.dellwyn.skyline.server.replication.log.Payload;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import com.dellwyn.skyline.server.proto.RaftPosition;
+import com.dellwyn.skyline.server.replication.Positions;
+import com.dellwyn.skyline.server.replication.log.Payload;
+import com.dellwyn.skyline.server.replication.log.WriteAheadLog;
 import com.google.protobuf.UnsafeByteOperations;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;

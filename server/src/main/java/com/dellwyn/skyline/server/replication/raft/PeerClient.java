@@ -1,13 +1,13 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
-import com.dellwyn.skyline.server.replication.EventLoop;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
 import com.dellwyn.skyline.server.proto.RaftSnapshotPart;
 import com.dellwyn.skyline.server.proto.RaftSnapshotRequest;
 import com.dellwyn.skyline.server.proto.ReplicationGrpc;
+import com.dellwyn.skyline.server.replication.EventLoop;
+import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;

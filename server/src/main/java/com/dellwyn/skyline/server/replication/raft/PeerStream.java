@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.EventLoop;
 import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.proto.RaftEmpty;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import com.dellwyn.skyline.server.proto.ReplicationGrpc;
+import com.dellwyn.skyline.server.replication.EventLoop;
 import io.grpc.Channel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.log.GroupState;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import com.dellwyn.skyline.server.replication.log.GroupState;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 

@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
-import com.dellwyn.skyline.server.replication.StateMachine;
-import com.dellwyn.skyline.server.replication.log.Payload;
-import com.dellwyn.skyline.server.replication.RejoinGate;
-import com.dellwyn.skyline.server.replication.log.GroupLog;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import com.dellwyn.skyline.server.replication.RejoinGate;
+import com.dellwyn.skyline.server.replication.StateMachine;
+import com.dellwyn.skyline.server.replication.log.GroupLog;
+import com.dellwyn.skyline.server.replication.log.Payload;
+import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;

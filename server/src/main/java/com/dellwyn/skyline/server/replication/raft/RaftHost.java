@@ -1,16 +1,16 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.snapshot.SnapshotStore;
-import com.dellwyn.skyline.server.replication.StateMachine;
-import com.dellwyn.skyline.server.replication.ReplicationMetrics;
-import com.dellwyn.skyline.server.replication.log.LogStore;
-import com.dellwyn.skyline.server.replication.snapshot.SnapshotFiles;
-import com.dellwyn.skyline.server.replication.Replica;
-import com.dellwyn.skyline.server.replication.ReplicaHost;
-import com.dellwyn.skyline.server.replication.StorageOptions;
-import com.dellwyn.skyline.server.replication.EventLoop;
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.replication.EventLoop;
+import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.replication.ReplicationMetrics;
+import com.dellwyn.skyline.server.replication.StateMachine;
+import com.dellwyn.skyline.server.replication.StorageOptions;
+import com.dellwyn.skyline.server.replication.log.LogStore;
+import com.dellwyn.skyline.server.replication.snapshot.SnapshotFiles;
+import com.dellwyn.skyline.server.replication.snapshot.SnapshotStore;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.BindableService;

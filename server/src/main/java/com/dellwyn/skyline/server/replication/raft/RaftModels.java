@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.log.Payload;
-import com.dellwyn.skyline.server.replication.log.GroupState;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.proto.RaftMembers;
 import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
+import com.dellwyn.skyline.server.replication.log.GroupState;
+import com.dellwyn.skyline.server.replication.log.Payload;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;

@@ -1,15 +1,15 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
-import com.dellwyn.skyline.server.replication.StateMachine;
-import com.dellwyn.skyline.server.replication.log.Payload;
-import com.dellwyn.skyline.server.replication.RejoinGate;
-import com.dellwyn.skyline.server.replication.snapshot.SnapshotFiles;
-import com.dellwyn.skyline.server.replication.Replica;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import com.dellwyn.skyline.server.replication.RejoinGate;
+import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.replication.StateMachine;
+import com.dellwyn.skyline.server.replication.log.Payload;
+import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
+import com.dellwyn.skyline.server.replication.snapshot.SnapshotFiles;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;

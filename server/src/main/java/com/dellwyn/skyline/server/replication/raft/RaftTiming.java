@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.log.WriteAheadLog;
 import com.dellwyn.skyline.server.replication.EventLoop;
+import com.dellwyn.skyline.server.replication.log.WriteAheadLog;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.FlushTask;

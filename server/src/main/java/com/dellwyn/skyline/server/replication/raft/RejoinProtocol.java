@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.replication.raft;
 
+import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import com.dellwyn.skyline.server.replication.KnownVoters;
 import com.dellwyn.skyline.server.replication.RejoinGate;
+import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.log.GroupLog;
 import com.dellwyn.skyline.server.replication.log.GroupState;
-import com.dellwyn.skyline.server.replication.Replica;
-import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;

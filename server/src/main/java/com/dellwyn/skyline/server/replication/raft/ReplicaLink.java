@@ -1,12 +1,12 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.KnownVoters;
-import com.dellwyn.skyline.server.replication.Positions;
-import com.dellwyn.skyline.server.replication.RejoinGate;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.proto.RaftEmpty;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import com.dellwyn.skyline.server.replication.KnownVoters;
+import com.dellwyn.skyline.server.replication.Positions;
+import com.dellwyn.skyline.server.replication.RejoinGate;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;

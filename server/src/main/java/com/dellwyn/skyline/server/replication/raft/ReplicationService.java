@@ -1,13 +1,13 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.snapshot.SnapshotSender;
-import com.dellwyn.skyline.server.replication.EventLoop;
 import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.proto.RaftEmpty;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import com.dellwyn.skyline.server.proto.RaftSnapshotPart;
 import com.dellwyn.skyline.server.proto.RaftSnapshotRequest;
 import com.dellwyn.skyline.server.proto.ReplicationGrpc;
+import com.dellwyn.skyline.server.replication.EventLoop;
+import com.dellwyn.skyline.server.replication.snapshot.SnapshotSender;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;

@@ -1,13 +1,13 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.Positions;
-import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
-import com.dellwyn.skyline.server.replication.StateMachine;
-import com.dellwyn.skyline.server.replication.log.GroupState;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.proto.RaftPosition;
 import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
+import com.dellwyn.skyline.server.replication.Positions;
+import com.dellwyn.skyline.server.replication.StateMachine;
+import com.dellwyn.skyline.server.replication.log.GroupState;
+import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
 import io.microraft.RaftRole;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;

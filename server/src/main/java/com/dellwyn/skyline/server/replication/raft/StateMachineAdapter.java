@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.log.WriteAheadLog;
 import com.dellwyn.skyline.server.replication.StateMachine;
 import com.dellwyn.skyline.server.replication.log.Payload;
+import com.dellwyn.skyline.server.replication.log.WriteAheadLog;
 import io.microraft.impl.statemachine.InternalCommitAware;
 import java.io.IOException;
 import java.util.List;

@@ -23,7 +23,8 @@ record StoreAdapter(GroupLog log) implements RaftStore {
     @Override
     public void persistLogEntries(List<LogEntry> entries) throws IOException {
         for (LogEntry entry : entries) {
-            log.appendEntry(new GroupState.Entry(entry.getIndex(), entry.getTerm(), RaftModels.toPayload(entry.getOperation())));
+            log.appendEntry(new GroupState.Entry(
+                    entry.getIndex(), entry.getTerm(), RaftModels.toPayload(entry.getOperation())));
         }
     }
 

@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.replication.snapshot;
 
-import com.dellwyn.skyline.server.replication.Positions;
-import com.dellwyn.skyline.server.replication.Disk;
-import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.proto.RaftPosition;
 import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
+import com.dellwyn.skyline.server.replication.Disk;
+import com.dellwyn.skyline.server.replication.Positions;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.server.replication.snapshot;
 
-import com.dellwyn.skyline.server.replication.ReplicationMetrics;
-import com.dellwyn.skyline.server.replication.EventLoop;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.replication.EventLoop;
+import com.dellwyn.skyline.server.replication.ReplicationMetrics;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +34,8 @@ public final class SnapshotStore {
     private final ExecutorService thread;
     private final AtomicInteger pendingTaskCount = new AtomicInteger();
 
-    public SnapshotStore(int nodeId, SnapshotFiles files, EventLoop loop, ReplicationMetrics metrics, NodeRuntime runtime) {
+    public SnapshotStore(
+            int nodeId, SnapshotFiles files, EventLoop loop, ReplicationMetrics metrics, NodeRuntime runtime) {
         this.files = files;
         this.loop = loop;
         this.metrics = metrics;

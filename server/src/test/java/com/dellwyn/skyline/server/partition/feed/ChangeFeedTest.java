@@ -1,12 +1,12 @@
 package com.dellwyn.skyline.server.partition.feed;
 
-import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Files;

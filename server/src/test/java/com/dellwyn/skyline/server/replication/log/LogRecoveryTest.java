@@ -1,13 +1,13 @@
 package com.dellwyn.skyline.server.replication.log;
 
-import com.dellwyn.skyline.server.replication.ReplicationMetrics;
-import com.dellwyn.skyline.server.replication.Disk;
-import com.dellwyn.skyline.server.replication.StorageOptions;
-import com.dellwyn.skyline.server.replication.TestFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.server.fuzz.Fuzz;
+import com.dellwyn.skyline.server.replication.Disk;
+import com.dellwyn.skyline.server.replication.ReplicationMetrics;
+import com.dellwyn.skyline.server.replication.StorageOptions;
+import com.dellwyn.skyline.server.replication.TestFiles;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -123,8 +123,7 @@ class LogRecoveryTest {
                 Payload payload = new Payload(
                         Payload.Kind.COMMAND,
                         ByteString.copyFromUtf8(commands.getLast()).toByteArray());
-                store.openGroup(GROUP_ID)
-                        .appendEntry(new GroupState.Entry(commands.size(), term, payload));
+                store.openGroup(GROUP_ID).appendEntry(new GroupState.Entry(commands.size(), term, payload));
                 history.add(List.copyOf(commands));
             }
             store.getWriteAheadLog().close();

@@ -1,13 +1,13 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.Positions;
-import com.dellwyn.skyline.server.replication.log.Payload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import com.dellwyn.skyline.server.proto.RaftMembers;
 import com.dellwyn.skyline.server.proto.RaftPosition;
+import com.dellwyn.skyline.server.replication.Positions;
+import com.dellwyn.skyline.server.replication.log.Payload;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.microraft.model.log.LogEntry;

@@ -37,7 +37,12 @@ class PeerTimeoutsTest {
     void keepsTheMinimumAfterAPeerHadNothingToSend() {
         receiveBatches(1, 100);
         nowMs += 1_500;
-        timeouts.onBatch(RaftBatch.newBuilder().setSenderNodeId(NODE_ID).setSenderTimeMs(1_500).build(), nowMs);
+        timeouts.onBatch(
+                RaftBatch.newBuilder()
+                        .setSenderNodeId(NODE_ID)
+                        .setSenderTimeMs(1_500)
+                        .build(),
+                nowMs);
 
         assertThat(getTimeoutMs()).isEqualTo(600);
     }

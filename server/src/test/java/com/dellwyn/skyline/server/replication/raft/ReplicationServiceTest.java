@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.replication.EventLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.peer.RecordingChannel;
@@ -8,6 +7,7 @@ import com.dellwyn.skyline.server.peer.WindowedCall;
 import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.proto.RaftEmpty;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import com.dellwyn.skyline.server.replication.EventLoop;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;

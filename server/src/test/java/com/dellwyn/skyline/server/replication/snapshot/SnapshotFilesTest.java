@@ -1,13 +1,13 @@
 package com.dellwyn.skyline.server.replication.snapshot;
 
-import com.dellwyn.skyline.server.replication.Positions;
-import com.dellwyn.skyline.server.replication.Disk;
-import com.dellwyn.skyline.server.replication.StorageOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
+import com.dellwyn.skyline.server.replication.Disk;
+import com.dellwyn.skyline.server.replication.Positions;
+import com.dellwyn.skyline.server.replication.StorageOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

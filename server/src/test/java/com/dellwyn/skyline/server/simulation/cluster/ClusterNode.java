@@ -14,11 +14,11 @@ import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
-import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.StateMachine;
 import com.dellwyn.skyline.server.replication.StorageOptions;
+import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
@@ -30,7 +30,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /** One process with the real control agent, replicas, partitions and update routing, but without zones or a public port. */
@@ -59,9 +58,11 @@ final class ClusterNode implements LocalRoles, PartitionObserver {
         StorageOptions storage = new StorageOptions(
                 SEGMENT_BYTES, SEGMENT_BYTES, settings.snapshotIntervalEntries(), SEGMENT_BYTES, machine.getDisk());
         host = new RaftHost(nodeId, directory, channels, registry, storage, process);
-        host.setPlacementHint(groupId -> StateView.getPossibleVoterNodeIds(views.get().getPlacement(groupId)));
+        host.setPlacementHint(
+                groupId -> StateView.getPossibleVoterNodeIds(views.get().getPlacement(groupId)));
         host.setSeedNodeIds(SEED_NODE_IDS);
-        partitions = new PartitionRole(nodeId, directory, host, channels, views, this, Duration.ZERO, registry, process);
+        partitions =
+                new PartitionRole(nodeId, directory, host, channels, views, this, Duration.ZERO, registry, process);
         Member member = Member.newBuilder()
                 .setNodeId(nodeId)
                 .addAllRoles(List.of(Roles.CONTROL, Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY))
@@ -75,7 +76,11 @@ final class ClusterNode implements LocalRoles, PartitionObserver {
                 .setReplacementDelaySeconds(settings.replacementDelaySeconds())
                 .build();
         agent = new ControlAgent(
-                new ControlOptions(member, SEED_NODE_IDS, settings.nodeCount(), policy), views, channels, this, process);
+                new ControlOptions(member, SEED_NODE_IDS, settings.nodeCount(), policy),
+                views,
+                channels,
+                this,
+                process);
         fleet = new FleetClient(channels, views, registry, process);
         List<BindableService> services = new ArrayList<>(host.getServices());
         services.addAll(partitions.getServices());
@@ -117,23 +122,38 @@ final class ClusterNode implements LocalRoles, PartitionObserver {
     }
 
     @Override
-    public List<PartitionLoad> getPartitionLoads() { return partitions.getLoads(); }
+    public List<PartitionLoad> getPartitionLoads() {
+        return partitions.getLoads();
+    }
 
     @Override
-    public List<ZoneLoad> getZoneLoads() { return List.of(); }
+    public List<ZoneLoad> getZoneLoads() {
+        return List.of();
+    }
 
     @Override
-    public boolean isWarmingUp() { return false; }
+    public boolean isWarmingUp() {
+        return false;
+    }
 
     @Override
-    public long countLateCuts() { return 0; }
+    public long countLateCuts() {
+        return 0;
+    }
 
     @Override
-    public Map<String, Double> getMetrics() { return Map.of(); }
+    public Map<String, Double> getMetrics() {
+        return Map.of();
+    }
 
     @Override
     public void onLeadershipAcquired(
-            int partition, long term, long sequence, byte[] @Nullable [] records, Map<Integer, Long> dependencies, Runnable restart) {
+            int partition,
+            long term,
+            long sequence,
+            byte[] @Nullable [] records,
+            Map<Integer, Long> dependencies,
+            Runnable restart) {
         process.getSimulation().log("node %d leads partition %d in term %d", process.getNodeId(), partition, term);
     }
 

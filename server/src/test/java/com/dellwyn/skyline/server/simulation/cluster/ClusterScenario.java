@@ -52,7 +52,8 @@ final class ClusterScenario {
     private void runPhases() {
         cluster.start();
         simulation.repeat(simulation.drawDuration(30, 300), this::sendRequest);
-        FaultInjector faults = new FaultInjector(simulation, cluster.network, cluster.machines, this::tryRecordDiskLoss);
+        FaultInjector faults =
+                new FaultInjector(simulation, cluster.network, cluster.machines, this::tryRecordDiskLoss);
         faults.start(simulation.drawDuration(2_000, 15_000));
         if (simulation.drawBoolean(0.4)) {
             simulation.schedule(simulation.getRandom().nextLong(FAULT_PHASE.toNanos()), this::drainNode);
@@ -61,11 +62,14 @@ final class ClusterScenario {
         faults.stop();
 
         simulation.repeat(Duration.ofMillis(400), this::writeAllTrucks);
-        simulation.requireWithin(WRITE_RECOVERY_TIMEOUT, "no recovery", () -> hasWrittenAllTrucks ? null : "a truck takes no update");
+        simulation.requireWithin(
+                WRITE_RECOVERY_TIMEOUT, "no recovery", () -> hasWrittenAllTrucks ? null : "a truck takes no update");
         simulation.requireWithin(FULL_RECOVERY_TIMEOUT, "no recovery", cluster::findPendingWork);
         ClusterNode gateway = simulation.drawElement(cluster.listServingNodes());
-        CompletableFuture<Void> finalReads = CompletableFuture.runAsync(() -> readEverything(gateway), gateway.process::startVirtualThread);
-        simulation.requireWithin(WRITE_RECOVERY_TIMEOUT, "no recovery", () -> finalReads.isDone() ? null : "a final read fails");
+        CompletableFuture<Void> finalReads =
+                CompletableFuture.runAsync(() -> readEverything(gateway), gateway.process::startVirtualThread);
+        simulation.requireWithin(
+                WRITE_RECOVERY_TIMEOUT, "no recovery", () -> finalReads.isDone() ? null : "a final read fails");
         finalReads.join();
     }
 
@@ -121,7 +125,9 @@ final class ClusterScenario {
     }
 
     private boolean tryRecordDiskLoss(int nodeId) {
-        if (lostDiskNodeId != NO_NODE && lostDiskNodeId != nodeId && (losesOneDisk || !cluster.hasRejoined(lostDiskNodeId))) {
+        if (lostDiskNodeId != NO_NODE
+                && lostDiskNodeId != nodeId
+                && (losesOneDisk || !cluster.hasRejoined(lostDiskNodeId))) {
             return false;
         }
         lostDiskNodeId = nodeId;

@@ -26,6 +26,10 @@ final class ClusterSimulationTest {
     /** Runs without Maven, so that several processes can share a range of seeds. */
     public static void main(String[] arguments) {
         boolean isFailover = Boolean.getBoolean("simulation.failover");
-        System.exit(SeedRunner.findViolations(20, isFailover ? FailoverScenario::runScenario : ClusterScenario::runScenario).isEmpty() ? 0 : 1);
+        System.exit(
+                SeedRunner.findViolations(20, isFailover ? FailoverScenario::runScenario : ClusterScenario::runScenario)
+                                .isEmpty()
+                        ? 0
+                        : 1);
     }
 }

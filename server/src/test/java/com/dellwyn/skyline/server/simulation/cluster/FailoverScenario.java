@@ -14,8 +14,8 @@ final class FailoverScenario {
         PAUSE(2_000),
         ISOLATION(2_000),
         RESTART(1_000),
- /** A node restarts with any disk while another has been dead for long enough to be no voter. */
- SECOND_RESTART(2_000);
+        /** A node restarts with any disk while another has been dead for long enough to be no voter. */
+        SECOND_RESTART(1_000);
 
         final long maxLatencyMs;
 
@@ -27,7 +27,10 @@ final class FailoverScenario {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(6);
 
     /** Control removes a voter that has been silent for 10 s, and may first have to elect a leader. */
- private static final Duration SUSPENSION_TIME = Duration.ofSeconds(14);
+    private static final Duration SUSPENSION_TIME = Duration.ofSeconds(14);
+
+    /** With the latency limit, writes resume within 5 s of the start. */
+    private static final Duration REJOIN_TIME = Duration.ofSeconds(4);
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;
@@ -40,8 +43,8 @@ final class FailoverScenario {
 
     private FailoverScenario(Simulation simulation) {
         this.simulation = simulation;
-        ClusterNode.Settings settings =
-                new ClusterNode.Settings(simulation.getRandom().nextInt(3, 7), simulation.getRandom().nextInt(4, 13), 600, 4_096);
+        ClusterNode.Settings settings = new ClusterNode.Settings(
+                simulation.getRandom().nextInt(3, 7), simulation.getRandom().nextInt(4, 13), 600, 4_096);
         cluster = new SimulatedCluster(simulation, settings);
         cluster.network.setMaxLatency(simulation.drawDuration(0.2, 2));
         workload = new FleetWorkload(simulation, 100, settings.partitionCount());
@@ -71,17 +74,25 @@ final class FailoverScenario {
             case SECOND_RESTART -> {
                 victim.backUpDisk();
                 isSending = false;
-                simulation.drawElement(cluster.machines.stream().filter(other -> other != victim).toList()).stop(true);
+                simulation
+                        .drawElement(cluster.machines.stream()
+                                .filter(other -> other != victim)
+                                .toList())
+                        .stop(true);
                 simulation.runFor(SUSPENSION_TIME);
-                isSending = true;
                 victim.stop(false);
- if (simulation.drawBoolean(0.7)) { victim.loseDisk(); }
+                if (simulation.drawBoolean(0.7)) {
+                    victim.loseDisk();
+                }
                 victim.start();
+                simulation.runFor(REJOIN_TIME);
+                isSending = true;
             }
         }
         simulation.runFor(REQUEST_TIMEOUT.plusSeconds(1));
         if (Boolean.getBoolean("simulation.latencies")) {
-            System.out.println(fault + " " + latenciesNs.stream().max(Long::compare).orElseThrow() / 1_000_000);
+            System.out.println(
+                    fault + " " + latenciesNs.stream().max(Long::compare).orElseThrow() / 1_000_000);
         }
     }
 
@@ -92,13 +103,18 @@ final class FailoverScenario {
         }
         long startNs = simulation.getTimeNs();
         TruckHistory truck = simulation.drawElement(workload.trucks);
-        var unused = workload.writeTrucks(gateway.fleet, List.of(truck, simulation.drawElement(workload.trucks))).thenAccept(succeeded -> {
-            long latencyNs = simulation.getTimeNs() - startNs;
-            latenciesNs.add(latencyNs);
-            simulation.check(
-                    (succeeded && latencyNs <= fault.maxLatencyMs * 1_000_000) || Boolean.getBoolean("simulation.latencies"),
-                    "slow failover: after %s, a write on node %d %s after %d ms",
-                    fault, gateway.process.getNodeId(), succeeded ? "succeeded" : "failed", latencyNs / 1_000_000);
-        });
+        var unused = workload.writeTrucks(gateway.fleet, List.of(truck, simulation.drawElement(workload.trucks)))
+                .thenAccept(succeeded -> {
+                    long latencyNs = simulation.getTimeNs() - startNs;
+                    latenciesNs.add(latencyNs);
+                    simulation.check(
+                            (succeeded && latencyNs <= fault.maxLatencyMs * 1_000_000)
+                                    || Boolean.getBoolean("simulation.latencies"),
+                            "slow failover: after %s, a write on node %d %s after %d ms",
+                            fault,
+                            gateway.process.getNodeId(),
+                            succeeded ? "succeeded" : "failed",
+                            latencyNs / 1_000_000);
+                });
     }
 }

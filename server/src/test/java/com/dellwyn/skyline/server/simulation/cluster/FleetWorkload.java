@@ -39,7 +39,9 @@ final class FleetWorkload {
 
     FleetWorkload(Simulation simulation, int truckCount, int partitionCount) {
         this.simulation = simulation;
-        trucks = IntStream.range(0, truckCount).mapToObj(index -> new TruckHistory(simulation, index)).toList();
+        trucks = IntStream.range(0, truckCount)
+                .mapToObj(index -> new TruckHistory(simulation, index))
+                .toList();
         acknowledgedSequences = new long[partitionCount];
     }
 
@@ -60,7 +62,8 @@ final class FleetWorkload {
         State floor = truck.getFloor();
         return checkOutcome(gateway.getTruck(truck.truckId)
                 .thenApply(response -> {
-                    truck.onFound("a read", floor, response.getTruck().getPricePerMile(), response.getFixesObservedAtMs());
+                    truck.onFound(
+                            "a read", floor, response.getTruck().getPricePerMile(), response.getFixesObservedAtMs());
                     return true;
                 })
                 .exceptionallyCompose(failure -> {
@@ -78,8 +81,12 @@ final class FleetWorkload {
         return checkOutcome(gateway.confirmSequences().thenApply(sequences -> {
             for (int partition = 0; partition < floors.length; partition++) {
                 simulation.check(
-                        sequences[partition] == SequenceConfirmer.UNCONFIRMED || sequences[partition] >= floors[partition],
-                        "stale confirmation: partition %d is at %d, after %d", partition, sequences[partition], floors[partition]);
+                        sequences[partition] == SequenceConfirmer.UNCONFIRMED
+                                || sequences[partition] >= floors[partition],
+                        "stale confirmation: partition %d is at %d, after %d",
+                        partition,
+                        sequences[partition],
+                        floors[partition]);
             }
             return true;
         }));
@@ -89,18 +96,27 @@ final class FleetWorkload {
     boolean exportFleet(Fleet gateway) {
         List<State> floors = trucks.stream().map(TruckHistory::getFloor).toList();
         Map<String, Update> rows = new HashMap<>();
-        return checkOutcome(CompletableFuture.supplyAsync(() -> {
-                    try (Fleet.Export export = gateway.openExport().join()) {
-                        for (Optional<ExportPage> page; (page = export.readPage().join()).isPresent(); ) {
-                            page.get().getTrucksList().forEach(row -> simulation.check(
-                                    rows.put(row.getTruckId(), row) == null, "duplicate: an export has %s twice", row.getTruckId()));
-                        }
-                    }
-                    for (int index = 0; index < trucks.size(); index++) {
-                        checkExportedRow(trucks.get(index), floors.get(index), Optional.ofNullable(rows.get(trucks.get(index).truckId)));
-                    }
-                    return true;
-                }, Runnable::run))
+        return checkOutcome(CompletableFuture.supplyAsync(
+                        () -> {
+                            try (Fleet.Export export = gateway.openExport().join()) {
+                                for (Optional<ExportPage> page = export.readPage().join(); page.isPresent(); page = export.readPage().join()) {
+                                    page.get()
+                                            .getTrucksList()
+                                            .forEach(row -> simulation.check(
+                                                    rows.put(row.getTruckId(), row) == null,
+                                                    "duplicate: an export has %s twice",
+                                                    row.getTruckId()));
+                                }
+                            }
+                            for (int index = 0; index < trucks.size(); index++) {
+                                checkExportedRow(
+                                        trucks.get(index),
+                                        floors.get(index),
+                                        Optional.ofNullable(rows.get(trucks.get(index).truckId)));
+                            }
+                            return true;
+                        },
+                        Runnable::run))
                 .join();
     }
 
@@ -112,8 +128,10 @@ final class FleetWorkload {
         Set<String> versions = new HashSet<>();
         for (int partition = 0; partition < endSequences.length; partition++) {
             for (long after = 0; after < endSequences[partition]; ) {
-                CompletableFuture<ChangesResponse> page = gateway.getChanges(
-                        ChangesRequest.newBuilder().setPartition(partition).setAfter(after).build());
+                CompletableFuture<ChangesResponse> page = gateway.getChanges(ChangesRequest.newBuilder()
+                        .setPartition(partition)
+                        .setAfter(after)
+                        .build());
                 if (!checkOutcome(page.thenApply(_ -> true)).join()) {
                     return false;
                 }
@@ -132,8 +150,13 @@ final class FleetWorkload {
 
     private static void checkExportedRow(TruckHistory truck, State floor, Optional<Update> row) {
         row.ifPresentOrElse(
-                update -> truck.onFound("an export", floor, update.getPricePerMile(),
-                        update.getFieldTimesMs().hasFixes() ? update.getFieldTimesMs().getFixes() : update.getObservedAtMs()),
+                update -> truck.onFound(
+                        "an export",
+                        floor,
+                        update.getPricePerMile(),
+                        update.getFieldTimesMs().hasFixes()
+                                ? update.getFieldTimesMs().getFixes()
+                                : update.getObservedAtMs()),
                 () -> truck.onAbsent("an export", floor));
     }
 
@@ -149,7 +172,9 @@ final class FleetWorkload {
             write.truck().onRefused(write);
         } else {
             simulation.check(
-                    result.getError().getCode().equals(Status.Code.UNAVAILABLE.name()), "unexpected error: %s", result.getError().getMessage());
+                    result.getError().getCode().equals(Status.Code.UNAVAILABLE.name()),
+                    "unexpected error: %s",
+                    result.getError().getMessage());
         }
     }
 

@@ -64,7 +64,8 @@ final class SimulatedCluster {
                 .orElseThrow();
         for (int groupId = ReplicaHost.CONTROL_GROUP_ID; groupId < settings.partitionCount(); groupId++) {
             GroupPlacement group = view.getPlacement(groupId);
-            if (group.getMovingSinceVersion() != 0 || StateView.getVoterNodeIds(group).size() != 3) {
+            if (group.getMovingSinceVersion() != 0
+                    || StateView.getVoterNodeIds(group).size() != 3) {
                 return "a group is at " + group.toString().replace('\n', ' ');
             }
         }

@@ -76,7 +76,8 @@ final class TruckHistory {
                         .setLon(simulation.getRandom().nextDouble(-120, -75)));
             }
         }
-        Write write = new Write(this, number, update.build(), new State(setsPrice ? number : 0, setsPosition ? number : 0));
+        Write write =
+                new Write(this, number, update.build(), new State(setsPrice ? number : 0, setsPosition ? number : 0));
         writes.put(number, write);
         return write;
     }
@@ -98,11 +99,19 @@ final class TruckHistory {
     void onFound(String source, State startFloor, double pricePerMile, long positionTimeMs) {
         State state = new State(toPriceNumber(pricePerMile), (int) (positionTimeMs - FIRST_TIME_MS));
         simulation.check(
-                state.merge(startFloor).equals(state), "stale read: %s has %s at %s, after %s", source, truckId, state, startFloor);
+                state.merge(startFloor).equals(state),
+                "stale read: %s has %s at %s, after %s",
+                source,
+                truckId,
+                state,
+                startFloor);
         for (int number : List.of(state.priceNumber(), state.positionNumber())) {
             simulation.check(
                     writes.containsKey(number) && !removalNumbers.contains(number),
-                    "invented value: %s has %s at %s", source, truckId, state);
+                    "invented value: %s has %s at %s",
+                    source,
+                    truckId,
+                    state);
             observedNumbers.add(number);
             checkRefusal(number);
         }
@@ -121,6 +130,8 @@ final class TruckHistory {
     private void checkRefusal(int number) {
         simulation.check(
                 !(refusedNumbers.contains(number) && observedNumbers.contains(number)),
-                "refused update: %s has update %d", truckId, number);
+                "refused update: %s has update %d",
+                truckId,
+                number);
     }
 }

@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.simulation.replication;
 
-import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.StorageOptions;
+import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
