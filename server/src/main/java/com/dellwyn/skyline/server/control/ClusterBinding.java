@@ -90,8 +90,9 @@ final class ClusterBinding {
 
     /** A founder that stopped before it was bound has only a control log, which may hold another cluster's first state. */
     private void discardUnboundLog() throws IOException {
-        String[] segmentNames = raftDirectory.resolve("log").toFile().list();
-        if (segmentNames == null || segmentNames.length == 0) {
+        Path logDirectory = raftDirectory.resolve("log");
+        if (!Files.isDirectory(logDirectory)
+                || MoreFiles.listFiles(logDirectory).isEmpty()) {
             return;
         }
         if (readId(raftDirectory.resolve(FILE_NAME)).isEmpty()) {

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.control.plan.Planner;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,18 +26,22 @@ final class ClusterBootstrap {
     /** A restored state must supersede the few later versions that an unreachable node may hold. */
     private static final long RESTORED_VERSION_GAP = 1000;
 
+    private final NodeRuntime runtime;
     private final ControlOptions options;
     private final int partitionCount;
     private final long startMs;
-    private final ThrottledLog waitingLog = new ThrottledLog(LOG);
+    private final ThrottledLog waitingLog;
     private final Map<Integer, String> clusterIdsByNode = new TreeMap<>();
     private ClusterState newestState = ClusterState.getDefaultInstance();
     private long newestReportedVersion;
 
-    ClusterBootstrap(ControlOptions options, int partitionCount, long startMs) {
+    ClusterBootstrap(ControlOptions options, int partitionCount, NodeRuntime runtime) {
+        this.runtime = runtime;
+        waitingLog = new ThrottledLog(LOG, runtime);
+
         this.options = options;
         this.partitionCount = partitionCount;
-        this.startMs = startMs;
+        startMs = runtime.getMonotonicMs();
     }
 
     /** Returns whether the sender must attach its state to its next report. */
@@ -59,7 +64,7 @@ final class ClusterBootstrap {
         Optional<ClusterState> state = liveReports.size() < options.initialNodeCount()
                 ? Optional.empty()
                 : Planner.createInitialState(
-                        UUID.randomUUID().toString(),
+                        new UUID(runtime.createUniqueId(), runtime.createUniqueId()).toString(),
                         liveReports.stream().map(NodeReport::getMember).toList(),
                         options.getFounderIds(),
                         partitionCount);

@@ -13,6 +13,7 @@ import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
 import com.dellwyn.skyline.server.proto.ReportResponse;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.BindableService;
 import io.grpc.StatusRuntimeException;
 import java.io.UncheckedIOException;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +41,7 @@ public final class ControlAgent implements AutoCloseable {
     private static final long LEADERSHIP_HANDOVER_TIMEOUT_MS = 2000;
     private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
 
+    private final NodeRuntime runtime;
     private final ControlOptions options;
     private final ViewStore views;
     private final LocalRoles roles;
@@ -48,28 +49,32 @@ public final class ControlAgent implements AutoCloseable {
     private final ControlClient client;
     private final LocalReplicas replicas;
     private final SeedSurvey seeds;
-    private final ThrottledLog failureLog = new ThrottledLog(LOG);
-    private final ThrottledLog joinLog = new ThrottledLog(LOG);
-    private final long processId = ThreadLocalRandom.current().nextLong();
+    private final ThrottledLog failureLog;
+    private final ThrottledLog joinLog;
+    private final long processId;
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
-    private final Thread thread = Thread.ofPlatform()
-            .name("control-agent")
-            .daemon()
-            .priority(Thread.MAX_PRIORITY)
-            .unstarted(this::runLoop);
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private volatile boolean started;
     private volatile boolean stopping;
     private NodeReport acceptedReport = NodeReport.getDefaultInstance();
-    private long acceptedAtMs = ControlLeader.getMonotonicMs();
+    private long acceptedAtMs;
 
-    public ControlAgent(ControlOptions options, ViewStore views, PeerChannels channels, LocalRoles roles) {
+    public ControlAgent(
+            ControlOptions options, ViewStore views, PeerChannels channels, LocalRoles roles, NodeRuntime runtime) {
+        this.runtime = runtime;
+        failureLog = new ThrottledLog(LOG, runtime);
+        joinLog = new ThrottledLog(LOG, runtime);
+        processId = runtime.createUniqueId();
+        acceptedAtMs = runtime.getMonotonicMs();
+
         this.options = options;
         this.views = views;
         this.roles = roles;
-        this.service = new ControlService(options, views);
-        this.client = new ControlClient(options.seedIds(), channels, views);
+        this.service = new ControlService(options, views, runtime);
+        this.client = new ControlClient(options.seedIds(), channels, views, runtime);
         this.replicas = new LocalReplicas(options.getNodeId(), roles, service);
-        this.seeds = SeedSurvey.create(options, channels);
+        this.seeds = SeedSurvey.create(options, channels, runtime);
     }
 
     public List<BindableService> getServices() {
@@ -85,7 +90,10 @@ public final class ControlAgent implements AutoCloseable {
             seeds.startVerifying(views.getClusterId(), () -> stopping || client.hasRejoined(), failure);
         }
         service.start();
-        thread.start();
+        started = true;
+        runtime.createThreadFactory("control-agent", Thread.MAX_PRIORITY)
+                .newThread(this::runLoop)
+                .start();
     }
 
     /** Completes once the node has a view and has opened its replicas. */
@@ -102,10 +110,10 @@ public final class ControlAgent implements AutoCloseable {
     @Override
     public void close() {
         stopping = true;
-        try {
-            thread.join(ZONE_HANDOVER_TIMEOUT_MS + MAX_LEADERSHIP_SPACING_MS + 2 * LEADERSHIP_HANDOVER_TIMEOUT_MS);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+        if (started) {
+            long timeoutMs = ZONE_HANDOVER_TIMEOUT_MS + MAX_LEADERSHIP_SPACING_MS + 2 * LEADERSHIP_HANDOVER_TIMEOUT_MS;
+            runtime.completeOnTimeout(stopped.thenApply(_ -> true), false, Duration.ofMillis(timeoutMs))
+                    .join();
         }
         service.close();
     }
@@ -114,7 +122,7 @@ public final class ControlAgent implements AutoCloseable {
         try {
             while (!stopping) {
                 pollLeader();
-                Thread.sleep(getReportIntervalMs() / POLLS_PER_REPORT);
+                runtime.sleepFor(Duration.ofMillis(getReportIntervalMs() / POLLS_PER_REPORT));
             }
             if (joined.isDone()) {
                 handOverZones();
@@ -123,6 +131,8 @@ public final class ControlAgent implements AutoCloseable {
             }
         } catch (InterruptedException | RuntimeException | Error e) {
             failure.completeExceptionally(e);
+        } finally {
+            stopped.complete(null);
         }
     }
 
@@ -187,7 +197,7 @@ public final class ControlAgent implements AutoCloseable {
                 || state.getVersion() == 0
                 || state.getVersion() != acceptedReport.getStateVersion()
                 || !replicaReports.equals(acceptedReport.getReplicasList());
-        if (!hasNews && ControlLeader.getMonotonicMs() - acceptedAtMs < getReportIntervalMs()) {
+        if (!hasNews && runtime.getMonotonicMs() - acceptedAtMs < getReportIntervalMs()) {
             return;
         }
         NodeReport.Builder report = NodeReport.newBuilder()
@@ -221,7 +231,7 @@ public final class ControlAgent implements AutoCloseable {
         }
         failureLog.clearProblem();
         acceptedReport = report;
-        acceptedAtMs = ControlLeader.getMonotonicMs();
+        acceptedAtMs = runtime.getMonotonicMs();
         response.getTransfersList()
                 .forEach(transfer -> replicas.transferLeadership(transfer.getGroupId(), transfer.getTargetNodeId()));
         if (report.getStateVersion() > 0
@@ -264,13 +274,13 @@ public final class ControlAgent implements AutoCloseable {
     }
 
     private void handOverZones() throws InterruptedException {
-        long startMs = ControlLeader.getMonotonicMs();
+        long startMs = runtime.getMonotonicMs();
         do {
             pollLeader();
-            Thread.sleep(HANDOVER_POLL_INTERVAL);
+            runtime.sleepFor(HANDOVER_POLL_INTERVAL);
         } while ((isZoneHandoverPending() || replicas.isVoterChangeDue(views.get()))
-                && ControlLeader.getMonotonicMs() - acceptedAtMs < 2 * getReportIntervalMs()
-                && ControlLeader.getMonotonicMs() - startMs < ZONE_HANDOVER_TIMEOUT_MS);
+                && runtime.getMonotonicMs() - acceptedAtMs < 2 * getReportIntervalMs()
+                && runtime.getMonotonicMs() - startMs < ZONE_HANDOVER_TIMEOUT_MS);
     }
 
     /** Waits for a view that shows this node as stopping, since that view also shows which others are. */
@@ -289,12 +299,12 @@ public final class ControlAgent implements AutoCloseable {
     /** One at a time, because every cut waits for the slowest new leader. The first pause lets the moved queries open. */
     private void spaceOutPartitionTransfers() throws InterruptedException {
         List<PartitionLoad> loads = roles.getPartitionLoads();
-        long dueMs = ControlLeader.getMonotonicMs();
+        long dueMs = runtime.getMonotonicMs();
         for (int index = 0; index < loads.size() && hasSuccessor(Roles.PARTITION); index++) {
             dueMs += computeTransferPauseMs(loads.get(index).getTruckCount(), loads.size());
-            while (ControlLeader.getMonotonicMs() < dueMs - HANDOVER_POLL_INTERVAL.toMillis()) {
+            while (runtime.getMonotonicMs() < dueMs - HANDOVER_POLL_INTERVAL.toMillis()) {
                 pollLeader();
-                Thread.sleep(HANDOVER_POLL_INTERVAL);
+                runtime.sleepFor(HANDOVER_POLL_INTERVAL);
             }
             replicas.transferToSuccessor(views.get(), loads.get(index).getPartition(), index);
         }
@@ -307,12 +317,12 @@ public final class ControlAgent implements AutoCloseable {
     }
 
     private void handOverLeaderships() throws InterruptedException {
-        long startMs = ControlLeader.getMonotonicMs();
+        long startMs = runtime.getMonotonicMs();
         for (int attempt = 0;
-                ControlLeader.getMonotonicMs() - startMs < LEADERSHIP_HANDOVER_TIMEOUT_MS
+                runtime.getMonotonicMs() - startMs < LEADERSHIP_HANDOVER_TIMEOUT_MS
                         && replicas.transferAllLeaderships(views.get(), attempt);
                 attempt++) {
-            Thread.sleep(HANDOVER_POLL_INTERVAL);
+            runtime.sleepFor(HANDOVER_POLL_INTERVAL);
         }
     }
 

@@ -12,20 +12,20 @@ import com.dellwyn.skyline.server.proto.LocalStateRequest;
 import com.dellwyn.skyline.server.proto.LocalStateResponse;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ReportResponse;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.BindableService;
 import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The client side of control. Reports find the leader, and the operator's calls follow them. */
 final class ControlClient implements ClusterAdmin {
     private static final long CALL_TIMEOUT_MS = 1500;
     private static final long DRAIN_TIMEOUT_MS = 10_000;
-    private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
+    private final NodeRuntime runtime;
     private final List<Integer> seedIds;
     private final PeerChannels channels;
     private final ViewStore views;
@@ -35,11 +35,12 @@ final class ControlClient implements ClusterAdmin {
     private volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
     private int nextCandidateIndex;
 
-    ControlClient(List<Integer> seedIds, PeerChannels channels, ViewStore views) {
+    ControlClient(List<Integer> seedIds, PeerChannels channels, ViewStore views, NodeRuntime runtime) {
+        this.runtime = runtime;
         this.seedIds = seedIds;
         this.channels = channels;
         this.views = views;
-        this.reports = new ReportExchange(channels);
+        this.reports = new ReportExchange(channels, runtime);
         this.leaderId = seedIds.getFirst();
     }
 
@@ -81,14 +82,14 @@ final class ControlClient implements ClusterAdmin {
         return CompletableFuture.supplyAsync(
                         () -> createStub(leaderId, CALL_TIMEOUT_MS)
                                 .getClusterStatus(StatusRequest.getDefaultInstance()),
-                        VIRTUAL_THREADS)
+                        runtime::startVirtualThread)
                 .exceptionallyCompose(_ -> reports.surveyNodes(views.get().getState()));
     }
 
     @Override
     public CompletableFuture<Void> drainNode(int nodeId) {
         CompletableFuture<Void> result = new CompletableFuture<>();
-        VIRTUAL_THREADS.execute(() -> {
+        runtime.startVirtualThread(() -> {
             try {
                 var unused = createStub(leaderId, DRAIN_TIMEOUT_MS)
                         .startDrain(
@@ -127,6 +128,6 @@ final class ControlClient implements ClusterAdmin {
 
     private ControlGrpc.ControlBlockingStub createStub(int nodeId, long timeoutMs) {
         return ControlGrpc.newBlockingStub(channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS))
-                .withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS);
+                .withDeadline(runtime.createDeadline(Duration.ofMillis(timeoutMs)));
     }
 }

@@ -9,9 +9,9 @@ import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ReportResponse;
 import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,34 +20,37 @@ final class ControlLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ControlLeader.class);
     private static final int ASSESSMENTS_PER_ROUND = 5;
 
+    private final NodeRuntime runtime;
     private final ControlOptions options;
     private final ControlStateMachine stateMachine;
     private final Replica<Boolean> replica;
     private final long term;
     private final Planner planner;
     private final ClusterBootstrap bootstrap;
-    private volatile ReportTable reports = new ReportTable(getMonotonicMs());
+    private volatile ReportTable reports;
     private final LoadAssessor assessor = new LoadAssessor();
     private volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
-    private long lastAssessmentMs = getMonotonicMs();
-    private long lastRoundMs = getMonotonicMs();
+    private long lastAssessmentMs;
+    private long lastRoundMs;
 
     ControlLeader(
             ControlOptions options,
             int partitionCount,
             ControlStateMachine stateMachine,
             Replica<Boolean> replica,
-            long term) {
+            long term,
+            NodeRuntime runtime) {
+        this.runtime = runtime;
+        reports = new ReportTable(runtime.getMonotonicMs(), runtime);
+        lastAssessmentMs = runtime.getMonotonicMs();
+        lastRoundMs = runtime.getMonotonicMs();
+
         this.options = options;
-        this.bootstrap = new ClusterBootstrap(options, partitionCount, getMonotonicMs());
+        this.bootstrap = new ClusterBootstrap(options, partitionCount, runtime);
         this.stateMachine = stateMachine;
         this.replica = replica;
         this.term = term;
         this.planner = new Planner(options.policy());
-    }
-
-    static long getMonotonicMs() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     boolean isCurrent() {
@@ -74,7 +77,7 @@ final class ControlLeader {
                     .asRuntimeException();
         }
         boolean requestsState = state.getVersion() == 0 && bootstrap.inspectReport(report);
-        return reports.acceptReport(report, state, getMonotonicMs()).toBuilder()
+        return reports.acceptReport(report, state, runtime.getMonotonicMs()).toBuilder()
                 .setRequestsState(requestsState)
                 .setClusterLoad(clusterLoad)
                 .build();
@@ -83,7 +86,7 @@ final class ControlLeader {
     /** Plans and commits the next state, at most once per report interval. */
     void runRoundIfDue() {
         ClusterState state = stateMachine.getState();
-        long nowMs = getMonotonicMs();
+        long nowMs = runtime.getMonotonicMs();
         if (nowMs - lastAssessmentMs
                 >= Observation.computeReportIntervalMs(state.getMembersCount()) / ASSESSMENTS_PER_ROUND) {
             lastAssessmentMs = nowMs;
@@ -96,7 +99,7 @@ final class ControlLeader {
         lastRoundMs = nowMs;
         if (elapsedMs > Observation.computeFailureTimeoutMs(state.getMembersCount()) / 2) {
             // This process was paused, so the other nodes' silence proves nothing.
-            reports = new ReportTable(nowMs);
+            reports = new ReportTable(nowMs, runtime);
         }
         Observation observation = reports.createObservation(nowMs, state.getMembersCount());
         if (state.getVersion() == 0) {
@@ -112,7 +115,8 @@ final class ControlLeader {
 
     StatusResponse getStatus() {
         ClusterState state = stateMachine.getState();
-        return StatusBuilder.buildStatus(state, reports.createObservation(getMonotonicMs(), state.getMembersCount()))
+        return StatusBuilder.buildStatus(
+                        state, reports.createObservation(runtime.getMonotonicMs(), state.getMembersCount()))
                 .setControlLeader(options.getNodeId())
                 .build();
     }

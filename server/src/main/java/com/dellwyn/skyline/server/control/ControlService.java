@@ -11,6 +11,7 @@ import com.dellwyn.skyline.server.proto.LocalStateResponse;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ReportResponse;
 import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -18,7 +19,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,14 +33,17 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private static final Logger LOG = LoggerFactory.getLogger(ControlService.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
+    private final NodeRuntime runtime;
     private final ControlOptions options;
     private final ViewStore views;
-    private final ScheduledExecutorService leaderThread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("control-leader").daemon().factory());
+    private final ScheduledExecutorService leaderThread;
     private volatile @Nullable LocalReplica localReplica;
     private volatile @Nullable ControlLeader leader;
 
-    ControlService(ControlOptions options, ViewStore views) {
+    ControlService(ControlOptions options, ViewStore views, NodeRuntime runtime) {
+        this.runtime = runtime;
+        leaderThread = runtime.createScheduler("control-leader");
+
         this.options = options;
         this.views = views;
     }
@@ -129,7 +132,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
             if (term != ControlStateMachine.NOT_LEADER) {
                 LOG.info("This node leads the control group in term {}", term);
                 leader = new ControlLeader(
-                        options, views.get().getPartitionCount(), local.stateMachine(), local.replica(), term);
+                        options, views.get().getPartitionCount(), local.stateMachine(), local.replica(), term, runtime);
             }
         }
         try {

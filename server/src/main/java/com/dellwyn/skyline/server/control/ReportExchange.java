@@ -10,30 +10,33 @@ import com.dellwyn.skyline.server.proto.LatestReportRequest;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ReportsGrpc;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.common.util.concurrent.Futures;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Offers this node's latest report, and builds a status from those of all nodes if no control leader answers. Thread-safe. */
 final class ReportExchange extends ReportsGrpc.ReportsImplBase {
     private static final long CALL_TIMEOUT_MS = 1500;
 
+    private final NodeRuntime runtime;
     private final PeerChannels channels;
     private volatile @Nullable ReceivedReport localReport;
     private @Nullable CompletableFuture<StatusResponse> survey;
     private long surveyStartMs;
 
-    ReportExchange(PeerChannels channels) {
+    ReportExchange(PeerChannels channels, NodeRuntime runtime) {
+        this.runtime = runtime;
         this.channels = channels;
     }
 
     void setLocalReport(NodeReport report) {
-        long nowMs = ControlLeader.getMonotonicMs();
+        long nowMs = runtime.getMonotonicMs();
         localReport = new ReceivedReport(report, nowMs, nowMs);
     }
 
@@ -47,29 +50,29 @@ final class ReportExchange extends ReportsGrpc.ReportsImplBase {
         }
         observer.onNext(LatestReport.newBuilder()
                 .setReport(latest.report())
-                .setAgeMs(ControlLeader.getMonotonicMs() - latest.receivedAtMs())
+                .setAgeMs(runtime.getMonotonicMs() - latest.receivedAtMs())
                 .build());
         observer.onCompleted();
     }
 
     /** Asks every member of {@code state}. Callers share one survey per report interval, which bounds the traffic. */
     synchronized CompletableFuture<StatusResponse> surveyNodes(ClusterState state) {
-        long nowMs = ControlLeader.getMonotonicMs();
+        long nowMs = runtime.getMonotonicMs();
         if (survey == null
                 || (survey.isDone()
                         && nowMs - surveyStartMs >= Observation.computeReportIntervalMs(state.getMembersCount()))) {
             surveyStartMs = nowMs;
-            survey = CompletableFuture.supplyAsync(() -> collectStatus(state), Thread::startVirtualThread);
+            survey = CompletableFuture.supplyAsync(() -> collectStatus(state), runtime::startVirtualThread);
         }
         return survey.copy();
     }
 
     private StatusResponse collectStatus(ClusterState state) {
-        long startMs = ControlLeader.getMonotonicMs();
+        long startMs = runtime.getMonotonicMs();
         var calls = state.getMembersList().stream()
                 .map(member -> ReportsGrpc.newFutureStub(
                                 channels.getChannel(member.getNodeId(), PeerChannels.Lane.REQUESTS))
-                        .withDeadlineAfter(CALL_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                        .withDeadline(runtime.createDeadline(Duration.ofMillis(CALL_TIMEOUT_MS)))
                         .getLatestReport(LatestReportRequest.getDefaultInstance()))
                 .toList();
         List<ReceivedReport> reports =
@@ -77,7 +80,7 @@ final class ReportExchange extends ReportsGrpc.ReportsImplBase {
                         .filter(Objects::nonNull)
                         .map(latest -> new ReceivedReport(latest.getReport(), startMs - latest.getAgeMs(), startMs))
                         .toList();
-        var observation = new Observation(ControlLeader.getMonotonicMs(), startMs, state.getMembersCount(), reports);
+        var observation = new Observation(runtime.getMonotonicMs(), startMs, state.getMembersCount(), reports);
         StatusResponse.Builder status = StatusBuilder.buildStatus(state, observation);
         // Nobody updates the state's flags without a control leader.
         status.getNodesBuilderList().forEach(node -> node.setAlive(node.hasReportAgeMs()));

@@ -8,12 +8,12 @@ import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ReportResponse;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** The latest report of each node, and what to answer, during one control leadership. Thread-safe. */
 final class ReportTable {
@@ -23,13 +23,15 @@ final class ReportTable {
     /** Successive reports' samples are pooled up to this count per partition, which lowers the sampling noise. */
     private static final int MAX_POOLED_SAMPLE_COUNT = 384;
 
+    private final NodeRuntime runtime;
     private final Map<Integer, ReceivedReport> reports = new HashMap<>();
     private final Map<Integer, List<LeaderTransfer>> pendingTransfers = new HashMap<>();
     private final List<Integer> stateHolderIds = new ArrayList<>();
     private final long startMs;
     private long distributedVersion;
 
-    ReportTable(long startMs) {
+    ReportTable(long startMs, NodeRuntime runtime) {
+        this.runtime = runtime;
         this.startMs = startMs;
     }
 
@@ -85,8 +87,7 @@ final class ReportTable {
                 || stateHolderIds.contains(nodeId)) {
             response.setState(state);
         } else {
-            response.setStateSourceNodeId(
-                    stateHolderIds.get(ThreadLocalRandom.current().nextInt(stateHolderIds.size())));
+            response.setStateSourceNodeId(stateHolderIds.get(runtime.getRandom().nextInt(stateHolderIds.size())));
         }
         if (!stateHolderIds.contains(nodeId)) {
             stateHolderIds.add(nodeId);

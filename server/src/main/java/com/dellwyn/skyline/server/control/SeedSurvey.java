@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.control;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.HandshakeGrpc;
 import com.dellwyn.skyline.server.proto.IdentityRequest;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Collections;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 
@@ -23,21 +23,24 @@ final class SeedSurvey {
     private static final long CALL_TIMEOUT_MS = 1500;
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
+    private final NodeRuntime runtime;
     private final List<Integer> otherSeedIds;
     private final IntFunction<String> clusterIdReader;
 
     /** {@code clusterIdReader} returns the cluster id of a node, or empty if it has none or does not answer. */
-    SeedSurvey(List<Integer> otherSeedIds, IntFunction<String> clusterIdReader) {
+    SeedSurvey(List<Integer> otherSeedIds, IntFunction<String> clusterIdReader, NodeRuntime runtime) {
+        this.runtime = runtime;
         this.otherSeedIds = otherSeedIds;
         this.clusterIdReader = clusterIdReader;
     }
 
-    static SeedSurvey create(ControlOptions options, PeerChannels channels) {
+    static SeedSurvey create(ControlOptions options, PeerChannels channels, NodeRuntime runtime) {
         return new SeedSurvey(
                 options.seedIds().stream()
                         .filter(id -> id != options.getNodeId())
                         .toList(),
-                nodeId -> fetchClusterId(channels, nodeId));
+                nodeId -> fetchClusterId(channels, nodeId, runtime),
+                runtime);
     }
 
     /** Returns why a node without a cluster must not join {@code clusterId} now, or empty if it may. */
@@ -65,11 +68,11 @@ final class SeedSurvey {
 
     /** Verifies {@code clusterId} in the background, at least once and until {@code isDone}, and reports to {@code failure}. */
     void startVerifying(String clusterId, BooleanSupplier isDone, CompletableFuture<?> failure) {
-        Thread.ofVirtual().name("seed-survey").start(() -> {
+        runtime.startVirtualThread(() -> {
             try {
                 do {
                     verifyClusterId(clusterId);
-                    Thread.sleep(RETRY_INTERVAL);
+                    runtime.sleepFor(RETRY_INTERVAL);
                 } while (!isDone.getAsBoolean());
             } catch (InterruptedException | RuntimeException e) {
                 failure.completeExceptionally(e);
@@ -88,10 +91,10 @@ final class SeedSurvey {
         return clusterIds;
     }
 
-    private static String fetchClusterId(PeerChannels channels, int nodeId) {
+    private static String fetchClusterId(PeerChannels channels, int nodeId, NodeRuntime runtime) {
         try {
             return HandshakeGrpc.newBlockingStub(channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS))
-                    .withDeadlineAfter(CALL_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .withDeadline(runtime.createDeadline(Duration.ofMillis(CALL_TIMEOUT_MS)))
                     .getIdentity(IdentityRequest.getDefaultInstance())
                     .getClusterId();
         } catch (StatusRuntimeException e) {

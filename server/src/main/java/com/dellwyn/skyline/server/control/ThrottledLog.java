@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.control;
 
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import org.slf4j.Logger;
 
 /**
@@ -9,16 +10,18 @@ final class ThrottledLog {
     private static final long FIRST_DELAY_MS = 8000;
     private static final long REPEAT_INTERVAL_MS = 30_000;
 
+    private final NodeRuntime runtime;
     private final Logger logger;
     private boolean hasProblem;
     private long nextLogMs;
 
-    ThrottledLog(Logger logger) {
+    ThrottledLog(Logger logger, NodeRuntime runtime) {
+        this.runtime = runtime;
         this.logger = logger;
     }
 
     void warn(String message) {
-        long nowMs = ControlLeader.getMonotonicMs();
+        long nowMs = runtime.getMonotonicMs();
         if (!hasProblem) {
             hasProblem = true;
             nextLogMs = nowMs + FIRST_DELAY_MS;

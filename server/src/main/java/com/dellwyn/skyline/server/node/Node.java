@@ -74,7 +74,8 @@ final class Node implements AutoCloseable {
         BackendRoles roles = new BackendRoles(config, network, views, metrics, warmup, resources);
         lostNodeIds.ifPresent(roles::forceRecovery);
         resources.addResource(gatewayResources);
-        ControlAgent agent = resources.addResource(new ControlAgent(createControlOptions(), views, network, roles));
+        ControlAgent agent = resources.addResource(
+                new ControlAgent(createControlOptions(), views, network, roles, SystemRuntime.INSTANCE));
         List<BindableService> services = new ArrayList<>(roles.getServices());
         services.addAll(agent.getServices());
         network.startServer(HostPort.parse(settings.getPeerAddress()).toSocketAddress(), services);

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ReportResponse;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,7 +18,7 @@ final class ReportTableTest {
     private static final ClusterState STATE =
             ClusterState.newBuilder().setVersion(5).build();
 
-    private final ReportTable table = new ReportTable(0);
+    private final ReportTable table = new ReportTable(0, SystemRuntime.INSTANCE);
 
     @Test
     void sendsEachVersionToABoundedNumberOfNodes() {

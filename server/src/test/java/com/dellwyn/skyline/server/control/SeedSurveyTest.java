@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,7 +24,9 @@ final class SeedSurveyTest {
     void followsTheMajorityOfTheOtherSeeds(String seedClusterIds, boolean mayJoin, boolean mustExit) {
         String[] clusterIds = seedClusterIds.split(" ", -1);
         SeedSurvey survey = new SeedSurvey(
-                IntStream.range(0, clusterIds.length).boxed().toList(), nodeId -> clusterIds[nodeId].replace("-", ""));
+                IntStream.range(0, clusterIds.length).boxed().toList(),
+                nodeId -> clusterIds[nodeId].replace("-", ""),
+                SystemRuntime.INSTANCE);
 
         assertThat(survey.findJoinObstacle("own").isEmpty()).isEqualTo(mayJoin);
         if (mustExit) {

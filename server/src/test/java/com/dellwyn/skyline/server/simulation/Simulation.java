@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -126,11 +127,23 @@ public final class Simulation implements AutoCloseable {
         });
     }
 
-    /** Runs until {@code obstacle}, which is polled every 10 ms, returns null. Violates {@code invariant} after {@code timeout}. */
-    public void requireWithin(Duration timeout, String invariant, Supplier<@Nullable String> obstacle) {
+    /** Runs until {@code condition} holds, which is tested every 10 ms. Returns false after {@code timeout}. */
+    public boolean runUntil(BooleanSupplier condition, Duration timeout) {
         long deadlineNs = nowNs + timeout.toNanos();
-        for (String description; (description = obstacle.get()) != null; runFor(Duration.ofMillis(10))) {
-            check(nowNs < deadlineNs, "%s: %s", invariant, description);
+        while (!condition.getAsBoolean()) {
+            if (nowNs >= deadlineNs) {
+                return false;
+            }
+            runFor(Duration.ofMillis(10));
+        }
+        return true;
+    }
+
+    /** Runs until {@code obstacle} returns null, or throws a violation of {@code invariant} after {@code timeout}. */
+    public void requireWithin(Duration timeout, String invariant, Supplier<@Nullable String> obstacle) {
+        if (!runUntil(() -> obstacle.get() == null, timeout)) {
+            reportViolation(invariant + ": " + obstacle.get(), null);
+            runFor(Duration.ZERO);
         }
     }
 

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /** One process with the real control agent, replicas, partitions and update routing, but without zones or a public port. */
@@ -137,8 +138,8 @@ final class ClusterNode implements LocalRoles, PartitionObserver {
     }
 
     @Override
-    public long countLateCuts() {
-        return 0;
+    public OptionalDouble measureLateCutShare() {
+        return OptionalDouble.empty();
     }
 
     @Override

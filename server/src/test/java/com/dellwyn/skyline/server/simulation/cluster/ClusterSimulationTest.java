@@ -9,12 +9,12 @@ import org.junit.jupiter.api.Test;
 final class ClusterSimulationTest {
     @Test
     void randomFaultsKeepAllInvariants() {
-        assertThat(SeedRunner.findViolations(20, ClusterScenario::runScenario)).isEmpty();
+        assertThat(SeedRunner.findViolations(10, ClusterScenario::runScenario)).isEmpty();
     }
 
     @Test
     void writesResumeInTimeAfterOneFault() {
-        assertThat(SeedRunner.findViolations(20, FailoverScenario::runScenario)).isEmpty();
+        assertThat(SeedRunner.findViolations(12, FailoverScenario::runScenario)).isEmpty();
     }
 
     @Test

@@ -99,7 +99,10 @@ final class FleetWorkload {
         return checkOutcome(CompletableFuture.supplyAsync(
                         () -> {
                             try (Fleet.Export export = gateway.openExport().join()) {
-                                for (Optional<ExportPage> page = export.readPage().join(); page.isPresent(); page = export.readPage().join()) {
+                                for (Optional<ExportPage> page =
+                                                export.readPage().join();
+                                        page.isPresent();
+                                        page = export.readPage().join()) {
                                     page.get()
                                             .getTrucksList()
                                             .forEach(row -> simulation.check(

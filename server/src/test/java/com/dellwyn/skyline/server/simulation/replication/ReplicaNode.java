@@ -34,6 +34,7 @@ final class ReplicaNode {
     private final RaftHost host;
     private final Map<Integer, CompletableFuture<?>> changes = new HashMap<>();
     private int version;
+    private boolean closed;
 
     ReplicaNode(
             SimulatedMachine machine,
@@ -56,7 +57,10 @@ final class ReplicaNode {
                 : model.getView(version).get(groupId).hosts());
         host.setSeedNodeIds(PlacementModel.SEED_NODE_IDS);
         network.startServer(process, host.getServices());
-        machine.setShutdownHook(host::close);
+        machine.setShutdownHook(() -> {
+            closed = true;
+            host.close();
+        });
         if (version != NO_VIEW) {
             followView();
         }
@@ -69,6 +73,9 @@ final class ReplicaNode {
 
     /** Fetches the latest view, and starts the membership changes that it asks of this node. */
     void pollControl(boolean removesSilentVoters) throws IOException {
+        if (closed) {
+            return;
+        }
         if (version != model.getVersion()) {
             version = model.getVersion();
             followView();

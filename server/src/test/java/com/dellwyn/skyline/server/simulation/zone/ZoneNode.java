@@ -28,8 +28,8 @@ final class ZoneNode {
                         process,
                         network.createChannels(process),
                         views,
-                        process::startThread,
-                        process::startThread,
+                        process::startVirtualThread,
+                        process::startVirtualThread,
                         meters),
                 Long.MAX_VALUE);
         network.startServer(
