@@ -30,7 +30,7 @@ final class BoundProver {
     private static final double CEILING_HEADROOM = 2.5;
 
     /** A ceiling is final when doubling the rivals leaves more than this share of it. */
-    private static final double MIN_CEILING_PROGRESS = 0.9;
+    private static final double MIN_CEILING_PROGRESS = Integer.getInteger("cp", 90) / 100.0;
 
     /** Covers the rounding of a bound. */
     private static final double SAFETY_FACTOR = 1.0001;
@@ -42,6 +42,8 @@ final class BoundProver {
     private static final int[] INDICES =
             IntStream.range(0, TruckRecord.MAX_FIX_COUNT).toArray();
 
+    static final int GR = Integer.getInteger("gr", 10);
+    static final double CT = Integer.getInteger("ct", 12) / 100.0;
     private final RivalColumns rivals;
     private double spread;
     private @Nullable Cloud own;
@@ -69,12 +71,10 @@ final class BoundProver {
     float centreY;
     float centreZ;
     private double centreDistance;
-    private final double[] radii = new double[LEVEL_COUNT];
-    private final float[] squaredRadii = new float[LEVEL_COUNT];
+    private final float[] radii = new float[LEVEL_COUNT];
     private final double[] levelWeights = new double[LEVEL_COUNT];
     private final float[] masses = new float[LEVEL_COUNT];
     private final double[] survivals = new double[LEVEL_COUNT];
-    private float witnessDistance;
     private int groupCount;
 
     BoundProver(RivalColumns rivals) {
@@ -130,7 +130,7 @@ final class BoundProver {
                 ceiling += levelWeights[level] * Math.min(1, CEILING_HEADROOM * survivals[level]);
             }
             ceiling *= 1.01;
-            if (ceiling > MIN_CEILING_PROGRESS * previous && survivals[LEVEL_COUNT - 1] < target / 8) {
+            if (ceiling > MIN_CEILING_PROGRESS * previous && survivals[LEVEL_COUNT - 1] < target * CT) {
                 break;
             }
         }
@@ -190,16 +190,14 @@ final class BoundProver {
 
     /** Doubles the rivals in the bound. Returns false if the list has no more. */
     private boolean addRivals() {
-        int endGroup = Math.min(rivals.getGroupCount(), Math.max(1, 2 * groupCount));
+        int endGroup = Math.min(rivals.getGroupCount(), groupCount + Math.max(1, groupCount * GR / 10));
         if (endGroup == groupCount) {
             return false;
         }
-        rivals.sumMasses(groupCount, endGroup, centreX, centreY, centreZ, squaredRadii, masses);
-        witnessDistance = Math.min(
-                witnessDistance, rivals.measureWitnessDistance(groupCount, endGroup, centreX, centreY, centreZ));
+        rivals.sumMasses(groupCount, endGroup, centreX, centreY, centreZ, radii, masses);
         groupCount = endGroup;
         for (int level = 0; level < LEVEL_COUNT; level++) {
-            survivals[level] = boundSurvival(witnessDistance < radii[level] ? Cloud.MAX_MASS : masses[level]);
+            survivals[level] = boundSurvival(masses[level]);
         }
         return true;
     }
@@ -277,8 +275,7 @@ final class BoundProver {
             int key = sortedKeys[Math.min(FIRST_RANKS[level], fixCount - 1)];
             double distance = Math.sqrt(Float.intBitsToFloat(key & ~INDEX_MASK));
             double radius = distance - reduction - Lengths.getMargin(centreDistance + distance);
-            radii[level] = radius > 0 ? radius : 0;
-            squaredRadii[level] = (float) (radii[level] * radii[level]);
+            radii[level] = radius > 0 ? (float) radius : 0;
             double weight = level == LEVEL_COUNT - 1 ? remainingWeight : 0;
             for (int rank = FIRST_RANKS[level]; rank < Math.min(FIRST_RANKS[level + 1], fixCount); rank++) {
                 weight += weights[sortedKeys[rank] & INDEX_MASK];
@@ -288,7 +285,6 @@ final class BoundProver {
             masses[level] = 0;
             survivals[level] = 1;
         }
-        witnessDistance = Float.POSITIVE_INFINITY;
         groupCount = 0;
     }
 

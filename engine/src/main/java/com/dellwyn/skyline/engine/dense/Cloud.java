@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.engine.dense;
 
 import com.dellwyn.skyline.engine.geometry.Point;
-import com.dellwyn.skyline.engine.geometry.Species;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import java.util.Arrays;
@@ -11,9 +10,6 @@ import java.util.Arrays;
  * threads may share an instance without synchronization.
  */
 final class Cloud {
-    /** The mass of a fix with the whole weight, and of a witness. */
-    static final float MAX_MASS = 30;
-
     /** Weights are multiples of the inverse of this, so that every sum of them is exact and their total is 1. */
     static final long WEIGHT_SCALE = 1L << 52;
 
@@ -24,10 +20,7 @@ final class Cloud {
     final int centreZ;
     final float radius;
 
-    /**
-     * Four columns of {@code fixCount} values, padded for one vector read: x, y, z, and the float bits of the fix's
-     * <em>mass</em>, a lower bound on {@code -ln(1 - weight)}.
-     */
+    /** Three columns of {@code fixCount} values: x, y and z. */
     final int[] columns;
 
     /** The normalized weights times {@link #WEIGHT_SCALE}. */
@@ -37,14 +30,13 @@ final class Cloud {
     Cloud(byte[] truck) {
         criteria = TruckRecord.getCriteria(truck);
         fixCount = TruckRecord.getFixCount(truck);
-        columns = new int[4 * fixCount + Species.MAX_FLOAT_COUNT];
+        columns = new int[3 * fixCount];
         scaledWeights = scaleWeights(truck);
         for (int fix = 0; fix < fixCount; fix++) {
             Point point = Candidate.getPoint(truck, fix);
             columns[fix] = point.x();
             columns[fixCount + fix] = point.y();
             columns[2 * fixCount + fix] = point.z();
-            columns[3 * fixCount + fix] = Float.floatToRawIntBits(computeMass(getWeight(fix)));
         }
         centreX = findMiddle(0);
         centreY = findMiddle(1);
@@ -96,11 +88,6 @@ final class Cloud {
             max = Math.max(max, columns[index]);
         }
         return (min + max) / 2;
-    }
-
-    private static float computeMass(double weight) {
-        // A float sum of all masses of a rival list has a relative error below 1e-3.
-        return weight == 1 ? MAX_MASS : (float) (0.999 * 2 * weight / (2 - weight));
     }
 
     private static long[] scaleWeights(byte[] truck) {
