@@ -69,8 +69,9 @@ class PlantedFaultTest {
     @CsvSource(delimiter = ';', textBlock = """
         cell without a radius ; dense/BoundProver ; startLevels(x, y, z, 2 * radius) ; startLevels(x, y, z, 0)
         distant cell without a radius ; dense/BoundProver ; startDistantBall(x, y, z, radius, ; startDistantBall(x, y, z, 0,
-        overstated mass ; dense/Cloud ; 0.999 * 2 * weight ; 3 * weight
-        witness by its centre ; dense/RivalColumns ; = rival.radius ; = rival.radius / 2
+        overstated mass ; dense/Sketch ; return 2 * weight ; return 3 * weight
+        witness by its centre ; dense/Sketch ; floatToRawIntBits(cloud.radius) ; floatToRawIntBits(cloud.radius / 2)
+        sketch without its rounding error ; dense/Sketch ; step * Math.sqrt(squaredError) ; -step
         bound without a margin ; dense/BoundProver ; - Lengths.getMargin(centreDistance + distance) ; + Lengths.getMargin(centreDistance + distance)
         undercharged event ; dense/RivalEvents ; weight.neg() ; weight.mul(-0.25f)
         ignored arrival ; dense/RivalEvents ; if (after != null) { ; if (after != null && before != null) {

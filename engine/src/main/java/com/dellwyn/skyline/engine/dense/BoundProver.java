@@ -27,10 +27,10 @@ final class BoundProver {
     private static final double MIN_USEFUL_HEADROOM = 1.1;
 
     /** A ceiling leaves this headroom. */
-    private static final double CEILING_HEADROOM = 2.5;
+    private static final double CEILING_HEADROOM = 3;
 
-    /** A ceiling is final when doubling the rivals leaves more than this share of it. */
-    private static final double MIN_CEILING_PROGRESS = Integer.getInteger("cp", 90) / 100.0;
+    /** A ceiling is final when adding half as many rivals again leaves more than this share of it. */
+    private static final double MIN_CEILING_PROGRESS = 0.75;
 
     /** Covers the rounding of a bound. */
     private static final double SAFETY_FACTOR = 1.0001;
@@ -42,8 +42,6 @@ final class BoundProver {
     private static final int[] INDICES =
             IntStream.range(0, TruckRecord.MAX_FIX_COUNT).toArray();
 
-    static final int GR = Integer.getInteger("gr", 10);
-    static final double CT = Integer.getInteger("ct", 12) / 100.0;
     private final RivalColumns rivals;
     private double spread;
     private @Nullable Cloud own;
@@ -130,7 +128,7 @@ final class BoundProver {
                 ceiling += levelWeights[level] * Math.min(1, CEILING_HEADROOM * survivals[level]);
             }
             ceiling *= 1.01;
-            if (ceiling > MIN_CEILING_PROGRESS * previous && survivals[LEVEL_COUNT - 1] < target * CT) {
+            if (ceiling > MIN_CEILING_PROGRESS * previous && survivals[LEVEL_COUNT - 1] < target) {
                 break;
             }
         }
@@ -188,9 +186,9 @@ final class BoundProver {
         return bestSlack / (SAFETY_FACTOR * bestBound);
     }
 
-    /** Doubles the rivals in the bound. Returns false if the list has no more. */
+    /** Adds half as many rivals again to the bound. Returns false if the list has no more. */
     private boolean addRivals() {
-        int endGroup = Math.min(rivals.getGroupCount(), groupCount + Math.max(1, groupCount * GR / 10));
+        int endGroup = Math.min(rivals.getGroupCount(), groupCount + Math.max(1, groupCount / 2));
         if (endGroup == groupCount) {
             return false;
         }

@@ -82,10 +82,10 @@ public final class DenseEvaluator {
     }
 
     /**
-     * Ends a batch, and returns whether it has results. {@code previousTrucks} gives what each of {@code changedSlots} held
+     * Ends a batch, and returns the number of its results. {@code previousTrucks} gives what each of {@code changedSlots} held
      * before it, or null.
      */
-    public boolean applyChanges(IntList changedSlots, IntFunction<byte @Nullable []> previousTrucks) {
+    public int applyChanges(IntList changedSlots, IntFunction<byte @Nullable []> previousTrucks) {
         fleet.removeReleasedTrucks(workers.getFirst()::endMemberships);
         isRecordChanged.clear();
         idleBatchCount = queries.getQueryCount() > 0 ? 0 : Math.min(idleBatchCount + 1, MAX_IDLE_BATCH_COUNT);
@@ -106,7 +106,7 @@ public final class DenseEvaluator {
             });
         }
         collectResults();
-        return results.slots().length > 0;
+        return results.slots().length;
     }
 
     /** Adds a query, whose first answer {@link #evaluateNewRequests} computes. */

@@ -20,10 +20,10 @@ final class PairProver {
     private static final double STOP_SHARE = 0.25;
 
     /** A product above this share of the cutoff is stored, since a proof with so little headroom would soon expire. */
-    private static final double STORED_SHARE = 0.7;
+    private static final double STORED_SHARE = 0.5;
 
     /** A stored product is dropped below this share of the cutoff. */
-    private static final double DROPPED_SHARE = 0.4;
+    private static final double DROPPED_SHARE = 0.3;
 
     /** This near the cutoff the product is neither truncated nor stored, so that membership does not depend on history. */
     private static final double DECISIVE_DISTANCE = 4 * ExactProduct.MAX_TRUNCATION_ERROR;

@@ -27,7 +27,8 @@ final class Sketch {
     private Sketch() {}
 
     static int[] encodeCloud(Cloud cloud) {
-        int[] sketch = new int[HEADER_SIZE + Math.ceilDiv(cloud.fixCount, Species.MAX_FLOAT_COUNT) * Species.MAX_FLOAT_COUNT];
+        int[] sketch =
+                new int[HEADER_SIZE + Math.ceilDiv(cloud.fixCount, Species.MAX_FLOAT_COUNT) * Species.MAX_FLOAT_COUNT];
         float step = (cloud.radius + 1) / Byte.MAX_VALUE;
         double maxMass = 0;
         for (int fix = 0; fix < cloud.fixCount; fix++) {
@@ -41,7 +42,8 @@ final class Sketch {
             squaredError = Math.max(
                     squaredError, Lengths.computeSquaredLength(x - Math.rint(x), y - Math.rint(y), z - Math.rint(z)));
             int massCode = (int) (MAX_MASS_CODE * computeMass(cloud.getWeight(fix)) / maxMass);
-            sketch[HEADER_SIZE + fix] = (roundToByte(x) << 24) | (roundToByte(y) << 16) | (roundToByte(z) << 8) | massCode;
+            sketch[HEADER_SIZE + fix] =
+                    (roundToByte(x) << 24) | (roundToByte(y) << 16) | (roundToByte(z) << 8) | massCode;
         }
         sketch[FIX_COUNT] = cloud.fixCount;
         sketch[CENTRE_X] = cloud.centreX;

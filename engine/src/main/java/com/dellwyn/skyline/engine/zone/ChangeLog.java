@@ -132,7 +132,7 @@ final class ChangeLog {
         clear();
     }
 
-    private void clear() {
+    void clear() {
         owners.clear();
         values.clear();
         ranges.clear();

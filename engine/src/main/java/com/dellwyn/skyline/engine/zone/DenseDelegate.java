@@ -31,6 +31,8 @@ final class DenseDelegate {
     /** It also returns if its cloud shrinks to this share. */
     private static final float MIN_RADIUS_SHARE = 1 / 8f;
 
+    private static final int RESULTS_PER_WORKER = 8_192;
+
     /** What a truck's cloud and certificate were when it was delegated. */
     private record Delegation(float radius, float reach) {}
 
@@ -40,6 +42,7 @@ final class DenseDelegate {
     private final ZoneTrucks trucks;
     private final PartTable parts;
     private final WorkMeter meter;
+    private final Parallelism parallelism;
     private final Int2ObjectOpenHashMap<Delegation> delegations = new Int2ObjectOpenHashMap<>();
     private final Certificate view = new Certificate();
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
@@ -55,12 +58,18 @@ final class DenseDelegate {
         this.owners = owners;
         this.parts = parts;
         this.meter = meter;
+        this.parallelism = parallelism;
         trucks = owners.trucks;
         evaluator = new DenseEvaluator(trucks.current, fleet.getIndex(), this::visitSlots, limits, parallelism);
     }
 
     int getTruckCount() {
         return delegations.size();
+    }
+
+    /** Returns whether the next batch may delegate trucks. */
+    boolean hasCostlyTrucks() {
+        return meter.hasCostlyTrucks();
     }
 
     DenseWork getWork() {
@@ -94,12 +103,16 @@ final class DenseDelegate {
     }
 
     /** Must follow the batch's certificates, and precede the publication of the trucks. */
-    void updateAnswers(Query[] queries, ChangeLog log) {
-        if (evaluator.applyChanges(trucks.changedSlots, slot -> owners.findTruck(slot, true, buffer))) {
-            for (Query query : queries) {
-                drainResults(query, (slot, value) -> log.addChange(query.treeIndex, slot, value));
+    void updateAnswers(Query[] queries, List<ChangeLog> logs) {
+        int resultCount = evaluator.applyChanges(trucks.changedSlots, slot -> owners.findTruck(slot, true, buffer));
+        int workerCount = Math.min(Math.ceilDiv(resultCount, RESULTS_PER_WORKER), logs.size());
+        parallelism.runAll(workerCount, worker -> {
+            ChangeLog log = logs.get(worker);
+            for (int index = worker; index < queries.length; index += workerCount) {
+                int queryIndex = index;
+                drainResults(queries[index], (slot, value) -> log.addChange(queryIndex, slot, value));
             }
-        }
+        });
     }
 
     /** Evaluates queries that are new or have new parameters. {@link #drainResults} must follow for each. */

@@ -36,6 +36,10 @@ final class WorkMeter {
         }
     }
 
+    boolean hasCostlyTrucks() {
+        return hasCostlyTrucks;
+    }
+
     /** Starts a batch, and returns up to {@code maxCount} slots whose work exceeds the limit. Their counts start again. */
     IntArrayList takeCostlySlots(int slotLimit, int maxCount) {
         if (workBySlot.length < slotLimit) {

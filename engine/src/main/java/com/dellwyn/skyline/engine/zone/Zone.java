@@ -103,6 +103,18 @@ public final class Zone {
         evaluator.moveQuery(query, parameters);
     }
 
+    /** The same for several different queries. Their sinks may be called concurrently, each by one thread. */
+    public void moveQueries(List<QueryMove> moves) {
+        requireConsistent();
+        evaluator.moveQueries(moves);
+    }
+
+    /** Returns the cores that a query would take beyond an ordinary one, which is 0 for nearly all. */
+    public double estimateExtraCores(QueryParameters parameters) {
+        requireConsistent();
+        return evaluator.estimateExtraCores(parameters);
+    }
+
     public void closeQuery(Query query) {
         evaluator.closeQuery(query);
     }

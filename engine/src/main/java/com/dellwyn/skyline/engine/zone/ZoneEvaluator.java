@@ -10,6 +10,7 @@ import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,11 @@ public final class ZoneEvaluator {
     private final AnswerWriter writer = new AnswerWriter(trucks);
     private final Certificate view = new Certificate();
     private final Parallelism parallelism;
+    private final QueryCost queryCost;
     private boolean usesEvents = true;
+
+    /** The queries opened since the last batch. */
+    private int openingCount;
 
     public ZoneEvaluator(Tile tile, Parallelism parallelism) {
         this(tile, parallelism, WorkLimits.DEFAULT);
@@ -49,6 +54,7 @@ public final class ZoneEvaluator {
 
         partFleet = new CertifiedFleet(new Scope.Inside(new Area(tile), limits), parallelism);
         parts = new PartTable(partFleet, owners, limits);
+        queryCost = new QueryCost(owners, parts);
         verdictMap = new VerdictMap(tile, partFleet.getTrucks());
         WorkMeter meter = new WorkMeter(limits.maxTruckWork());
         stored = new StoredAnswers(partFleet, owners, parts, limits, meter, parallelism);
@@ -68,20 +74,29 @@ public final class ZoneEvaluator {
 
     /** Ends a batch, and sends the changes of the answers to their sinks. */
     public void updateAnswers() {
+        runBatch(true);
+    }
+
+    private void runBatch(boolean sendsChanges) {
+        openingCount = 0;
         TileTree tree = queries.getTree();
-        ChangeLog log = observers.getFirst().changes;
+        List<ChangeLog> logs =
+                observers.stream().map(observer -> observer.changes).toList();
         owners.regroupTrucks();
         owners.departures.forEach(member -> reportDeparture(member, tree));
         parts.updateParts();
         dense.reassignTrucks(tree.queries);
         partFleet.recertify(observers, verdictMap.startBatch() || !usesEvents);
         observers.forEach(BatchObserver::flush);
-        stored.updateValues(tree.queries, log);
-        dense.updateAnswers(tree.queries, log);
+        stored.updateValues(tree.queries, logs.getFirst());
+        dense.updateAnswers(tree.queries, logs);
         owners.arrivals.forEach(member -> reportMemberships(member, tree, false));
         resendDetails(tree);
-        ChangeLog.sendChanges(
-                observers.stream().map(observer -> observer.changes).toList(), owners, tree.queries, writer);
+        if (sendsChanges) {
+            ChangeLog.sendChanges(logs, owners, tree.queries, writer);
+        } else {
+            logs.forEach(ChangeLog::clear);
+        }
         parts.freeVacatedParts();
         owners.publishOwners();
         trucks.publishTrucks();
@@ -101,29 +116,52 @@ public final class ZoneEvaluator {
     }
 
     private void addQueries(List<Query> newQueries, BiConsumer<PickupScanner, Query> firstAnswer) {
-        newQueries.forEach(queries::addQuery);
         for (int first = 0; first < newQueries.size(); first += OPENINGS_PER_ROUND) {
+            // Without a change of the trucks, a batch only delegates some of them, and changes no answer.
+            for (boolean isDue = openingCount >= OPENINGS_PER_ROUND; isDue && dense.hasCostlyTrucks(); ) {
+                runBatch(false);
+            }
             List<Query> round = newQueries.subList(first, Math.min(newQueries.size(), first + OPENINGS_PER_ROUND));
-            dense.evaluateQueries(round);
-            int workerCount = Math.min(Math.ceilDiv(round.size(), OPENINGS_PER_WORKER), scanners.size());
-            parallelism.runAll(workerCount, worker -> {
-                for (int index = worker; index < round.size(); index += workerCount) {
-                    firstAnswer.accept(scanners.get(worker), round.get(index));
-                }
-            });
-            stored.flushProofs();
+            openingCount += round.size();
+            round.forEach(queries::addQuery);
+            scanQueries(round, (scanner, index) -> firstAnswer.accept(scanner, round.get(index)));
         }
     }
 
     public void moveQuery(Query query, QueryParameters parameters) {
-        QueryParameters previous = query.parameters;
-        queries.removeQuery(query);
-        stored.watches.removeQuery(query);
-        query.setParameters(parameters);
-        queries.addQuery(query);
-        dense.evaluateQueries(List.of(query));
-        scanners.getFirst().sendDifference(previous, query);
+        moveQueries(List.of(new QueryMove(query, parameters)));
+    }
+
+    /** Moves different queries. Among dense trucks that costs far less than one move at a time. */
+    public void moveQueries(List<QueryMove> moves) {
+        List<Query> movedQueries = moves.stream().map(QueryMove::query).toList();
+        List<QueryParameters> origins =
+                movedQueries.stream().map(query -> query.parameters).toList();
+        for (QueryMove move : moves) {
+            queries.removeQuery(move.query());
+            stored.watches.removeQuery(move.query());
+            move.query().setParameters(move.parameters());
+            queries.addQuery(move.query());
+        }
+        scanQueries(
+                movedQueries, (scanner, index) -> scanner.sendDifference(origins.get(index), movedQueries.get(index)));
+    }
+
+    /** Runs {@code scan} for each index of {@code scannedQueries}, whose parameters are new. */
+    private void scanQueries(List<Query> scannedQueries, ObjIntConsumer<PickupScanner> scan) {
+        dense.evaluateQueries(scannedQueries);
+        int workerCount = Math.min(Math.ceilDiv(scannedQueries.size(), OPENINGS_PER_WORKER), scanners.size());
+        parallelism.runAll(workerCount, worker -> {
+            for (int index = worker; index < scannedQueries.size(); index += workerCount) {
+                scan.accept(scanners.get(worker), index);
+            }
+        });
         stored.flushProofs();
+    }
+
+    /** See {@link QueryCost#estimateExtraCores}. */
+    public double estimateExtraCores(QueryParameters parameters) {
+        return queryCost.estimateExtraCores(partFleet.getIndex(), parameters);
     }
 
     public void closeQuery(Query query) {

@@ -2,8 +2,8 @@ package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
-import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryDelta;
@@ -17,14 +17,16 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The queries that one gateway has in one zone. Used on the zone's thread. */
 final class GatewayQueries {
-    private final Zone zone;
     private final AnswerHistory history;
+    private final QueryBudget budget;
     private final BoundedSender<ZoneFrames> sender;
     /** The threads that share a group of openings add to it. */
     private final List<QueryDelta> deltas = Collections.synchronizedList(new ArrayList<>());
@@ -35,8 +37,8 @@ final class GatewayQueries {
     /** The latest opening or move of each query that waits for a cut or for its turn, oldest first. */
     private final Map<Long, OpenQuery> waitingCommands = new LinkedHashMap<>();
 
-    GatewayQueries(Zone zone, AnswerHistory history, BoundedSender<ZoneFrames> sender) {
-        this.zone = zone;
+    GatewayQueries(AnswerHistory history, QueryBudget budget, BoundedSender<ZoneFrames> sender) {
+        this.budget = budget;
         this.history = history;
         this.sender = sender;
     }
@@ -45,38 +47,53 @@ final class GatewayQueries {
         return openQueries.isEmpty() && waitingCommands.isEmpty();
     }
 
-    /** Runs {@code command} if it is a move whose min_cut {@code isReached}, and otherwise keeps it. */
-    void addCommand(OpenQuery command, Predicate<List<Long>> isReached, ZoneFrame header) {
-        OpenQuery merged = waitingCommands.merge(
+    /** Keeps {@code command} for {@link #takeMoves} or {@link #takeOpenings}. */
+    void addCommand(OpenQuery command) {
+        waitingCommands.merge(
                 command.getQueryKey(),
                 command,
                 (earlier, later) -> earlier.toBuilder()
                         .setSpec(later.getSpec())
                         .setRevision(later.getRevision())
                         .build());
-        if (tryMove(merged, isReached, header)) {
-            waitingCommands.remove(command.getQueryKey());
-        }
     }
 
     void closeQuery(long queryKey, boolean isResumable) {
         waitingCommands.remove(queryKey);
         ServedQuery served = openQueries.remove(queryKey);
-        if (served != null && isResumable) {
+        if (served == null) {
+            return;
+        }
+        budget.releaseQuery(served);
+        if (isResumable) {
             history.detachQuery(served);
-        } else if (served != null) {
+        } else {
             history.closeQuery(served);
         }
     }
 
-    /** Runs the waiting moves whose min_cut {@code isReached}, and sends each result at once. */
-    void runMoves(Predicate<List<Long>> isReached, ZoneFrame header) {
-        waitingCommands.values().removeIf(command -> tryMove(command, isReached, header));
+    /** Starts the waiting moves whose min_cut {@code isReached}, and adds them to {@code moves}. Returns whether there was any. */
+    boolean takeMoves(List<QueryMove> moves, Predicate<List<Long>> isReached) {
+        List<OpenQuery> commands = waitingCommands.values().stream()
+                .filter(command ->
+                        openQueries.containsKey(command.getQueryKey()) && isReached.test(command.getMinCutList()))
+                .toList();
+        for (OpenQuery command : commands) {
+            waitingCommands.remove(command.getQueryKey());
+            ServedQuery served = Objects.requireNonNull(openQueries.get(command.getQueryKey()));
+            if (tryAdmit(command, served)) {
+                budget.chargeQuery(served, toParameters(command.getSpec()));
+                moves.add(startMove(served, command));
+            } else {
+                closeQuery(command.getQueryKey(), false);
+            }
+        }
+        return !commands.isEmpty();
     }
 
     /** Sends the changes that led to the cut in {@code header}. */
     void publishCut(ZoneFrame header) {
-        if (!openQueries.isEmpty()) {
+        if (!openQueries.isEmpty() || !deltas.isEmpty()) {
             sender.send(ZoneFrames.newBuilder()
                     .addFrames(header.toBuilder().addAllDeltas(deltas))
                     .build());
@@ -92,7 +109,11 @@ final class GatewayQueries {
             OpenQuery command = commands.next();
             if (!openQueries.containsKey(command.getQueryKey()) && isReached.test(command.getMinCutList())) {
                 commands.remove();
-                openQueries.put(command.getQueryKey(), addOpening(command, group));
+                if (tryAdmit(command, null)) {
+                    ServedQuery served = addOpening(command, group);
+                    budget.chargeQuery(served, toParameters(command.getSpec()));
+                    openQueries.put(command.getQueryKey(), served);
+                }
                 hasTakenAny = true;
             }
         }
@@ -122,26 +143,29 @@ final class GatewayQueries {
         group.addResumption(served.query);
         if (!served.spec.equals(command.getSpec())) {
             // Both deltas are in one frame, so no client receives the first alone.
-            group.addMove(() -> moveQuery(served, command));
+            group.addMove(() -> startMove(served, command));
         }
         return served;
     }
 
-    private boolean tryMove(OpenQuery command, Predicate<List<Long>> isReached, ZoneFrame header) {
-        ServedQuery served = openQueries.get(command.getQueryKey());
-        if (served == null || !isReached.test(command.getMinCutList())) {
-            return false;
+    /** Returns whether {@code command} fits the budget in place of {@code replaced}, and otherwise adds its refusal. */
+    private boolean tryAdmit(OpenQuery command, @Nullable ServedQuery replaced) {
+        String refusal = budget.findRefusal(toParameters(command.getSpec()), replaced);
+        if (refusal != null) {
+            deltas.add(QueryDelta.newBuilder()
+                    .setQueryKey(command.getQueryKey())
+                    .setRevision(command.getRevision())
+                    .setRefusal(refusal)
+                    .build());
         }
-        moveQuery(served, command);
-        publishCut(header);
-        return true;
+        return refusal == null;
     }
 
-    private void moveQuery(ServedQuery served, OpenQuery command) {
+    private QueryMove startMove(ServedQuery served, OpenQuery command) {
         QueryParameters parameters = toParameters(command.getSpec());
         history.moveQuery(served, command.getSpec());
         served.buffer.startMove(parameters, command.getRevision());
-        zone.moveQuery(served.query, parameters);
+        return new QueryMove(served.query, parameters);
     }
 
     static QueryParameters toParameters(QuerySpec spec) {

@@ -1,9 +1,11 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.zone.Query;
+import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The queries that a zone opens or resumes between two of its other tasks. */
 final class OpeningGroup {
@@ -14,7 +16,7 @@ final class OpeningGroup {
 
     private final List<Query> openings = new ArrayList<>();
     private final List<Query> resumptions = new ArrayList<>();
-    private final List<Runnable> moves = new ArrayList<>();
+    private final List<Supplier<QueryMove>> moves = new ArrayList<>();
 
     boolean isFull() {
         return openings.size() + moves.size() >= MAX_SCAN_COUNT || resumptions.size() >= MAX_RESUMPTION_COUNT;
@@ -28,8 +30,8 @@ final class OpeningGroup {
         resumptions.add(query);
     }
 
-    /** Adds the move of a resumed query whose client has changed it since its held answer. */
-    void addMove(Runnable move) {
+    /** Adds the move of a resumed query whose client has changed it since its held answer. It starts after the resumption. */
+    void addMove(Supplier<QueryMove> move) {
         moves.add(move);
     }
 
@@ -37,7 +39,9 @@ final class OpeningGroup {
         if (!resumptions.isEmpty()) {
             zone.resumeQueries(resumptions);
         }
-        moves.forEach(Runnable::run);
+        if (!moves.isEmpty()) {
+            zone.moveQueries(moves.stream().map(Supplier::get).toList());
+        }
         if (!openings.isEmpty()) {
             zone.openQueries(openings);
         }

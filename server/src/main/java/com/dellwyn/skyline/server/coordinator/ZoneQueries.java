@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.api.ExplainResponse;
+import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
@@ -22,7 +23,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The queries and explanations of one zone, and the cut at which they are answered. A move runs at once. Openings cost
+ * The queries and explanations of one zone, and the cut at which they are answered. Moves run first, all that
+ * have queued up at once. Openings cost
  * several times as much and come by the thousand after a failure, so they run in groups, which threads share and between
  * which the zone's ticks run. See journal/inventories.md. Used on the zone's thread.
  */
@@ -31,6 +33,7 @@ final class ZoneQueries {
     private final Executor executor;
     private final NodeRuntime runtime;
     private final AnswerHistory history;
+    private final QueryBudget budget;
     /** In the order in which they get their turn at openings. */
     private final SequencedMap<BoundedSender<ZoneFrames>, GatewayQueries> gateways = new LinkedHashMap<>();
 
@@ -46,6 +49,7 @@ final class ZoneQueries {
         this.executor = executor;
         this.runtime = runtime;
         history = new AnswerHistory(zone::closeQuery, runtime::getMonotonicNs, specListener);
+        budget = new QueryBudget(zone::estimateExtraCores);
         header = ZoneFrame.newBuilder()
                 .setZoneInstance(runtime.getRandom().nextLong(1, Long.MAX_VALUE))
                 .build();
@@ -82,8 +86,8 @@ final class ZoneQueries {
 
     /** Opens or moves a query, at the first cut that reaches the command's min_cut. */
     void addCommand(BoundedSender<ZoneFrames> sender, OpenQuery command) {
-        GatewayQueries queries = gateways.computeIfAbsent(sender, _ -> new GatewayQueries(zone, history, sender));
-        queries.addCommand(command, this::isReached, header);
+        GatewayQueries queries = gateways.computeIfAbsent(sender, _ -> new GatewayQueries(history, budget, sender));
+        queries.addCommand(command);
         queueGroupIfWaiting(queries);
     }
 
@@ -115,7 +119,7 @@ final class ZoneQueries {
      * the cut again. So openings first get as much time as this tick has taken.
      */
     void runCommands(long tickDurationNs) {
-        gateways.values().forEach(queries -> queries.runMoves(this::isReached, header));
+        runMoves();
         openGroups(tickDurationNs);
     }
 
@@ -139,9 +143,23 @@ final class ZoneQueries {
             isGroupQueued = true;
             executor.execute(() -> {
                 isGroupQueued = false;
-                openGroups(0);
+                runCommands(0);
             });
         }
+    }
+
+    private void runMoves() {
+        List<QueryMove> moves = new ArrayList<>();
+        List<GatewayQueries> servedGateways = new ArrayList<>();
+        for (GatewayQueries queries : gateways.values()) {
+            if (queries.hasWaitingCommands() && queries.takeMoves(moves, this::isReached)) {
+                servedGateways.add(queries);
+            }
+        }
+        if (!moves.isEmpty()) {
+            zone.moveQueries(moves);
+        }
+        servedGateways.forEach(queries -> queries.publishCut(header));
     }
 
     /** Opens one group, and more until {@code durationNs} has passed. Queues a task for the rest. */

@@ -38,13 +38,13 @@ class ZoneQueriesTest {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final ZoneQueries queries = new ZoneQueries(zone, tasks::add, SystemRuntime.INSTANCE, (_, _) -> {});
 
+    private final WindowedCall<ZoneFrames> call = new WindowedCall<>();
+    private final BoundedSender<ZoneFrames> sender = new BoundedSender<>(call, Long.MAX_VALUE);
+    private final QuerySpec.Builder spec =
+            QuerySpec.newBuilder().setLatE7(400_000_000).setLonE7(-980_000_000).setThreshold(0.5);
+
     @BeforeEach
     void queueOpeningsAndASnapshot() {
-        BoundedSender<ZoneFrames> sender = new BoundedSender<>(new WindowedCall<>(), Long.MAX_VALUE);
-        QuerySpec.Builder spec = QuerySpec.newBuilder()
-                .setLatE7(400_000_000)
-                .setLonE7(-980_000_000)
-                .setThreshold(0.5);
         for (int key = 0; key < QUERY_COUNT; key++) {
             queries.addCommand(
                     sender,
@@ -78,5 +78,30 @@ class ZoneQueriesTest {
 
         assertThat(zone.getQueryCount()).isEqualTo(QUERY_COUNT);
         assertThat(tasks).isEmpty();
+    }
+
+    @Test
+    void answersTheMovesThatQueuedUpInOneFrame() {
+        call.extendWindow(Integer.MAX_VALUE);
+        queries.publishCut(zone.advanceCut());
+        queries.runCommands(Long.MAX_VALUE);
+        call.messages.clear();
+
+        for (int key = 0; key < 3; key++) {
+            queries.addCommand(
+                    sender,
+                    OpenQuery.newBuilder()
+                            .setQueryKey(key)
+                            .setSpec(spec.setThreshold(0.25))
+                            .setRevision(2)
+                            .build());
+        }
+        tasks.remove().run();
+
+        assertThat(tasks).isEmpty();
+        assertThat(call.messages).hasSize(1);
+        assertThat(call.messages.getFirst().getFrames(0).getDeltasList())
+                .hasSize(3)
+                .allMatch(delta -> delta.getRevision() == 2 && !delta.getReset());
     }
 }

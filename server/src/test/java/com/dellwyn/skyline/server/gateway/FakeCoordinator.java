@@ -40,6 +40,9 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
     /** How many sequences this coordinator stays behind the fleet. */
     volatile long lagSequenceCount;
 
+    /** Openings and moves to this latitude are refused. */
+    volatile int refusedLatE7 = Integer.MIN_VALUE;
+
     private final FakeFleet fleet;
     private final List<Stream> streams = new ArrayList<>();
     private final Map<ZoneKey, Integer> zoneInstances = new HashMap<>();
@@ -151,7 +154,9 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
                         zone -> ZoneFrame.newBuilder()
                                 .setZoneInstance(zoneInstances.computeIfAbsent(zone, _ -> zoneInstances.size()))
                                 .addAllCut(List.of(sequence, FakeFleet.IDLE_SEQUENCE)));
-                if (query.answeredRevision != open.getRevision() || query.answeredSequence != sequence) {
+                if (open.getSpec().getLatE7() == refusedLatE7) {
+                    frame.addDeltas(QueryDelta.newBuilder().setQueryKey(key).setRefusal("threshold is too low"));
+                } else if (query.answeredRevision != open.getRevision() || query.answeredSequence != sequence) {
                     frame.addDeltas(createDelta(query).setQueryKey(key));
                 }
             });

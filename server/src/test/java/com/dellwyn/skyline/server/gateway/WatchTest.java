@@ -55,6 +55,25 @@ class WatchTest {
         waitUntilAsserted(() -> assertThat(coordinator.getQueryCount()).isZero());
     }
 
+    @Test
+    void endsAQueryWhoseOpeningOrMoveIsRefused() {
+        coordinator.refusedLatE7 = 460_000_000;
+        WatchClient client = new WatchClient(fixture, Transport.GRPC);
+        client.subscribe("kept", 44);
+        client.subscribe("moved", 45);
+        client.waitUntilCurrent();
+
+        client.subscribe("opened", 46);
+        client.moveQuery("moved", 46);
+
+        waitUntilAsserted(() -> assertThat(client.errors)
+                .extracting(error -> error.getQueryId() + " " + error.getCode() + " " + error.getMessage())
+                .containsExactlyInAnyOrder(
+                        "opened RESOURCE_EXHAUSTED threshold is too low",
+                        "moved RESOURCE_EXHAUSTED threshold is too low"));
+        waitUntilAsserted(() -> assertThat(coordinator.getQueryCount()).isEqualTo(1));
+    }
+
     @ParameterizedTest
     @EnumSource
     void answersBadCommandsWithErrorFrames(Transport transport) {

@@ -212,6 +212,10 @@ final class CoordinatorLink {
     }
 
     private void onDelta(Opening opening, QueryDelta delta, ZoneProgress progress) {
+        if (!delta.getRefusal().isEmpty()) {
+            opening.query.onRefusal(delta.getRefusal());
+            return;
+        }
         if (delta.getResumed() && !opening.query.holdsAnswer(opening.resumePoint)) {
             // The source has advanced the client meanwhile. This zone is loaded now, so it answers the next opening at
             // once.

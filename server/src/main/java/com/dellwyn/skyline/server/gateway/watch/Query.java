@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.ResumePoint;
 import com.dellwyn.skyline.server.proto.ResumeToken;
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -160,6 +161,11 @@ final class Query {
         } else if (hasUnsentFirstAnswer()) {
             session.requestImmediateWrite(this);
         }
+    }
+
+    /** Ends a query whose coordinator refuses its opening or its move. */
+    void onRefusal(String reason) {
+        session.failQuery(this, Status.RESOURCE_EXHAUSTED.withDescription(reason));
     }
 
     /** Defers {@code opening}, which is about to be sent, if the client has too much left to read. */

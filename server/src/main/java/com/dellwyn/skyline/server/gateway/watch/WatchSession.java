@@ -238,8 +238,7 @@ public final class WatchSession {
         try {
             query.verifyMinCut(services.freshness().getLatestProbe());
         } catch (StatusRuntimeException e) {
-            removeQuery(query);
-            sendError(query.id, e.getStatus());
+            failQuery(query, e.getStatus());
             return;
         }
         query.addToBatch(batch, nowNanos, WatchLoop.HEARTBEAT_NANOS);
@@ -305,6 +304,11 @@ public final class WatchSession {
                     .asRuntimeException();
         }
         return query;
+    }
+
+    void failQuery(Query query, Status status) {
+        removeQuery(query);
+        sendError(query.id, status);
     }
 
     private void removeQuery(Query query) {

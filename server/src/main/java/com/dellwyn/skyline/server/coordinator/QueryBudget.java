@@ -1,0 +1,67 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import com.dellwyn.skyline.engine.zone.QueryParameters;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the CPU time that a zone spends on queries with very low thresholds among overlapping clouds, so that they cannot
+ * delay its other queries. Used on the zone's thread.
+ */
+final class QueryBudget {
+    static final double MAX_EXTRA_CORES = 1.5;
+
+    private final ToDoubleFunction<QueryParameters> extraCores;
+
+    /** Only the queries that cost more than an ordinary one. */
+    private final Map<ServedQuery, Double> coresByQuery = new HashMap<>();
+
+    /** {@code extraCores} estimates the cores that a query takes beyond an ordinary one. */
+    QueryBudget(ToDoubleFunction<QueryParameters> extraCores) {
+        this.extraCores = extraCores;
+    }
+
+    /**
+     * Returns why a query with {@code parameters} is refused, or null if it fits in place of {@code replaced}. One costly
+     * query always fits.
+     */
+    @Nullable
+    String findRefusal(QueryParameters parameters, @Nullable ServedQuery replaced) {
+        double cores = extraCores.applyAsDouble(parameters);
+        if (cores == 0) {
+            return null;
+        }
+        double usedCores = coresByQuery.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(replaced))
+                .mapToDouble(Map.Entry::getValue)
+                .sum();
+        return usedCores == 0 || usedCores + cores <= MAX_EXTRA_CORES
+                ? null
+                : String.format(
+                        Locale.ROOT,
+                        "threshold is %s, which takes about %.2f cores among the overlapping clouds at this pickup, but"
+                                + " such queries already take %.2f of the %s cores that this area allows them; use a"
+                                + " threshold of at least 0.01, or retry later",
+                        parameters.threshold(),
+                        cores,
+                        usedCores,
+                        MAX_EXTRA_CORES);
+    }
+
+    /** Counts a query with its new {@code parameters}, until the next call for it or {@link #releaseQuery}. */
+    void chargeQuery(ServedQuery served, QueryParameters parameters) {
+        double cores = extraCores.applyAsDouble(parameters);
+        if (cores > 0) {
+            coresByQuery.put(served, cores);
+        } else {
+            releaseQuery(served);
+        }
+    }
+
+    void releaseQuery(ServedQuery served) {
+        coresByQuery.remove(served);
+    }
+}

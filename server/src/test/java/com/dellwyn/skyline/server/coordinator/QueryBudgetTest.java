@@ -1,0 +1,50 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.server.proto.QuerySpec;
+import org.junit.jupiter.api.Test;
+
+class QueryBudgetTest {
+    private static final QueryParameters ORDINARY = createParameters(0.5);
+    private static final QueryParameters COSTLY = createParameters(1e-3);
+    private static final QueryParameters OVERSIZED = createParameters(1e-6);
+
+    private final QueryBudget budget = new QueryBudget(parameters ->
+            QueryBudget.MAX_EXTRA_CORES * (parameters.equals(ORDINARY) ? 0 : parameters.equals(COSTLY) ? 0.4 : 2));
+    private final ServedQuery first = createQuery();
+    private final ServedQuery second = createQuery();
+
+    @Test
+    void refusesOnlyACostlyQueryPastTheLimit() {
+        budget.chargeQuery(first, COSTLY);
+        assertThat(budget.findRefusal(COSTLY, null)).isNull();
+        budget.chargeQuery(second, COSTLY);
+
+        assertThat(budget.findRefusal(COSTLY, null)).contains("threshold is 0.001", "0.60 cores", "1.20");
+        assertThat(budget.findRefusal(ORDINARY, null)).isNull();
+        assertThat(budget.findRefusal(COSTLY, second)).isNull();
+    }
+
+    @Test
+    void aMoveOrACloseFreesTheShare() {
+        budget.chargeQuery(first, COSTLY);
+        budget.chargeQuery(second, COSTLY);
+        budget.chargeQuery(second, ORDINARY);
+        assertThat(budget.findRefusal(COSTLY, null)).isNull();
+        assertThat(budget.findRefusal(OVERSIZED, null)).isNotNull();
+
+        budget.releaseQuery(first);
+        assertThat(budget.findRefusal(OVERSIZED, null)).isNull();
+    }
+
+    private static QueryParameters createParameters(double threshold) {
+        return GatewayQueries.toParameters(
+                QuerySpec.newBuilder().setThreshold(threshold).build());
+    }
+
+    private static ServedQuery createQuery() {
+        return new ServedQuery(QuerySpec.getDefaultInstance(), new DeltaLog(), 0);
+    }
+}
