@@ -41,7 +41,8 @@ public record GatewayOptions(
         Optional<AccessLevel> findAccessLevel(String token);
     }
 
-    public record Limits(int maxRequestBytes, int maxQueriesPerStream, int maxConnections) {
+    /** {@code maxUnsentBytes} is the sum over all watch streams past which those that do not read lose their share. */
+    public record Limits(int maxRequestBytes, int maxQueriesPerStream, int maxConnections, long maxUnsentBytes) {
         public static final Limits DEFAULT = createDefault(
                 ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
                         ? system.getMaxFileDescriptorCount()
@@ -51,7 +52,11 @@ public record GatewayOptions(
         static Limits createDefault(long maxFileDescriptorCount) {
             // An unlimited count is reported as -1.
             long connectionCount = maxFileDescriptorCount < 0 ? Long.MAX_VALUE : maxFileDescriptorCount / 4 * 3;
-            return new Limits(32 << 20, 10_000, (int) Math.min(20_000, connectionCount));
+            return new Limits(
+                    32 << 20,
+                    10_000,
+                    (int) Math.min(20_000, connectionCount),
+                    Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 32));
         }
     }
 

@@ -78,7 +78,16 @@ public final class GatewayRole implements AutoCloseable {
             PrometheusMeterRegistry registry) {
         this.admin = admin;
         GatewayOptions.Limits limits = options.limits();
-        queries = new QueryService(fleet, channels, views, eventLoops, workers, registry, limits.maxQueriesPerStream());
+        queries = new QueryService(
+                fleet,
+                channels,
+                views,
+                eventLoops,
+                workers,
+                registry,
+                limits.maxQueriesPerStream(),
+                limits.maxUnsentBytes(),
+                name -> admin.getClusterLoad().getEquipmentNamesList().contains(name));
         try {
             InetSocketAddress address = new InetSocketAddress(options.host(), options.port());
             if (address.isUnresolved()) {

@@ -40,7 +40,7 @@ final class GrpcWatchResponse {
             if (failure == null) {
                 response.endResponse(result);
             } else {
-                response.output.abort(ClosedStreamException.get());
+                response.abortResponse();
             }
         });
         var _ = response.output.whenComplete().whenComplete((_, _) -> serviceResponse.abort());
@@ -61,6 +61,10 @@ final class GrpcWatchResponse {
 
     void writeData(HttpData data) {
         var _ = output.tryWrite(data);
+    }
+
+    void abortResponse() {
+        output.abort(ClosedStreamException.get());
     }
 
     private void endResponse(AggregatedHttpResponse result) {

@@ -71,4 +71,10 @@ final class GrpcWatchStream implements StreamObserver<WatchCommand>, ClientStrea
     public void abort(Status status) {
         responses.onError(status.asRuntimeException());
     }
+
+    @Override
+    public void reset() {
+        sendQueue.resetExclusiveConnection();
+        output.abortResponse();
+    }
 }

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.gateway;
 
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
@@ -37,6 +38,14 @@ final class SendQueue {
         return channel instanceof UnixChannel socket
                 && socket.isOpen()
                 && TcpInfo.hasQueuedBytes(socket.fd().intValue());
+    }
+
+    /** Closes an HTTP/1 connection without waiting for its queue, which Armeria's abort of the response would do. */
+    void resetExclusiveConnection() {
+        if (flowControl == null && channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            var _ = channel.close();
+        }
     }
 
     private static FlowControl findFlowControl(Channel channel) {

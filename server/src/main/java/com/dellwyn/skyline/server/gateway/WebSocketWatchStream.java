@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.gateway.watch.WatchSession;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.linecorp.armeria.common.stream.ClosedStreamException;
 import com.linecorp.armeria.common.websocket.WebSocket;
 import com.linecorp.armeria.common.websocket.WebSocketCloseStatus;
 import com.linecorp.armeria.common.websocket.WebSocketFrame;
@@ -124,6 +125,12 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
             default -> WebSocketCloseStatus.INTERNAL_SERVER_ERROR;
         };
         output.close(closeStatus, Objects.requireNonNullElse(status.getDescription(), ""));
+    }
+
+    @Override
+    public void reset() {
+        sendQueue.resetExclusiveConnection();
+        output.abort(ClosedStreamException.get());
     }
 
     private void onCommand(byte[] json) {

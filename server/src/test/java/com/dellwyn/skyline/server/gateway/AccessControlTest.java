@@ -135,7 +135,8 @@ class AccessControlTest {
 
     @Test
     void refusesConnectionsPastTheLimit() throws Exception {
-        fixture = new GatewayFixture(new GatewayOptions(GatewayFixture.HOST, 0, null, null, new Limits(1_000, 1, 1)));
+        fixture = new GatewayFixture(
+                new GatewayOptions(GatewayFixture.HOST, 0, null, null, new Limits(1_000, 1, 1, 64 << 20)));
         WatchClient client = new WatchClient(fixture, WatchClient.Transport.WEB_SOCKET);
 
         assertThatThrownBy(() -> fixture.sendRequest("/healthz", null)).isInstanceOf(IOException.class);

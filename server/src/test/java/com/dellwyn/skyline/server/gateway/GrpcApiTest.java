@@ -62,7 +62,7 @@ class GrpcApiTest {
 
     @AutoClose
     private final GatewayFixture fixture = new GatewayFixture(
-            new GatewayOptions(GatewayFixture.HOST, 0, null, null, new GatewayOptions.Limits(1_000, 2, 100)));
+            new GatewayOptions(GatewayFixture.HOST, 0, null, null, new GatewayOptions.Limits(1_000, 2, 100, 64 << 20)));
 
     private final SkylineGrpc.SkylineBlockingStub stub = fixture.createBlockingStub();
 

@@ -19,8 +19,8 @@ class HttpApiTest {
     private static final String PICKUP = "\"pickup\": {\"lat\": 45, \"lon\": -96}";
 
     @AutoClose
-    private final GatewayFixture fixture = new GatewayFixture(
-            new GatewayOptions(GatewayFixture.HOST, 0, null, null, new GatewayOptions.Limits(100_000, 10, 100)));
+    private final GatewayFixture fixture = new GatewayFixture(new GatewayOptions(
+            GatewayFixture.HOST, 0, null, null, new GatewayOptions.Limits(100_000, 10, 100, 64 << 20)));
 
     @Test
     void failsOnlyTheUpdatesThatCannotBeDecoded() throws Exception {

@@ -15,4 +15,7 @@ public interface ClientStream {
 
     /** Ends the stream with {@code status}. */
     void abort(Status status);
+
+    /** Ends the stream without a status, and discards the bytes that wait for the client. */
+    void reset();
 }

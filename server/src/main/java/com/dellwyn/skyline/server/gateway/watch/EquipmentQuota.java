@@ -6,24 +6,29 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
- * Limits the equipment names in queries, since each makes partitions and coordinators keep another index. A name counts
- * while a query uses it and for {@link #RETENTION} afterwards, as long as its zones stay loaded. Thread-safe.
+ * Limits the equipment names in queries that the fleet is not known to have, since each makes partitions and coordinators
+ * keep another index. Such a name counts while a query uses it and for {@link #RETENTION} afterwards, as long as its
+ * empty zones stay loaded. It never displaces a name of the fleet. Thread-safe.
  */
 final class EquipmentQuota {
     static final int MAX_NAME_COUNT = 64;
-    static final Duration RETENTION = Duration.ofMinutes(10);
+    static final Duration RETENTION = Duration.ofSeconds(10);
 
     private static final class Usage {
         int queryCount;
         long releasedNanos;
     }
 
+    private final Predicate<String> isFleetEquipment;
     private final LongSupplier nanoClock;
     private final Map<String, Usage> usageByName = new HashMap<>();
 
-    EquipmentQuota(LongSupplier nanoClock) {
+    /** {@code isFleetEquipment} must accept a bounded number of names. */
+    EquipmentQuota(Predicate<String> isFleetEquipment, LongSupplier nanoClock) {
+        this.isFleetEquipment = isFleetEquipment;
         this.nanoClock = nanoClock;
     }
 
@@ -54,10 +59,15 @@ final class EquipmentQuota {
         usageByName
                 .values()
                 .removeIf(usage -> usage.queryCount == 0 && nowNanos - usage.releasedNanos > RETENTION.toNanos());
-        if (usageByName.size() >= MAX_NAME_COUNT) {
+        if (!isFleetEquipment.test(equipment)
+                && usageByName.keySet().stream()
+                                .filter(isFleetEquipment.negate())
+                                .count()
+                        >= MAX_NAME_COUNT) {
             throw Status.RESOURCE_EXHAUSTED
-                    .withDescription("equipment is \"%s\", but queries may use at most %d different names in %d minutes"
-                            .formatted(equipment, MAX_NAME_COUNT, RETENTION.toMinutes()))
+                    .withDescription(
+                            "equipment is \"%s\", which few or no trucks have, and queries may use at most %d such names in %d s"
+                                    .formatted(equipment, MAX_NAME_COUNT, RETENTION.toSeconds()))
                     .asRuntimeException();
         }
     }

@@ -13,6 +13,19 @@ interface FrameSink {
     /** Follows a call of {@link #isReady} that returned true. An empty batch is a keepalive, which only the packed encoding transmits. */
     void write(FrameBatch batch);
 
+    /** Returns an upper bound on the written bytes that are still on this machine, as of the last {@link #isReady}. */
+    default long getUnsentByteCount() {
+        return 0;
+    }
+
+    /** Returns whether a write decodes each change and encodes it again, which costs far more than a copy. */
+    default boolean expandsChanges() {
+        return false;
+    }
+
+    /** Ends the stream at once, and discards what has not left this machine. */
+    default void reset() {}
+
     /** The session has closed, and writes no more. */
     default void close() {}
 

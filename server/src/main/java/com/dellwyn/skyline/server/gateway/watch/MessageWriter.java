@@ -22,6 +22,9 @@ final class MessageWriter implements FrameSink {
     /** Another call on the connection can keep the socket congested. After this time, frames queue as stale. */
     static final long CONGESTION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** Linux's default limit on a socket's send buffer. */
+    private static final int MAX_SOCKET_QUEUE_BYTES = 4 << 20;
+
     // No event reports that a socket has transmitted its bytes.
     private static final long MIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(64);
@@ -39,6 +42,9 @@ final class MessageWriter implements FrameSink {
 
     /** How many bytes the next write may have if it includes a flag. */
     private int capacityBytes;
+
+    /** The bytes of the messages since the socket was last seen without a queue. */
+    private long unsentByteCount;
 
     private boolean isCongested;
     private long congestionStartNanos;
@@ -66,12 +72,35 @@ final class MessageWriter implements FrameSink {
 
     @Override
     public boolean isReady() {
-        return messages.isEmpty() && measureCapacity(1);
+        boolean isReady = messages.isEmpty() && measureCapacity(1);
+        if (isReady) {
+            unsentByteCount = isCongested ? Math.min(unsentByteCount, MAX_SOCKET_QUEUE_BYTES) : 0;
+        }
+        return isReady;
+    }
+
+    @Override
+    public long getUnsentByteCount() {
+        return unsentByteCount;
+    }
+
+    @Override
+    public boolean expandsChanges() {
+        return encoder instanceof PlainEncoder;
+    }
+
+    @Override
+    public void reset() {
+        messages.clear();
+        stream.reset();
     }
 
     @Override
     public void write(FrameBatch batch) {
-        encoder.encodeBatch(batch, capacityBytes, messages::add);
+        encoder.encodeBatch(batch, capacityBytes, message -> {
+            messages.add(message);
+            unsentByteCount += message.bytes().length;
+        });
         if (!messages.isEmpty()) {
             writePart();
             writeMessages();

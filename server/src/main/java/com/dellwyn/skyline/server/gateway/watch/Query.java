@@ -110,6 +110,10 @@ final class Query {
         return definition;
     }
 
+    boolean hasDetails() {
+        return definition.spec().getIncludeDetails();
+    }
+
     int getRevision() {
         return revision;
     }
@@ -170,11 +174,20 @@ final class Query {
 
     /** Defers {@code opening}, which is about to be sent, if the client has too much left to read. */
     boolean suspendIfBacklogged(Opening opening) {
-        boolean isDeferred = opening == source && session.isBacklogged();
+        boolean isDeferred = opening == source && !session.tryStartOpening(this);
         if (isDeferred) {
             suspend();
         }
         return isDeferred;
+    }
+
+    /** Idempotent. */
+    void suspend() {
+        if (!isSuspended) {
+            closeOpenings();
+            isSuspended = true;
+            session.onSuspended();
+        }
     }
 
     void resume() {
@@ -282,12 +295,6 @@ final class Query {
         setPendingChanges(ByteString.EMPTY);
         isFirstDeltaPending = false;
         isResetPending = false;
-    }
-
-    private void suspend() {
-        closeOpenings();
-        isSuspended = true;
-        session.onSuspended();
     }
 
     private void setPendingChanges(ByteString changes) {

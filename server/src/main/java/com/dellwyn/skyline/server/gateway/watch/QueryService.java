@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Answers queries for all transports of a gateway: standing queries, one-shot queries and explanations. */
@@ -51,7 +52,9 @@ public final class QueryService implements AutoCloseable {
             EventLoopGroup eventLoops,
             Executor workers,
             MeterRegistry registry,
-            int maxQueriesPerStream) {
+            int maxQueriesPerStream,
+            long maxUnsentBytes,
+            Predicate<String> isFleetEquipment) {
         this.eventLoops = eventLoops;
         this.workers = workers;
         FreshnessMonitor freshness = new FreshnessMonitor(fleet::confirmSequences, System::nanoTime);
@@ -62,8 +65,10 @@ public final class QueryService implements AutoCloseable {
                 freshness,
                 new Readiness(System.nanoTime()),
                 new WatchMetrics(registry, freshness),
-                new EquipmentQuota(System::nanoTime),
+                new EquipmentQuota(isFleetEquipment, System::nanoTime),
+                new StreamBudget(maxUnsentBytes),
                 maxQueriesPerStream);
+        registry.gauge("skyline.gateway.unsent.bytes", services.streamBudget(), StreamBudget::getHeldByteCount);
         this.explainer = new Explainer(fleet, services);
         eventLoops.forEach(eventLoop -> loops.put(eventLoop, new WatchLoop(eventLoop, services)));
         // Probes of several gateways that arrive together share the leaders' rounds of messages.

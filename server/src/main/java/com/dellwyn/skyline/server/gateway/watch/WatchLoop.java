@@ -32,6 +32,10 @@ final class WatchLoop {
 
     private final ScheduledExecutorService eventLoop;
     private final Executor tasks;
+
+    /** Takes turns with {@link #tasks}, so that any number of new streams delays the others by one write at a time. */
+    private final Executor speculativeWrites;
+
     private final WatchServices services;
     private final QueryRouter router;
     private final List<Set<WatchSession>> slots = new ArrayList<>();
@@ -50,6 +54,7 @@ final class WatchLoop {
         this.eventLoop = eventLoop;
         this.services = services;
         this.tasks = new SlicedExecutor(eventLoop);
+        this.speculativeWrites = new SlicedExecutor(eventLoop);
         this.router = new QueryRouter(services, tasks);
         for (long slot = 0; slot < FLUSH_INTERVAL_MS / TICK_MS; slot++) {
             slots.add(new LinkedHashSet<>());
@@ -75,7 +80,13 @@ final class WatchLoop {
     void scheduleWrite(WatchSession session) {
         if (!session.isWriteScheduled) {
             session.isWriteScheduled = true;
-            tasks.execute(() -> writeBatch(session));
+            tasks.execute(() -> {
+                if (session.isWriteSpeculative()) {
+                    speculativeWrites.execute(() -> writeBatch(session));
+                } else {
+                    writeBatch(session);
+                }
+            });
         }
     }
 

@@ -19,6 +19,7 @@ final class WatchMetrics {
     final Counter resumeResets;
     final Counter failovers;
     final Counter suspensions;
+    final Counter resets;
     final Timer cutAge;
 
     WatchMetrics(MeterRegistry registry, FreshnessMonitor freshness) {
@@ -33,6 +34,7 @@ final class WatchMetrics {
         resumeResets = registry.counter("skyline.gateway.resume.resets");
         failovers = registry.counter("skyline.gateway.coordinator.failures");
         suspensions = registry.counter("skyline.gateway.suspensions");
+        resets = registry.counter("skyline.gateway.stream.resets");
         cutAge = Timer.builder("skyline.gateway.cut.age")
                 .serviceLevelObjectives(LongStream.of(250, 500, 750, 1_000, 1_500, 1_800)
                         .mapToObj(Duration::ofMillis)

@@ -14,4 +14,5 @@ record WatchServices(
         Readiness readiness,
         WatchMetrics metrics,
         EquipmentQuota equipmentQuota,
+        StreamBudget streamBudget,
         int maxQueriesPerStream) {}

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A session writes only while its sink is ready, so a slow client's changes accumulate here. Past a limit, a query
  * is suspended: it drops its changes and leaves its coordinator, and reopens with a reset once the client reads again.
+ * The {@link StreamBudget} bounds the sum over all sessions.
  */
 public final class WatchSession {
     private static final int MAX_QUERY_ID_BYTES = 128;
@@ -42,6 +43,7 @@ public final class WatchSession {
     private final WatchServices services;
     private final QueryRouter router;
     private final FrameSink sink;
+    private final StreamBudget.Account account;
     private final Map<String, Query> queriesById = new HashMap<>();
     private final List<Query> queries = new ArrayList<>();
     private final Set<Query> urgentQueries = new LinkedHashSet<>();
@@ -49,7 +51,6 @@ public final class WatchSession {
     private final ClientClock clientClock = new ClientClock();
 
     private long writeNanos = System.nanoTime();
-    private long pendingByteCount;
     private int errorByteCount;
 
     /** The periodic flush visits the queries in a cycle, so each gets its turn even if the client cannot keep up. */
@@ -63,6 +64,7 @@ public final class WatchSession {
         this.services = services;
         this.router = router;
         this.sink = sink;
+        account = services.streamBudget().new Account(System.nanoTime());
         services.metrics().streamCount.incrementAndGet();
     }
 
@@ -133,6 +135,7 @@ public final class WatchSession {
             List.copyOf(queries).forEach(this::removeQuery);
             loop.removeSession(this);
             sink.close();
+            account.setUnsentBytes(0, System.nanoTime());
             services.metrics().streamCount.decrementAndGet();
         }
     }
@@ -161,18 +164,20 @@ public final class WatchSession {
 
     /** Writes errors, first answers, and the rest of the periodic flush, up to the size of one batch. */
     void writeBatch() {
-        if (isClosed || !sink.isReady()) {
+        long nowNanos = System.nanoTime();
+        if (isClosed || !checkSink(nowNanos)) {
             return;
         }
-        long nowNanos = System.nanoTime();
+        long splitByteCount =
+                sink.expandsChanges() ? Math.min(BATCH_SPLIT_BYTES, account.getWindowBytes()) : BATCH_SPLIT_BYTES;
         FrameBatch batch = new FrameBatch(services.freshness(), clientClock.estimateTimeMs(nowNanos));
         while (!errors.isEmpty() && batch.getByteCount() < BATCH_SPLIT_BYTES) {
             errorByteCount -= errors.element().getSerializedSize();
             batch.addError(errors.remove());
         }
-        addUrgentQueries(batch, nowNanos);
+        int firstAnswerCount = addUrgentQueries(batch, splitByteCount, nowNanos);
         // The flush has its own share of the batch, so that a burst of first answers cannot starve it.
-        long maxByteCount = batch.getByteCount() + BATCH_SPLIT_BYTES;
+        long maxByteCount = batch.getByteCount() + splitByteCount;
         while (unflushedQueryCount > 0 && batch.getByteCount() < maxByteCount) {
             unflushedQueryCount--;
             flushIndex = (flushIndex + 1) % queries.size();
@@ -181,12 +186,14 @@ public final class WatchSession {
         if (!batch.isEmpty() || nowNanos - writeNanos >= KEEPALIVE_NANOS) {
             writeNanos = nowNanos;
             sink.write(batch);
+            account.onWrite(batch.getByteCount(), firstAnswerCount);
+            account.setUnsentBytes(sink.getUnsentByteCount(), nowNanos);
             services.metrics().writes.increment();
             services.metrics().answers.increment(batch.getAnswerCount());
             services.metrics().packedBytes.increment((double) batch.getByteCount());
         }
         if (hasUnwrittenOutput()) {
-            if (batch.getByteCount() >= BATCH_SPLIT_BYTES) {
+            if (batch.getByteCount() >= splitByteCount) {
                 loop.scheduleWrite(this);
             } else {
                 loop.retryWriteAtNextTick(this);
@@ -200,7 +207,7 @@ public final class WatchSession {
     }
 
     void addPendingBytes(int byteCount) {
-        pendingByteCount += byteCount;
+        account.addPendingBytes(byteCount);
     }
 
     void onSuspended() {
@@ -211,27 +218,55 @@ public final class WatchSession {
         return !sink.isReady();
     }
 
-    boolean isBacklogged() {
-        return pendingByteCount > BACKLOG_BYTES;
+    /** Returns whether a first answer for {@code query} may be requested now, and counts it if so. */
+    boolean tryStartOpening(Query query) {
+        return !isBacklogged() && account.tryStartOpening(query.hasDetails(), System.nanoTime());
     }
 
     boolean isOverLimit() {
-        return pendingByteCount > MAX_PENDING_BYTES;
+        return account.getPendingByteCount() > MAX_PENDING_BYTES;
+    }
+
+    /** Returns whether the next write is expensive, and for a client that has not yet shown that it reads as much. */
+    boolean isWriteSpeculative() {
+        return sink.expandsChanges() && account.getPendingByteCount() > account.getWindowBytes();
+    }
+
+    private boolean isBacklogged() {
+        return account.getPendingByteCount() > BACKLOG_BYTES;
+    }
+
+    /** Applies the gateway's budget to a client that does not read, and returns whether a batch may be written. */
+    private boolean checkSink(long nowNanos) {
+        boolean isReady = sink.isReady();
+        account.setUnsentBytes(sink.getUnsentByteCount(), nowNanos);
+        switch (account.judgeStream(nowNanos)) {
+            case KEEP -> {}
+            case SUSPEND_QUERIES -> queries.forEach(Query::suspend);
+            case RESET_STREAM -> {
+                services.metrics().resets.increment();
+                sink.reset();
+                unsubscribeAndClose();
+            }
+        }
+        return isReady && !isClosed;
     }
 
     private boolean hasUnwrittenOutput() {
         return unflushedQueryCount > 0 || !urgentQueries.isEmpty() || !errors.isEmpty();
     }
 
-    private void addUrgentQueries(FrameBatch batch, long nowNanos) {
+    /** Returns the number of answers that it added. */
+    private int addUrgentQueries(FrameBatch batch, long maxByteCount, long nowNanos) {
         Iterator<Query> iterator = urgentQueries.iterator();
-        while (iterator.hasNext() && batch.getByteCount() < BATCH_SPLIT_BYTES) {
+        while (iterator.hasNext() && batch.getByteCount() < maxByteCount) {
             Query query = iterator.next();
             query.addToBatch(batch, nowNanos, Long.MAX_VALUE);
             if (!query.hasUnsentFirstAnswer()) {
                 iterator.remove();
             }
         }
+        return batch.getAnswerCount();
     }
 
     private void flushQuery(Query query, FrameBatch batch, long nowNanos) {
@@ -245,7 +280,7 @@ public final class WatchSession {
         if (services.readiness().isRecovering() && query.isStale(services.freshness(), nowNanos)) {
             services.readiness().onStaleQuery(nowNanos);
         }
-        if (query.isSuspended() && !isBacklogged()) {
+        if (query.isSuspended() && !isBacklogged() && account.mayStartOpening(query.hasDetails(), nowNanos)) {
             query.resume();
             router.routeQuery(query, OpeningWindow.Priority.BULK);
         }

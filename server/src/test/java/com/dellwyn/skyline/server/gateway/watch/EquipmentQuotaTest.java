@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class EquipmentQuotaTest {
     private long nowNanos;
-    private final EquipmentQuota quota = new EquipmentQuota(() -> nowNanos);
+    private final EquipmentQuota quota = new EquipmentQuota("dry_van"::equals, () -> nowNanos);
 
     @Test
     void nameCountsWhileAQueryUsesItAndForTheRetentionAfterwards() {
@@ -26,6 +26,16 @@ class EquipmentQuotaTest {
         nowNanos += EquipmentQuota.RETENTION.toNanos() + 1;
         assertThatCode(() -> quota.acquireName("reefer")).doesNotThrowAnyException();
         assertRefused("flatbed");
+    }
+
+    @Test
+    void unusedNamesDoNotLockOutThoseOfTheFleet() {
+        for (int index = 0; index < EquipmentQuota.MAX_NAME_COUNT; index++) {
+            quota.acquireName("unused_" + index);
+        }
+
+        assertRefused("unused");
+        assertThatCode(() -> quota.acquireName("dry_van")).doesNotThrowAnyException();
     }
 
     private void assertRefused(String equipment) {

@@ -116,6 +116,9 @@ class MessageWriterTest implements ClientStream {
     }
 
     @Override
+    public void reset() {}
+
+    @Override
     public void abort(Status status) {}
 
     private void runPoll() {

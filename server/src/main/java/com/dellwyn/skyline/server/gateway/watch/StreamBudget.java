@@ -1,0 +1,143 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Bounds the bytes that all watch streams of a gateway hold for their clients: pending changes, and written messages that
+ * have not left the machine. Past the limit, a stream gets first answers only as fast as it has read earlier ones, and a
+ * stream that does not read loses what it holds. Thread-safe. See journal/overload-budgets.md.
+ */
+final class StreamBudget {
+    /** What a stream may be sent before it has shown that it reads. */
+    static final int INITIAL_WINDOW_BYTES = 32 << 10;
+
+    static final long SUSPENSION_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+    static final long RESET_DELAY_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Less than this is not worth the end of a stream. */
+    static final int MIN_RESET_BYTES = 64 << 10;
+
+    /** Most changes of an account are smaller, and so do not touch the shared counter. */
+    private static final int GRANULE_BYTES = 4 << 10;
+
+    /** From these multiples of the limit, a stream that has read nothing gets no first answer. */
+    private static final int DETAILS_LIMIT_FACTOR = 2;
+
+    private static final int HARD_LIMIT_FACTOR = 4;
+    private static final long CREDIT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_OPENING_CREDIT = 256;
+
+    enum Verdict {
+        KEEP,
+        SUSPEND_QUERIES,
+        RESET_STREAM
+    }
+
+    private final long limitBytes;
+    private final AtomicLong heldByteCount = new AtomicLong();
+
+    StreamBudget(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    long getHeldByteCount() {
+        return heldByteCount.get();
+    }
+
+    /** The share of one stream. Confined to its event loop. */
+    final class Account {
+        private long pendingByteCount;
+        private long unsentByteCount;
+        private long chargedByteCount;
+        private long writtenByteCount;
+
+        /** The packed size of the writes that have left the machine. */
+        private long readByteCount;
+
+        private int unreadFirstAnswerCount;
+        private int openingCredit;
+        private long lastOpeningNs;
+        private long lastDrainedNs;
+
+        Account(long nowNs) {
+            lastOpeningNs = nowNs - CREDIT_INTERVAL_NS;
+            lastDrainedNs = nowNs;
+        }
+
+        long getPendingByteCount() {
+            return pendingByteCount;
+        }
+
+        /** Returns how many packed bytes the stream has shown that it can take. It grows like TCP's slow start. */
+        long getWindowBytes() {
+            return INITIAL_WINDOW_BYTES + 2 * readByteCount;
+        }
+
+        void addPendingBytes(int byteCount) {
+            pendingByteCount += byteCount;
+            updateCharge();
+        }
+
+        void onWrite(long packedByteCount, int firstAnswerCount) {
+            writtenByteCount += packedByteCount;
+            unreadFirstAnswerCount += firstAnswerCount;
+        }
+
+        /** Must be called at each flush, after each write, and with 0 at the end of the stream. */
+        void setUnsentBytes(long byteCount, long nowNs) {
+            unsentByteCount = byteCount;
+            if (byteCount == 0) {
+                lastDrainedNs = nowNs;
+                readByteCount = writtenByteCount;
+                openingCredit = Math.min(MAX_OPENING_CREDIT, openingCredit + 2 * unreadFirstAnswerCount);
+                unreadFirstAnswerCount = 0;
+            }
+            updateCharge();
+        }
+
+        /** Returns whether {@link #tryStartOpening} would succeed. */
+        boolean mayStartOpening(boolean hasDetails, long nowNs) {
+            long totalByteCount = heldByteCount.get();
+            if (totalByteCount <= limitBytes) {
+                return true;
+            }
+            if (nowNs - lastDrainedNs >= SUSPENSION_DELAY_NS) {
+                return false;
+            }
+            return openingCredit > 0
+                    || (chargedByteCount < INITIAL_WINDOW_BYTES
+                            && nowNs - lastOpeningNs >= CREDIT_INTERVAL_NS
+                            && (readByteCount > 0
+                                    || totalByteCount
+                                            <= limitBytes * (hasDetails ? DETAILS_LIMIT_FACTOR : HARD_LIMIT_FACTOR)));
+        }
+
+        boolean tryStartOpening(boolean hasDetails, long nowNs) {
+            if (!mayStartOpening(hasDetails, nowNs)) {
+                return false;
+            }
+            lastOpeningNs = nowNs;
+            openingCredit = Math.max(0, openingCredit - 1);
+            return true;
+        }
+
+        Verdict judgeStream(long nowNs) {
+            long stallNs = nowNs - lastDrainedNs;
+            if (unsentByteCount == 0 || stallNs < SUSPENSION_DELAY_NS || heldByteCount.get() <= limitBytes) {
+                return Verdict.KEEP;
+            }
+            return stallNs >= RESET_DELAY_NS && unsentByteCount >= MIN_RESET_BYTES
+                    ? Verdict.RESET_STREAM
+                    : Verdict.SUSPEND_QUERIES;
+        }
+
+        private void updateCharge() {
+            long byteCount = (pendingByteCount + unsentByteCount) / GRANULE_BYTES * GRANULE_BYTES;
+            if (byteCount != chargedByteCount) {
+                heldByteCount.addAndGet(byteCount - chargedByteCount);
+                chargedByteCount = byteCount;
+            }
+        }
+    }
+}

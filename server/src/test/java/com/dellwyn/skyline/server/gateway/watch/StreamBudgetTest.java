@@ -1,0 +1,47 @@
+package com.dellwyn.skyline.server.gateway.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.server.gateway.watch.StreamBudget.Account;
+import com.dellwyn.skyline.server.gateway.watch.StreamBudget.Verdict;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class StreamBudgetTest {
+    private static final int LIMIT_BYTES = 1 << 20;
+
+    private final StreamBudget budget = new StreamBudget(LIMIT_BYTES);
+    private final Account stalled = budget.new Account(0);
+
+    @Test
+    void stalledStreamIsLeftAloneWithinTheLimit() {
+        stalled.setUnsentBytes(LIMIT_BYTES, 0);
+
+        assertThat(stalled.judgeStream(100 * StreamBudget.RESET_DELAY_NS)).isEqualTo(Verdict.KEEP);
+    }
+
+    @Test
+    void stalledStreamFirstLosesItsChangesAndThenEnds() {
+        stalled.setUnsentBytes(2 * LIMIT_BYTES, 0);
+
+        assertThat(stalled.judgeStream(StreamBudget.SUSPENSION_DELAY_NS - 1)).isEqualTo(Verdict.KEEP);
+        assertThat(stalled.judgeStream(StreamBudget.SUSPENSION_DELAY_NS)).isEqualTo(Verdict.SUSPEND_QUERIES);
+        assertThat(stalled.judgeStream(StreamBudget.RESET_DELAY_NS)).isEqualTo(Verdict.RESET_STREAM);
+    }
+
+    @Test
+    void firstAnswersDoubleWithEachThatIsReadPastTheLimit() {
+        stalled.setUnsentBytes(3 * LIMIT_BYTES, 0);
+        Account reader = budget.new Account(0);
+        assertThat(reader.tryStartOpening(true, 0)).as("with details").isFalse();
+
+        for (int expectedCount : new int[] {1, 2, 4, 8}) {
+            assertThat(Stream.generate(() -> reader.tryStartOpening(false, 0))
+                            .limit(20)
+                            .filter(Boolean::booleanValue))
+                    .hasSize(expectedCount);
+            reader.onWrite(1_000, expectedCount);
+            reader.setUnsentBytes(0, 0);
+        }
+    }
+}
