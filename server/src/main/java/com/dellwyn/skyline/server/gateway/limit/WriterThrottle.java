@@ -32,30 +32,34 @@ final class WriterThrottle<K> {
 
     private static final double MIN_RATE = 10;
     private static final int TICKS_PER_SECOND = (int) Duration.ofSeconds(1).dividedBy(TICK);
-    private static final int HISTORY_TICK_COUNT = 12 * TICKS_PER_SECOND;
+    private static final int HISTORY_TICK_COUNT = 8 * TICKS_PER_SECOND;
 
     /** A lag shows this late, so the newest rates may be its cause and are no part of the baseline. */
     private static final int UNCONFIRMED_TICK_COUNT = 3 * TICKS_PER_SECOND;
 
-    private static final double BASELINE_HEADROOM = 1.25;
+    /** Covers the share that a client shifts here from one of three gateways. */
+    private static final double BASELINE_HEADROOM = 1.5;
+
+    /** A writer may catch up by this much of its baseline, since whatever delayed answers may have delayed it too. */
+    private static final double CATCH_UP_SECONDS = 3;
 
     /** If most zones lag for longer than a burst's backlog lasts, the capacity has fallen, and baselines are lowered. */
     private static final int BASELINE_GRACE_TICK_COUNT = 8 * TICKS_PER_SECOND;
 
     private static final double BASELINE_DECAY_PER_TICK = 0.93;
     private static final double BASELINE_RECOVERY_PER_TICK = 1.005;
-    private static final double MIN_BASELINE_SHARE = 0.25;
+    private static final double MIN_BASELINE_SHARE = 0.2;
 
     /** A few zones that still lag after this are slow for another reason, such as their queries. */
     private static final int MAX_PARTIAL_LAG_TICK_COUNT = 20 * TICKS_PER_SECOND;
 
     /** The growth after the first lag. It falls with the square of the number of lags, so a lasting excess causes few. */
-    private static final double FIRST_GROWTH_PER_TICK = 0.1;
+    private static final double FIRST_GROWTH_PER_TICK = 0.04;
 
     private static final double FAST_GROWTH_PER_TICK = 1.4;
-    private static final int MAX_COUNTED_LAGS = 4;
+    private static final int MAX_COUNTED_LAGS = 3;
     private static final int RELEASE_TICK_COUNT = 10 * TICKS_PER_SECOND;
-    private static final int IDLE_TICK_COUNT = 60 * TICKS_PER_SECOND;
+    private static final int IDLE_TICK_COUNT = 300 * TICKS_PER_SECOND;
 
     private final Map<K, Writer> writers = new HashMap<>();
     private long tickCount;
@@ -84,9 +88,8 @@ final class WriterThrottle<K> {
                                         .formatted(writer.limit))
                         .asRuntimeException();
             }
-            // An idle writer saves up the time of one tick.
             writer.nextFreeNs = nowNs
-                    + Math.max(writer.nextFreeNs - nowNs, -TICK.toNanos())
+                    + Math.max(writer.nextFreeNs - nowNs, -writer.maxCreditNs)
                     + (long) (1e9 * updateCount / writer.limit);
         }
         writer.tickUpdateCount += updateCount;
@@ -132,13 +135,17 @@ final class WriterThrottle<K> {
                 / 2;
         for (Writer writer : excessiveWriters) {
             if (writer.getAllowedRate() > level) {
-                writer.lowerLimit(Math.max(level, floor.applyAsDouble(writer)), tickCount, nowNs);
+                writer.lowerLimit(
+                        Math.max(level, floor.applyAsDouble(writer)),
+                        baselineShare < 1 ? 0 : CATCH_UP_SECONDS * writer.computeBaseline(),
+                        tickCount,
+                        nowNs);
             }
         }
     }
 
     private static final class Writer {
-        /** The rates of the latest ticks in which answers were fresh and this writer had no limit. */
+        /** The rates of the latest ticks in which answers were fresh and this writer was active and not held back. */
         private final float[] freshRates = new float[HISTORY_TICK_COUNT];
 
         private int nextRateIndex;
@@ -153,6 +160,7 @@ final class WriterThrottle<K> {
         double limit = Double.POSITIVE_INFINITY;
         long tickUpdateCount;
         long nextFreeNs;
+        long maxCreditNs;
         long lastUseTick;
         long lastSaturatedTick;
 
@@ -177,9 +185,10 @@ final class WriterThrottle<K> {
                     .orElseThrow();
         }
 
-        void lowerLimit(double newLimit, long tick, long nowNs) {
+        void lowerLimit(double newLimit, double catchUpCount, long tick, long nowNs) {
+            maxCreditNs = TICK.toNanos() + (long) (1e9 * catchUpCount / newLimit);
             if (!isLimited()) {
-                nextFreeNs = nowNs;
+                nextFreeNs = nowNs - maxCreditNs;
             }
             if (!isLimitFalling) {
                 isLimitFalling = true;
@@ -192,10 +201,12 @@ final class WriterThrottle<K> {
 
         void onFreshTick(long tick) {
             isLimitFalling = false;
-            if (!isLimited()) {
+            if (tick - lastUseTick <= TICKS_PER_SECOND
+                    && (!isLimited() || tick - lastSaturatedTick > 2L * TICKS_PER_SECOND)) {
                 freshRates[nextRateIndex] = (float) tickRate;
                 nextRateIndex = (nextRateIndex + 1) % HISTORY_TICK_COUNT;
-            } else if (tick - lastSaturatedTick > RELEASE_TICK_COUNT) {
+            }
+            if (!isLimited() || tick - lastSaturatedTick > RELEASE_TICK_COUNT) {
                 limit = Double.POSITIVE_INFINITY;
                 lagCount = 0;
             } else if (limit < fastGrowthLimit) {

@@ -83,6 +83,20 @@ class WriterThrottleTest {
     }
 
     @Test
+    void writerThatResumesAfterAPauseKeepsItsBaseline() {
+        Writer steady = new Writer(20_000);
+        runSeconds(20);
+        steady.rate = 0;
+        runSeconds(60);
+
+        steady.rate = 20_000;
+        backlog = 2.5 * capacity;
+        runSeconds(20);
+
+        assertThat(steady.refusedCount).isZero();
+    }
+
+    @Test
     void zoneThatAlwaysLagsDoesNotLimitWritersForLong() {
         Writer steady = new Writer(20_000);
         runSeconds(20);
@@ -100,7 +114,7 @@ class WriterThrottleTest {
         double maxBacklog = 0;
         for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
             nowNs += STEP_NS;
-            writers.forEach(this::sendRequest);
+            writers.stream().filter(writer -> writer.rate > 0).forEach(this::sendRequest);
             backlog = Math.max(0, backlog - capacity / STEPS_PER_SECOND);
             maxBacklog = Math.max(maxBacklog, backlog);
             if (nowNs % WriterThrottle.TICK.toNanos() == 0) {
