@@ -1,12 +1,8 @@
 package com.dellwyn.skyline.client;
 
-import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
-import io.grpc.MethodDescriptor;
 import io.grpc.StatusRuntimeException;
-import io.grpc.protobuf.ProtoUtils;
-import io.grpc.stub.ClientCalls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,14 +14,6 @@ import java.util.function.Function;
 
 /** Runs a {@link SilenceDetector} until it is interrupted: it sends the probes, and cancels the calls of silent gateways. */
 final class GatewayMonitor implements Runnable {
-    /** A gateway answers this on its event loop, without a token. The content does not matter. */
-    private static final MethodDescriptor<Empty, Empty> HEALTH_CHECK = MethodDescriptor.newBuilder(
-                    ProtoUtils.marshaller(Empty.getDefaultInstance()),
-                    ProtoUtils.marshaller(Empty.getDefaultInstance()))
-            .setType(MethodDescriptor.MethodType.UNARY)
-            .setFullMethodName("grpc.health.v1.Health/Check")
-            .build();
-
     private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final List<Gateway> gateways;
@@ -95,11 +83,7 @@ final class GatewayMonitor implements Runnable {
 
     private void sendProbe(Gateway gateway, ManagedChannel channel) {
         try {
-            ClientCalls.blockingUnaryCall(
-                    channel,
-                    HEALTH_CHECK,
-                    CallOptions.DEFAULT.withDeadlineAfter(maxTimeout),
-                    Empty.getDefaultInstance());
+            var _ = HealthCheck.isServing(channel, CallOptions.DEFAULT.withDeadlineAfter(maxTimeout));
             gateway.recordResponse();
         } catch (StatusRuntimeException e) {
             if (RetryPolicy.isRetryable(e.getStatus().getCode().name())) {

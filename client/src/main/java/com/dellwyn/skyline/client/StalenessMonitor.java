@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a gateway to replace one that sends a stream only stale frames. It asks with a one-shot query, because a
- * reconnect during an outage of the whole cluster would gain nothing and add the load of every first answer.
+ * reconnect during an outage of the whole cluster would gain nothing and add the load of every first answer. For the same
+ * reason it does not leave a gateway that is only slow.
  */
 final class StalenessMonitor {
     private static final int MAX_INTERVAL_DOUBLING_COUNT = 3;
@@ -49,7 +50,9 @@ final class StalenessMonitor {
                     continue;
                 }
                 searchCount++;
-                Optional<Gateway> found = probes.get().flatMap(probe -> findFreshGateway(gateway, probe));
+                Optional<Gateway> found = probes.get()
+                        .filter(_ -> !isOnlySlow(current, gateway))
+                        .flatMap(probe -> findFreshGateway(gateway, probe));
                 if (found.isPresent()) {
                     // When a whole cluster recovers, the probe's answer arrives before this stream's next frame.
                     TimeUnit.NANOSECONDS.sleep(timeoutNanos / 2);
@@ -63,6 +66,22 @@ final class StalenessMonitor {
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns whether the stream's cuts advance, and the gateway does not report an unreachable partition. */
+    private boolean isOnlySlow(WatchConnection current, Gateway gateway) {
+        try {
+            return current.getStallNanos() < timeoutNanos
+                    && gateways.callGateway(
+                            gateway,
+                            timeoutNanos,
+                            stub -> HealthCheck.isServing(stub.getChannel(), stub.getCallOptions()));
+        } catch (StatusRuntimeException e) {
+            return e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED;
+        } catch (IllegalStateException e) {
+            // The client was closed.
+            return false;
         }
     }
 

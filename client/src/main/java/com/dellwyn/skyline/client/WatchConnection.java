@@ -23,7 +23,7 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     /** A request passes through two threads. With only one open, a busy process would fall behind without bound. */
     private static final int PREFETCHED_MESSAGE_COUNT = 16;
 
-    /** A gateway that serves other streams is busy, and a reconnect of a new stream would only add to its load. */
+    /** A gateway that serves other streams is busy, and a reconnect would only add to its load. */
     private static final int BUSY_GATEWAY_TIMEOUT_FACTOR = 4;
 
     @FunctionalInterface
@@ -47,9 +47,11 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     private volatile boolean receivedFrame;
     private volatile long lastFreshNanos = System.nanoTime();
     private volatile boolean lastFrameStale;
+    private volatile long lastAdvanceNanos = System.nanoTime();
 
     // Confined to the receiver's executor.
     private long[] cut = {};
+    private long[] highestSequences = {};
     private boolean failed;
 
     // Confined to the event loop.
@@ -95,6 +97,11 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
         return lastFrameStale ? System.nanoTime() - lastFreshNanos : 0;
     }
 
+    /** Returns for how long no frame has had a sequence above all earlier ones. */
+    long getStallNanos() {
+        return System.nanoTime() - lastAdvanceNanos;
+    }
+
     /** Returns the cut of {@code frame}. Must be called once for each frame, in order. */
     long[] decodeCut(PackedFrame frame) {
         receivedFrame = true;
@@ -107,6 +114,7 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
             for (int partition = 0; partition < cut.length; partition++) {
                 cut[partition] += frame.getCutDelta(partition);
             }
+            recordAdvance();
         }
         return cut;
     }
@@ -133,7 +141,7 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
             }
             long readUntilNanos = loop.getReadUntilNanos();
             long timeoutNanos = receivedFrame ? silenceNanos : initialSilenceNanos;
-            if (!receivedFrame && readUntilNanos - gateway.getLastResponseNanos() < silenceNanos / 2) {
+            if (readUntilNanos - gateway.getLastResponseNanos() < silenceNanos / 2) {
                 timeoutNanos = Math.max(timeoutNanos, BUSY_GATEWAY_TIMEOUT_FACTOR * silenceNanos);
             }
             long remainingNanos = lastActivityNanos + timeoutNanos - readUntilNanos;
@@ -178,6 +186,20 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
                 ? Status.UNAVAILABLE.withDescription("the gateway ended the stream")
                 : Failures.classifyFailure(status.asException(trailers));
         receiverExecutor.execute(() -> endCall(failure));
+    }
+
+    private void recordAdvance() {
+        if (highestSequences.length != cut.length) {
+            highestSequences = new long[cut.length];
+        }
+        boolean hasAdvanced = false;
+        for (int partition = 0; partition < cut.length; partition++) {
+            hasAdvanced |= cut[partition] > highestSequences[partition];
+            highestSequences[partition] = Math.max(highestSequences[partition], cut[partition]);
+        }
+        if (hasAdvanced) {
+            lastAdvanceNanos = System.nanoTime();
+        }
     }
 
     private void deliverMessage(PackedFrames message, long messageArrivalNanos) {

@@ -7,10 +7,13 @@ import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.WatchCommand;
+import com.google.protobuf.Int32Value;
 import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,11 +24,14 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A scripted gateway on a free loopback port. A handler that returns null never responds. */
 class FakeGateway extends SkylineGrpc.SkylineImplBase implements AutoCloseable {
     volatile Function<UpdateRequest, UpdateResponse> updateHandler = _ -> null;
     volatile Function<SkylineRequest, SkylineResponse> queryHandler = _ -> null;
+
+    volatile Supplier<Int32Value> healthHandler = () -> HealthCheck.SERVING;
 
     private final BlockingQueue<WatchCall> watchCalls;
     private final Server server;
@@ -46,6 +52,12 @@ class FakeGateway extends SkylineGrpc.SkylineImplBase implements AutoCloseable {
         try {
             server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                     .addService(this)
+                    .addService(ServerServiceDefinition.builder(HealthCheck.METHOD.getServiceName())
+                            .addMethod(HealthCheck.METHOD, ServerCalls.asyncUnaryCall((_, responses) -> {
+                                responses.onNext(healthHandler.get());
+                                responses.onCompleted();
+                            }))
+                            .build())
                     .build()
                     .start();
         } catch (IOException e) {

@@ -17,6 +17,7 @@ import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.client.FakeGateway.WatchCall;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int32Value;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
@@ -181,6 +182,29 @@ final class WatcherTest {
         }
         assertThat(probeCount).hasValue(2);
         assertThat(nextCall.gateway()).isNotSameAs(call.gateway());
+    }
+
+    @Test
+    void keepsAStaleGatewayWhoseCutsAdvanceUntilItLosesAPartition() throws Exception {
+        client.close();
+        client = createClient(Duration.ofMillis(800));
+        var healthCheckCount = new AtomicInteger();
+        firstGateway.queryHandler = _ -> SkylineResponse.getDefaultInstance();
+        secondGateway.queryHandler = firstGateway.queryHandler;
+        client.openWatcher().subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        call.gateway().healthHandler =
+                () -> healthCheckCount.incrementAndGet() < 2 ? HealthCheck.SERVING : Int32Value.of(2);
+
+        WatchCall nextCall = null;
+        while (nextCall == null) {
+            call.frames()
+                    .onNext(PackedFrames.newBuilder()
+                            .addFrames(PackedFrame.newBuilder().addCutDelta(1).setStale(true))
+                            .build());
+            nextCall = calls.poll(20, TimeUnit.MILLISECONDS);
+        }
+        assertThat(healthCheckCount).hasValueGreaterThanOrEqualTo(2);
     }
 
     /** The listener of a packed stream blocks the event loop, so its frames wait in the socket. */

@@ -122,7 +122,7 @@ final class ZoneActor {
         boolean wasLive = getState() == ZoneState.LIVE;
         isTickQueued.set(false);
         isTickUrgent = !lifecycle.runTick() || !wasLive;
-        meter.updateLoad(lifecycle);
+        meter.updateLoad(lifecycle, wasLive ? services.runtime().getMonotonicNs() - requestNs : 0);
         if (wasLive) {
             EngineTicks.logIfSlow(
                     () -> "zone " + ZoneKeys.formatName(key),

@@ -17,16 +17,19 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ZoneMeter {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final long MAX_TIMELY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int PICKUP_SAMPLE_COUNT = 32;
 
     private final NodeRuntime runtime;
     private final AtomicLong busyNs = new AtomicLong();
     private long windowStartNs;
+    private long lagEndNs;
     private volatile ZoneLoad load;
 
     ZoneMeter(ZoneKey key, NodeRuntime runtime) {
         this.runtime = runtime;
         windowStartNs = runtime.getMonotonicNs();
+        lagEndNs = windowStartNs;
         load = ZoneLoad.newBuilder().setZone(key).build();
     }
 
@@ -45,9 +48,14 @@ final class ZoneMeter {
         busyNs.addAndGet(measureCpuNs(task));
     }
 
-    void updateLoad(ZoneLifecycle lifecycle) {
-        long elapsedNs = runtime.getMonotonicNs() - windowStartNs;
-        ZoneLoad.Builder newLoad = load.toBuilder();
+    /** {@code tickLatencyNs} is the time since the tick was due, or 0 if the zone was not live. */
+    void updateLoad(ZoneLifecycle lifecycle, long tickLatencyNs) {
+        long nowNs = runtime.getMonotonicNs();
+        long elapsedNs = nowNs - windowStartNs;
+        if (tickLatencyNs > MAX_TIMELY_TICK_NS) {
+            lagEndNs = nowNs + WINDOW_NS;
+        }
+        ZoneLoad.Builder newLoad = load.toBuilder().setLagging(nowNs - lagEndNs < 0);
         if (elapsedNs >= WINDOW_NS) {
             newLoad.setUtilization(Math.min(1, (double) busyNs.getAndSet(0) / elapsedNs))
                     .clearPickupLatE7()

@@ -11,14 +11,20 @@ import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import com.google.common.collect.Iterators;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * One round of zone planning. The map changes in one of three ways: a failed coordinator's zones go at once to the
  * fallbacks that already serve them; a change of cold zones applies at once; any other change waits as the next map
- * until the successors of its warm zones are ready.
+ * until the successors of its warm zones are ready. Loading a successor takes seconds of CPU time, so a lagging node
+ * gets one only from a node that is leaving.
  */
 final class ZonePlanner {
     private static final long WARMING_TIMEOUT_MS = 120_000;
@@ -63,6 +69,7 @@ final class ZonePlanner {
                 .count();
         KdTree resizedZones = trucks.map(samples ->
                         new ZoneResizer(policy, activity, history).resizeZones(zones, samples, (int) coordinatorCount))
+                .flatMap(resized -> avoidLaggingNodes(resized, activity))
                 .orElse(zones);
         ZoneBalancer balancer = new ZoneBalancer(
                 resizedZones,
@@ -73,10 +80,43 @@ final class ZonePlanner {
         balancer.evacuateShards();
         if (trucks.isPresent()) {
             boolean hasRecentFailure = observation.hasRecentFailure(state.getMembersList());
-            balancer.balanceShards(
-                    nodeId -> !hasRecentFailure && observation.mayTakeWork(nodeId) && pacer.hasCooledDown(nodeId));
+            balancer.balanceShards(nodeId -> !hasRecentFailure
+                    && !isLagging(nodeId)
+                    && observation.mayTakeWork(nodeId)
+                    && pacer.hasCooledDown(nodeId));
         }
         return startTransition(balancer.buildMap(), activity);
+    }
+
+    /** Gives the warm successors that lagging nodes would inherit to other nodes. Returns empty if none may take one. */
+    private Optional<KdTree> avoidLaggingNodes(KdTree resizedZones, ZoneActivity activity) {
+        Set<Leaf> currentLeaves = Set.copyOf(view.getZoneMap().getLeaves());
+        Predicate<Leaf> isMisplaced = leaf -> !currentLeaves.contains(leaf)
+                && leaf.values().stream().anyMatch(this::isLagging)
+                && !findWarmEquipment(leaf.tile(), activity).isEmpty();
+        if (resizedZones.getLeaves().stream().noneMatch(isMisplaced)) {
+            return Optional.of(resizedZones);
+        }
+        Iterator<Integer> hostIds = Iterators.cycle(assignableIds.stream()
+                .filter(nodeId -> !isLagging(nodeId) && observation.mayTakeWork(nodeId))
+                .sorted(Comparator.comparingDouble(nodeId -> observation.getZoneLoads(nodeId).stream()
+                        .mapToDouble(ZoneLoad::getUtilization)
+                        .sum()))
+                .toList());
+        if (!hostIds.hasNext()) {
+            return Optional.empty();
+        }
+        return Optional.of(resizedZones.replaceLeaves(leaf -> isMisplaced.test(leaf)
+                ? new Leaf(
+                        leaf.tile(),
+                        leaf.values().stream()
+                                .map(nodeId -> isLagging(nodeId) ? hostIds.next() : nodeId)
+                                .toList())
+                : leaf));
+    }
+
+    private boolean isLagging(int nodeId) {
+        return observation.getZoneLoads(nodeId).stream().anyMatch(ZoneLoad::getLagging);
     }
 
     private Leaf replaceFailedCoordinators(Leaf zone) {

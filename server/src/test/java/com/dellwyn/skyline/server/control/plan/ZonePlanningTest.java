@@ -221,6 +221,31 @@ final class ZonePlanningTest {
         assertThat(cluster.state.getZonesList()).isEqualTo(zonesBefore);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void givesALaggingNodeNoPartOfADividedZone(boolean doAllNodesLag) {
+        SimulatedCluster cluster = createWarmCluster();
+        cluster.runSeconds(5);
+        int ownerId = new StateView(cluster.state)
+                .findZone(DOCK.project(), "", 0)
+                .nodeIds()
+                .getFirst();
+        cluster.warmingCompletes = false;
+        cluster.zoneModel = load -> ZoneKeys.getTile(load.getZone()).contains(DOCK.project())
+                ? load.setQueryCount(1000)
+                        .addPickupLatE7(DOCK.getLatE7())
+                        .addPickupLonE7(DOCK.getLonE7())
+                        .setUtilization(1)
+                        .setLagging(true)
+                : load.setLagging(doAllNodesLag);
+
+        cluster.runSeconds(40);
+
+        assertThat(cluster.state.getWarmingZonesList())
+                .hasSize(doAllNodesLag ? 0 : 2)
+                .noneMatch(zone -> zone.getNodeId() == ownerId);
+    }
+
     @Test
     void splitsAHotZoneBetweenItsPickups() {
         Position otherDock = new Position(DOCK.lat(), DOCK.lon() + 0.5);
