@@ -9,6 +9,7 @@ package com.dellwyn.skyline.engine.certificate;
  * @param maxProofCount no rival is added to a partial certificate that lists this many
  * @param minNeighboursPerPart a wide cloud is split if it covers this many narrow clouds for each resulting part
  * @param maxTruckWork a truck is delegated once its recent exact products have cost more, in units of about 2 ns
+ * @param minCloudPickupCount but only if a cluster of its fixes has this many different pickups within twice its radius
  * @param maxDenseRivalCount a delegated truck with more rivals near it lists only a sample of them
  */
 public record WorkLimits(
@@ -18,6 +19,7 @@ public record WorkLimits(
         int maxProofCount,
         int minNeighboursPerPart,
         int maxTruckWork,
+        int minCloudPickupCount,
         int maxDenseRivalCount) {
-    public static final WorkLimits DEFAULT = new WorkLimits(16, 256, 16, 64, 48, 50_000, 640);
+    public static final WorkLimits DEFAULT = new WorkLimits(16, 256, 16, 64, 48, 50_000, 48, 640);
 }

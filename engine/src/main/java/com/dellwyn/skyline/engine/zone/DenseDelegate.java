@@ -42,6 +42,7 @@ final class DenseDelegate {
     private final ZoneTrucks trucks;
     private final PartTable parts;
     private final WorkMeter meter;
+    private final int minCloudPickupCount;
     private final Parallelism parallelism;
     private final Int2ObjectOpenHashMap<Delegation> delegations = new Int2ObjectOpenHashMap<>();
     private final Certificate view = new Certificate();
@@ -58,6 +59,7 @@ final class DenseDelegate {
         this.owners = owners;
         this.parts = parts;
         this.meter = meter;
+        minCloudPickupCount = limits.minCloudPickupCount();
         this.parallelism = parallelism;
         trucks = owners.trucks;
         evaluator = new DenseEvaluator(trucks.current, fleet.getIndex(), this::visitSlots, limits, parallelism);
@@ -94,7 +96,7 @@ final class DenseDelegate {
         IntArrayList costlySlots = meter.takeCostlySlots(trucks.current.getSlotLimit(), MAX_DELEGATIONS_PER_BATCH);
         for (int position = 0; position < costlySlots.size(); position++) {
             int slot = costlySlots.getInt(position);
-            if (owners.exists(slot) && !delegations.containsKey(slot)) {
+            if (owners.exists(slot) && !delegations.containsKey(slot) && coversManyPickups(slot, queries)) {
                 delegations.put(slot, new Delegation(getBall(slot).radius(), measureReach(slot)));
                 setDelegated(slot, true);
                 evaluator.adoptTruck(slot);
@@ -159,6 +161,28 @@ final class DenseDelegate {
         for (int part = parts.getFirstPart(slot); part != PartTable.NONE; part = parts.getNextPart(part)) {
             fleet.setDelegated(part, isDelegated);
         }
+    }
+
+    /** Shared proofs pay only among such pickups: elsewhere most rivals are witnesses or harmless. Equal pickups are adjacent. */
+    private boolean coversManyPickups(int slot, Query[] queries) {
+        for (int part = parts.getFirstPart(slot); part != PartTable.NONE; part = parts.getNextPart(part)) {
+            Ball ball = fleet.getTrucks().getBall(part);
+            int pickupCount = 0;
+            for (int index = 0; index < queries.length && pickupCount < minCloudPickupCount; index++) {
+                Query query = queries[index];
+                boolean isNear =
+                        ball.computeChord((float) query.x, (float) query.y, (float) query.z) <= 2 * ball.radius();
+                pickupCount += isNear
+                                && (index == 0
+                                        || !query.parameters.pickup().equals(queries[index - 1].parameters.pickup()))
+                        ? 1
+                        : 0;
+            }
+            if (pickupCount == minCloudPickupCount) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isStillDense(int slot, Delegation delegation, Query[] queries) {

@@ -32,7 +32,6 @@ final class PartProver implements TruckIndex.GroupVisitor {
     private static final int MIN_REMEMBERED_COUNT = 64;
 
     private static final int MAX_DECISIVE_COUNT = 4;
-    private static final int WORK_PER_READ = 20;
 
     private record Search(Point pickup, long criteria) {}
 
@@ -166,9 +165,7 @@ final class PartProver implements TruckIndex.GroupVisitor {
 
     /** See {@link Probability#takeWork}. */
     int takeWork() {
-        int work = probability.takeWork() + WORK_PER_READ * readCount;
-        readCount = 0;
-        return work;
+        return probability.takeWork();
     }
 
     /** Returns the disc that holds a fix of each rival that the last search applied but could not list. */
