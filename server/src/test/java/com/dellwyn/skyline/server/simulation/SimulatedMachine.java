@@ -18,6 +18,7 @@ public final class SimulatedMachine {
     private @Nullable SimulatedProcess process;
     private @Nullable SimulatedDisk disk;
     private @Nullable Runnable shutdownHook;
+    private boolean shuttingDown;
 
     /** {@code program} runs on a thread of each new process. */
     public SimulatedMachine(
@@ -34,6 +35,10 @@ public final class SimulatedMachine {
 
     public boolean isRunning() {
         return process != null && process.isAlive();
+    }
+
+    public boolean isShuttingDown() {
+        return shuttingDown;
     }
 
     /** Returns the latest process, which may have been killed. */
@@ -65,6 +70,7 @@ public final class SimulatedMachine {
         Runnable hook = shutdownHook;
         shutdownHook = null;
         if (hook != null && isRunning()) {
+            shuttingDown = true;
             simulation.log("node %d shuts down", nodeId);
             getProcess().startVirtualThread(() -> {
                 hook.run();
@@ -80,6 +86,7 @@ public final class SimulatedMachine {
         if (isRunning()) {
             simulation.log("node %d %s", nodeId, isPowerLoss ? "loses power" : "is killed");
             getProcess().kill();
+            shuttingDown = false;
             shutdownHook = null;
             network.onProcessEnded(getProcess(), isPowerLoss);
             if (isPowerLoss) {

@@ -21,6 +21,8 @@ final class PeerStream {
     private static final int MAX_QUEUED_BYTES = 32 << 20;
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final long RECONNECT_DELAY_MS = 50;
+    private static final long MIN_ACCEPT_TIMEOUT_MS = 1_000;
+    private static final long MAX_ACCEPT_TIMEOUT_MS = 8_000;
 
     private final Supplier<RaftBatch.Builder> batchFactory;
     private final Supplier<Channel> channel;
@@ -32,6 +34,8 @@ final class PeerStream {
     /** Whether the receiver has numbered the call, which orders it after all calls of this node's earlier processes. */
     private boolean isAccepted;
 
+    private long acceptTimeoutMs = MIN_ACCEPT_TIMEOUT_MS;
+    private long acceptDeadlineMs;
     private long reconnectTimeMs;
 
     PeerStream(Supplier<RaftBatch.Builder> batchFactory, Supplier<Channel> channel, EventLoop loop) {
@@ -58,6 +62,12 @@ final class PeerStream {
         }
         if (call == null) {
             var unused = ReplicationGrpc.newStub(channel.get()).deliver(new CallObserver());
+            acceptDeadlineMs = loop.getTimeMs() + acceptTimeoutMs;
+        } else if (!isAccepted && loop.getTimeMs() >= acceptDeadlineMs) {
+            // Nothing is sent until then, so only the keep-alive would reveal a peer that lost power and has restarted.
+            acceptDeadlineMs = Long.MAX_VALUE;
+            acceptTimeoutMs = Math.min(2 * acceptTimeoutMs, MAX_ACCEPT_TIMEOUT_MS);
+            call.cancel("the peer has not accepted the stream", null);
         }
         while (isAccepted && call != null && call.isReady() && !queue.isEmpty()) {
             RaftBatch.Builder batch = batchFactory.get();
@@ -79,6 +89,7 @@ final class PeerStream {
 
     private void onCallAccepted() {
         isAccepted = true;
+        acceptTimeoutMs = MIN_ACCEPT_TIMEOUT_MS;
         flush();
     }
 

@@ -54,7 +54,7 @@ final class SimulatedCluster {
     @Nullable
     String findPendingWork() {
         for (SimulatedMachine machine : machines) {
-            if (!hasRejoined(machine.getNodeId())) {
+            if (machine.isShuttingDown() || !hasRejoined(machine.getNodeId())) {
                 return "node " + machine.getNodeId() + " is not ready";
             }
         }
