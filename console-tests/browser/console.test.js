@@ -71,7 +71,8 @@ function defineTests(browserName) {
   let page;
   /** @type {string[]} Script errors, CSP violations and requests to other origins. */
   let violations;
-  let pageOrigin = "";
+  /** @type {string[]} The origins from which the test has loaded the page. */
+  let pageOrigins;
 
   before(async () => {
     browser = await launchBrowser(browserName);
@@ -81,13 +82,16 @@ function defineTests(browserName) {
 
   beforeEach(async () => {
     violations = [];
-    pageOrigin = cluster.url;
+    pageOrigins = [cluster.url];
     page = await browser.newPage({ viewport: VIEWPORT });
     page.setDefaultTimeout(TIMEOUT_MS);
     // Firefox reports a refused WebSocket as a page error.
     page.on("pageerror", ({ message }) => /establish a connection/.test(message) || violations.push(message));
     page.on("console", (message) => /Content Security Policy/.test(message.text()) && violations.push(message.text()));
-    page.on("request", (request) => new URL(request.url()).origin === pageOrigin || violations.push(request.url()));
+    page.on(
+      "request",
+      (request) => pageOrigins.includes(new URL(request.url()).origin) || violations.push(request.url()),
+    );
     await page.goto(cluster.url);
     await waitForTrucks(page, ANSWER_IDS);
   });
@@ -338,7 +342,7 @@ function defineTests(browserName) {
   test("is stale while a proxy delays the frames", async (context) => {
     const proxy = await Proxy.start(cluster.url);
     context.after(() => proxy.close());
-    pageOrigin = proxy.url;
+    pageOrigins.push(proxy.url);
     await page.goto(proxy.url);
     await waitForText(page, "#connection", /^Live$/);
     proxy.delayMs = 2500;
