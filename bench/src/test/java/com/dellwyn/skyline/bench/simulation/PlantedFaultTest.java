@@ -74,6 +74,8 @@ class PlantedFaultTest {
         sketch without its rounding error ; dense/Sketch ; step * Math.sqrt(squaredError) ; -step
         bound without a margin ; dense/BoundProver ; - Lengths.getMargin(centreDistance + distance) ; + Lengths.getMargin(centreDistance + distance)
         undercharged event ; dense/RivalEvents ; weight.neg() ; weight.mul(-0.25f)
+        arrival credited beyond the core ; dense/BoundProver ; radii[bestFirst] * radii[bestFirst] ; 4 * proof.squaredReach
+        equal rivals counted once ; dense/ExactProduct ; pow(factors[fix], count) ; pow(factors[fix], 1)
         ignored arrival ; dense/RivalEvents ; if (after != null) { ; if (after != null && before != null) {
         ignored change to equal criteria ; dense/RivalEvents ; (before.criteria == own.criteria) == (after.criteria == own.criteria) ; true
         unwatched rivals outside the list ; dense/DenseTruck ; proof.extent > watchedRadius ; false

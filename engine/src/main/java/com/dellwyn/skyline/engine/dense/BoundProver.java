@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BoundProver {
     /** A proof reads no further rivals once it has this headroom. */
-    private static final double TARGET_HEADROOM = 4;
+    private static final double TARGET_HEADROOM = 3;
 
     /** A weaker proof would expire at nearly every change, and the exact product gives a better one. */
     private static final double MIN_USEFUL_HEADROOM = 1.1;
@@ -31,6 +31,9 @@ final class BoundProver {
 
     /** A ceiling is final when adding half as many rivals again leaves more than this share of it. */
     private static final double MIN_CEILING_PROGRESS = 0.75;
+
+    /** Of the departing rivals, about this share arrives again. */
+    private static final double RESTORED_SHARE = 0.9;
 
     /** Covers the rounding of a bound. */
     private static final double SAFETY_FACTOR = 1.0001;
@@ -71,6 +74,7 @@ final class BoundProver {
     private double centreDistance;
     private final float[] radii = new float[LEVEL_COUNT];
     private final double[] levelWeights = new double[LEVEL_COUNT];
+    private final double[] nearerWeights = new double[LEVEL_COUNT];
     private final float[] masses = new float[LEVEL_COUNT];
     private final double[] survivals = new double[LEVEL_COUNT];
     private int groupCount;
@@ -137,53 +141,50 @@ final class BoundProver {
 
     /** Returns whether the probability is below {@code limit} with useful headroom, and then sets {@code proof}. */
     boolean proveBelow(double limit, Proof proof) {
-        while (computeHeadroom(limit, LEVEL_COUNT - 1) < TARGET_HEADROOM && addRivals()) {}
+        while (!hasTargetHeadroom(limit) && addRivals()) {}
         return finishProof(limit, proof);
     }
 
     /** The same with only the rivals that were read so far. */
     boolean finishProof(double limit, Proof proof) {
-        // Changes consume headroom in proportion to the mass within the reach, so a nearer level may last longer.
-        int bestLevel = -1;
-        double bestHeadroom = 0;
         double bestLifetime = 0;
-        for (int level = LEVEL_COUNT - 1; level >= 0; level--) {
-            double headroom = computeHeadroom(limit, level);
-            if (headroom < MIN_USEFUL_HEADROOM) {
-                break;
-            }
-            double lifetime = estimateLogarithm(headroom) / (masses[level] + 0.01);
-            if (lifetime > bestLifetime) {
-                bestLevel = level;
-                bestHeadroom = headroom;
-                bestLifetime = lifetime;
+        double bestHeadroom = 0;
+        int bestFirst = 0;
+        int bestLast = 0;
+        // The levels before the first count with their whole weight, and those after the last take its survival.
+        for (int first = 0; first < LEVEL_COUNT && limit > SAFETY_FACTOR * nearerWeights[first]; first++) {
+            double slack = limit / SAFETY_FACTOR - nearerWeights[first];
+            double partialBound = Float.MIN_NORMAL;
+            for (int last = first; last < LEVEL_COUNT; last++) {
+                double headroom = slack / (partialBound + (1 - nearerWeights[last]) * survivals[last]);
+                partialBound += levelWeights[last] * survivals[last];
+                // Departures consume headroom by the mass within the reach, and arrivals restore it by that in the
+                // core.
+                double lifetime = estimateLogarithm(headroom) / (masses[last] - RESTORED_SHARE * masses[first] + 0.01);
+                if (headroom >= MIN_USEFUL_HEADROOM && lifetime > bestLifetime) {
+                    bestLifetime = lifetime;
+                    bestHeadroom = headroom;
+                    bestFirst = first;
+                    bestLast = last;
+                }
             }
         }
-        if (bestLevel >= 0) {
-            proof.setValues(centreDistance, radii[bestLevel], bestHeadroom, groupCount * RivalColumns.GROUP_SIZE);
+        if (bestLifetime > 0) {
+            proof.setValues(centreDistance, radii[bestLast], bestHeadroom, groupCount * RivalColumns.GROUP_SIZE);
+            proof.squaredCore = radii[bestFirst] * radii[bestFirst];
         }
-        return bestLevel >= 0;
+        return bestLifetime > 0;
     }
 
-    /**
-     * Returns the factor by which all survivals may grow before the bound reaches {@code limit}, if the levels beyond
-     * {@code lastLevel} take its survival. The nearest levels may count with their whole weight, which cannot grow.
-     */
-    private double computeHeadroom(double limit, int lastLevel) {
+    /** Returns whether some proof with the rivals so far has {@link #TARGET_HEADROOM} below {@code limit}. */
+    private boolean hasTargetHeadroom(double limit) {
         double bound = 0;
-        double nearerWeight = 1;
-        double bestSlack = 0;
-        double bestBound = 1;
+        boolean hasHeadroom = false;
         for (int level = LEVEL_COUNT - 1; level >= 0; level--) {
-            bound += levelWeights[level] * survivals[Math.min(level, lastLevel)];
-            nearerWeight -= levelWeights[level];
-            double slack = limit - SAFETY_FACTOR * nearerWeight;
-            if (slack * bestBound > bestSlack * (bound + Float.MIN_NORMAL)) {
-                bestSlack = slack;
-                bestBound = bound + Float.MIN_NORMAL;
-            }
+            bound += levelWeights[level] * survivals[level];
+            hasHeadroom |= nearerWeights[level] + TARGET_HEADROOM * bound < limit;
         }
-        return bestSlack / (SAFETY_FACTOR * bestBound);
+        return hasHeadroom;
     }
 
     /** Adds half as many rivals again to the bound. Returns false if the list has no more. */
@@ -278,6 +279,7 @@ final class BoundProver {
             for (int rank = FIRST_RANKS[level]; rank < Math.min(FIRST_RANKS[level + 1], fixCount); rank++) {
                 weight += weights[sortedKeys[rank] & INDEX_MASK];
             }
+            nearerWeights[level] = 1 - remainingWeight;
             levelWeights[level] = weight;
             remainingWeight -= weight;
             masses[level] = 0;

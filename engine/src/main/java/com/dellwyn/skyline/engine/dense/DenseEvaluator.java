@@ -219,7 +219,7 @@ public final class DenseEvaluator {
 
     private void prepareTrucks() {
         fleet.sortIfDegraded(clouds);
-        tree.refresh(fleet.getIndexLimit());
+        tree.reserveTrucks(fleet.getIndexLimit());
     }
 
     /** Frees the lists, proofs and clouds. No query has a dense member. */
@@ -236,7 +236,7 @@ public final class DenseEvaluator {
                 workers.stream().map(worker -> worker.results).toList(), queries.getHandleLimit());
     }
 
-    /** Runs {@code step} for the index of each truck. Workers take groups in turns, since costly trucks cluster. */
+    /** Runs {@code step} for the index of each truck, and then the plans that became due. Workers take groups in turns, since costly trucks cluster. */
     private void shareTrucks(ObjIntConsumer<TruckWorker> step) {
         int groupCount = Math.ceilDiv(fleet.order.size(), TRUCKS_PER_GROUP);
         int workerCount = Math.clamp(groupCount / MIN_GROUPS_PER_WORKER, 1, CertifiedFleet.MAX_WORKER_COUNT);
@@ -251,5 +251,9 @@ public final class DenseEvaluator {
                 }
             }
         });
+        if (workers.stream().anyMatch(TruckWorker::hasPlansDue)) {
+            tree.refreshNodes();
+            parallelism.runAll(workerCount, task -> workers.get(task).planTrucks());
+        }
     }
 }

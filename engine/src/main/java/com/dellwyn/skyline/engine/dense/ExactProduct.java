@@ -43,6 +43,7 @@ final class ExactProduct {
     private final double[] survivals = new double[TruckRecord.MAX_FIX_COUNT];
     private final double[] divisors = new double[TruckRecord.MAX_FIX_COUNT];
 
+    private final double[] factors = new double[TruckRecord.MAX_FIX_COUNT];
     private final long[] rivalChords = new long[TruckRecord.MAX_FIX_COUNT];
     private Point pickup = new Point(0, 0, 0);
     private long criteria;
@@ -109,9 +110,17 @@ final class ExactProduct {
         return reach;
     }
 
-    /** Accounts for another truck, which must be no worse on the static criteria. */
-    void addRival(Cloud rival) {
-        multiplyFactors(rival, survivals);
+    /** Accounts for {@code count} other trucks that are equal, and no worse on the static criteria. */
+    void addRivals(Cloud rival, int count) {
+        if (count == 1) {
+            multiplyFactors(rival, survivals);
+            return;
+        }
+        Arrays.fill(factors, 1);
+        multiplyFactors(rival, factors);
+        for (int fix = 0; fix < fixCount; fix++) {
+            survivals[fix] = survivals[fix] * StrictMath.pow(factors[fix], count) + MIN_PRODUCT;
+        }
     }
 
     /** Takes a rival out of a loaded product, at {@link #finishUpdate}. */

@@ -2,7 +2,6 @@ package com.dellwyn.skyline.engine.dense;
 
 import com.dellwyn.skyline.engine.dense.DenseQuery.Request;
 import com.dellwyn.skyline.engine.geometry.Point;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,11 +77,16 @@ final class PairProver {
         double distance = own.measureDistance(pickup.x(), pickup.y(), pickup.z());
         long firstFactorCount = product.factorCount;
         product.reset(own, pickup, request.maxSquaredChord(), mayTruncate);
-        int prefix = addRivals(list.slots, list.size, STOP_SHARE * cutoff);
+        int prefix = addRivals(list.slots, null, list.size, STOP_SHARE * cutoff);
         double probability = product.computeProbability();
         if (probability >= STORED_SHARE * cutoff && !(list.isComplete && distance + product.getReach() < list.radius)) {
-            IntArrayList unlisted = search.findUnlistedRivals(truck, pickup, product.getReach());
-            addRivals(unlisted.elements(), unlisted.size(), STOP_SHARE * cutoff);
+            search.findRivals(truck, pickup, product.getReach());
+            product.reset(own, pickup, request.maxSquaredChord(), mayTruncate);
+            addRivals(
+                    search.foundSlots.elements(),
+                    search.foundCounts.elements(),
+                    search.foundSlots.size(),
+                    STOP_SHARE * cutoff);
             prefix = ProofTable.UNLISTED_PREFIX;
             probability = product.computeProbability();
         }
@@ -113,11 +117,13 @@ final class PairProver {
         return isMember ? Math.min(1, probability) : 0;
     }
 
-    /** Returns how many of the {@code count} slots it read before the probability fell below {@code stopProbability}. */
-    private int addRivals(int[] slots, int count, double stopProbability) {
+    /** Returns how many of the {@code count} slots it read before the probability fell below {@code stopProbability}. Each stands for
+     * as many equal trucks as {@code truckCounts} says, or for one.
+     */
+    private int addRivals(int[] slots, int @Nullable [] truckCounts, int count, double stopProbability) {
         for (int position = 0; position < count; position++) {
             if (slots[position] != RivalList.GAP) {
-                product.addRival(clouds.getCloud(slots[position]));
+                product.addRivals(clouds.getCloud(slots[position]), truckCounts == null ? 1 : truckCounts[position]);
             }
             if (position % RIVALS_PER_CHECK == RIVALS_PER_CHECK - 1 && product.computeProbability() < stopProbability) {
                 return position + 1;

@@ -42,12 +42,16 @@ final class PickupTree {
         this.queries = queries;
     }
 
-    /** Must follow changes of the queries, and new indices of dense trucks, before any other call. */
-    void refresh(int truckIndexLimit) {
+    /** Must follow new indices of dense trucks, before any other call. */
+    void reserveTrucks(int truckIndexLimit) {
         if (truckIndexLimit > columnLength) {
             columnLength = Math.ceilDiv(truckIndexLimit + truckIndexLimit / 8, Cell.COLUMN_STEP) * Cell.COLUMN_STEP;
             cells.values().forEach(cell -> cell.reserveTrucks(columnLength));
         }
+    }
+
+    /** Must follow changes of the queries, before any read of the nodes or the positions. */
+    void refreshNodes() {
         if (builtVersion != queries.getVersion()) {
             builtVersion = queries.getVersion();
             buildNodes();

@@ -4,9 +4,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The common columns of one row of a {@link ProofTable}. Mutable and reused. */
 final class Proof {
-    private static final double MAX_HEADROOM = 1e12;
+    static final float MAX_HEADROOM = 1e12f;
 
     float squaredReach;
+    float squaredCore;
     float headroom;
     int prefix;
 
@@ -21,8 +22,9 @@ final class Proof {
         double safeReach = reach + Lengths.getMargin(centreDistance + reach);
         squaredReach = (float) (safeReach * safeReach);
         headroom = newHeadroom > MAX_HEADROOM
-                ? (float) MAX_HEADROOM
+                ? MAX_HEADROOM
                 : newHeadroom > ProofTable.MIN_HEADROOM ? (float) newHeadroom : ProofTable.MIN_HEADROOM;
+        squaredCore = newPrefix >= ProofTable.PRODUCT_PREFIX ? squaredReach : 0;
         prefix = newPrefix;
         product = null;
         extent = centreDistance + safeReach;

@@ -11,35 +11,38 @@ import org.jspecify.annotations.Nullable;
  * the rivals at list positions below its <em>prefix</em>, and only on their fixes within its <em>reach</em> of its
  * centre. If such a rival with the weight F within the reach changes, the proven bound grows by at most 1 / (1 - F). The
  * <em>headroom</em> is the factor by which the bound may still grow, and the proof expires when it falls to 1.
+ *
+ * <p>The bound also shrinks by 1 - F if such a rival's new cloud has the weight F within the proof's <em>core</em>, the
+ * radius in which a fix dominates all own fixes that the bound depends on. Departures and arrivals then nearly cancel.
  */
 final class ProofTable {
     static final int SQUARED_REACH = 0;
     static final int HEADROOM = 1;
     static final int PREFIX = 2;
 
-    /** The last column of a <em>pair</em> proof, which is for one query and has its pickup as the centre. */
-    static final int HANDLE = 3;
+    /** The core of an exact product is its reach, and an arrival there ends it. */
+    static final int SQUARED_CORE = 3;
 
-    static final int PAIR_COLUMN_COUNT = 4;
+    /** The last column of a <em>pair</em> proof, which is for one query and has its pickup as the centre. */
+    static final int HANDLE = 4;
+
+    static final int PAIR_COLUMN_COUNT = 5;
 
     /** A cell proof is for all queries in a {@link Cell} whose cutoff is at least this column. */
-    static final int CEILING = 3;
+    static final int CEILING = 4;
 
     /** The first of three columns, in the local frame. */
-    static final int CENTRE = 4;
+    static final int CENTRE = 5;
 
-    static final int CELL_COLUMN_COUNT = 7;
+    static final int CELL_COLUMN_COUNT = 8;
 
     /** The position of a rival that is not listed, and the prefix of a proof that depends on such rivals. */
     static final int UNLISTED_POSITION = 1 << 20;
 
     static final int UNLISTED_PREFIX = UNLISTED_POSITION + 1;
 
-    /** The position of a rival's new cloud, which only lowers probabilities. */
-    static final int ARRIVAL_POSITION = UNLISTED_PREFIX;
-
     /** The prefixes of the exact product of a truck that is below the cutoff, and of a member. They see all changes. */
-    static final int PRODUCT_PREFIX = ARRIVAL_POSITION + 1;
+    static final int PRODUCT_PREFIX = UNLISTED_PREFIX + 1;
 
     static final int MEMBER_PREFIX = PRODUCT_PREFIX + 1;
 
@@ -82,6 +85,7 @@ final class ProofTable {
 
     void setProof(int row, Proof proof) {
         setValue(row, SQUARED_REACH, proof.squaredReach);
+        setValue(row, SQUARED_CORE, proof.squaredCore);
         setValue(row, HEADROOM, proof.headroom);
         setValue(row, PREFIX, (float) proof.prefix);
         setProduct(row, proof.product);

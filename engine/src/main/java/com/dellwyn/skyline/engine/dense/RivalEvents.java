@@ -8,6 +8,7 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import it.unimi.dsi.fastutil.floats.FloatArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.VectorMask;
@@ -22,11 +23,15 @@ final class RivalEvents {
     /** Covers the rounding of a sum of weights and of the headroom, and exceeds {@link ProofTable#MIN_HEADROOM}. */
     private static final float MAX_FACTOR = 1 - 1e-5f;
 
+    /** An arrival counts with this share of its weight, which covers the rounding and keeps its factor finite. */
+    private static final float MAX_RESTORED_WEIGHT = 0.99f;
+
     private final IntArrayList matches = new IntArrayList();
 
     /** By event, the rival's position and the end of its values in {@link #fixes}. */
     private final IntArrayList positions = new IntArrayList();
 
+    private final BitSet isArrival = new BitSet();
     private final IntArrayList fixEnds = new IntArrayList();
     private final List<Cloud> eventClouds = new ArrayList<>();
 
@@ -80,8 +85,8 @@ final class RivalEvents {
     /** Applies the events to a loaded {@code product} of the truck, and returns their number. */
     int applyEvents(ExactProduct product) {
         for (int event = 0; event < eventClouds.size(); event++) {
-            if (positions.getInt(event) == ProofTable.ARRIVAL_POSITION) {
-                product.addRival(eventClouds.get(event));
+            if (isArrival.get(event)) {
+                product.addRivals(eventClouds.get(event), 1);
             } else {
                 product.removeRival(eventClouds.get(event));
             }
@@ -101,16 +106,19 @@ final class RivalEvents {
         RivalList list = truck.rivals;
         int position = before != null ? list.findPosition(change.slot()) : -1;
         boolean isNear = after != null && after.mayLieWithin(list.radius, own.centreX, own.centreY, own.centreZ);
+        if (before != null) {
+            addEvent(truck, before, position >= 0 ? position : ProofTable.UNLISTED_POSITION, false);
+        }
         if (position >= 0 && !isNear) {
             list.removeRival(position);
+            position = -1;
         } else if (position < 0 && isNear && list.isComplete) {
+            position = list.size;
             list.addRival(change.slot());
         }
-        if (before != null) {
-            addEvent(truck, own, before, position >= 0 ? position : ProofTable.UNLISTED_POSITION);
-        }
         if (after != null) {
-            addEvent(truck, own, after, ProofTable.ARRIVAL_POSITION);
+            // Only exact products see an unlisted arrival.
+            addEvent(truck, after, position >= 0 ? position : ProofTable.UNLISTED_PREFIX, true);
         }
     }
 
@@ -118,7 +126,8 @@ final class RivalEvents {
         return cloud != null && Criteria.isNoWorse(cloud.criteria, own.criteria) ? cloud : null;
     }
 
-    private void addEvent(DenseTruck truck, Cloud own, Cloud rival, int position) {
+    private void addEvent(DenseTruck truck, Cloud rival, int position, boolean arrives) {
+        Cloud own = truck.getCloud();
         if (position >= truck.maxPrefix) {
             return;
         }
@@ -132,6 +141,7 @@ final class RivalEvents {
             fixes[offset + 2] = (float) (rival.getZ(fix) - own.centreZ);
             fixes[offset + 3] = (float) rival.getWeight(fix);
         }
+        isArrival.set(positions.size(), arrives);
         eventClouds.add(rival);
         positions.add(position);
         fixEnds.add(offset);
@@ -155,23 +165,36 @@ final class RivalEvents {
         FloatVector x = FloatVector.fromArray(FLOATS, centres, offset);
         FloatVector y = FloatVector.fromArray(FLOATS, centres, offset + stride);
         FloatVector z = FloatVector.fromArray(FLOATS, centres, offset + 2 * stride);
-        FloatVector reach = FloatVector.fromArray(FLOATS, data, ProofTable.SQUARED_REACH * table.capacity + first);
         FloatVector prefix = FloatVector.fromArray(FLOATS, data, ProofTable.PREFIX * table.capacity + first);
         FloatVector headroom = FloatVector.fromArray(FLOATS, data, ProofTable.HEADROOM * table.capacity + first);
         for (int event = 0; event < positions.size(); event++) {
             VectorMask<Float> dependents = prefix.compare(VectorOperators.GT, (float) positions.getInt(event));
-            int end = dependents.anyTrue() ? fixEnds.getInt(event) : 0;
+            if (!dependents.anyTrue()) {
+                continue;
+            }
+            boolean arrives = isArrival.get(event);
+            int column = arrives ? ProofTable.SQUARED_CORE : ProofTable.SQUARED_REACH;
+            FloatVector limit = FloatVector.fromArray(FLOATS, data, column * table.capacity + first);
             FloatVector weight = FloatVector.zero(FLOATS);
-            for (int fix = event == 0 ? 0 : fixEnds.getInt(event - 1); fix < end; fix += 4) {
+            for (int fix = event == 0 ? 0 : fixEnds.getInt(event - 1), end = fixEnds.getInt(event);
+                    fix < end;
+                    fix += 4) {
                 FloatVector dx = x.sub(fixes[fix]);
                 FloatVector dy = y.sub(fixes[fix + 1]);
                 FloatVector dz = z.sub(fixes[fix + 2]);
                 weight = weight.add(
-                        fixes[fix + 3], dx.fma(dx, dy.fma(dy, dz.mul(dz))).lt(reach));
+                        fixes[fix + 3], dx.fma(dx, dy.fma(dy, dz.mul(dz))).lt(limit));
             }
+            // Without a branch, so that the vectors stay in registers: 1 - weight for a departure, its inverse for an
+            // arrival.
             FloatVector factor = weight.neg().add(MAX_FACTOR);
-            headroom =
-                    headroom.mul(factor.blend(0, factor.lt(0)), dependents.and(weight.compare(VectorOperators.GT, 0)));
+            factor = factor.blend(0, factor.lt(0))
+                    .blend(
+                            FloatVector.broadcast(FLOATS, 1)
+                                    .div(weight.mul(-MAX_RESTORED_WEIGHT).add(1)),
+                            prefix.lt(arrives ? ProofTable.PRODUCT_PREFIX : 0));
+            headroom = headroom.mul(factor, dependents.and(weight.compare(VectorOperators.GT, 0)));
+            headroom = headroom.blend(Proof.MAX_HEADROOM, headroom.compare(VectorOperators.GT, Proof.MAX_HEADROOM));
         }
         headroom.intoArray(data, ProofTable.HEADROOM * table.capacity + first);
         return headroom.compare(VectorOperators.LE, 1).toLong();

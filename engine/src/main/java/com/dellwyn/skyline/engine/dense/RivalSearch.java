@@ -22,6 +22,12 @@ final class RivalSearch implements TruckIndex.GroupVisitor {
 
     private static final double SAMPLE_SHARE = 0.4;
 
+    /** More equal trucks add little to a bound. */
+    private static final int MAX_LISTED_EQUAL_COUNT = 8;
+
+    final IntArrayList foundSlots = new IntArrayList();
+    final IntArrayList foundCounts = new IntArrayList();
+
     /** With more rivals than this, a list is a sample. */
     private final int maxListSize;
 
@@ -30,7 +36,8 @@ final class RivalSearch implements TruckIndex.GroupVisitor {
     private final IntConsumer slotCollector = this::addSlot;
     private final CloudCache clouds;
     private final Frontier frontier = new Frontier();
-    private final IntArrayList foundSlots = new IntArrayList();
+    private int maxSlotsPerRow;
+    private boolean hasOmittedSlots;
     private long[] sortKeys = {};
 
     /** By slot, the number of the last search that must not return it again. */
@@ -63,36 +70,30 @@ final class RivalSearch implements TruckIndex.GroupVisitor {
         if (!list.isComplete) {
             frontier.sampleResult((int) (SAMPLE_SHARE * maxListSize));
         }
-        startSearch(truck.slot);
-        index.visitDominatorGroups(frontier, own.criteria, this);
-        if (foundSlots.size() > maxListSize) {
-            // Some rows stood for many trucks.
-            list.isComplete = false;
-            foundSlots.size(maxListSize);
-        }
+        collectSlots(truck, MAX_LISTED_EQUAL_COUNT);
+        list.isComplete &= !hasOmittedSlots && foundSlots.size() <= maxListSize;
+        foundSlots.size(Math.min(foundSlots.size(), maxListSize));
         sortIntoList(own, list);
         truck.watchedRadius = list.radius;
     }
 
-    /** Returns the rivals outside the list that may have a fix within {@code reach} of {@code pickup}. Reused. */
-    IntArrayList findUnlistedRivals(DenseTruck truck, Point pickup, double reach) {
-        Cloud own = truck.getCloud();
-        startSearch(truck.slot);
-        for (int position = 0; position < truck.rivals.size; position++) {
-            int slot = truck.rivals.slots[position];
-            if (slot != RivalList.GAP) {
-                searchNumbers[slot] = searchNumber;
-            }
-        }
-        searchBall(own.criteria, pickup.x(), pickup.y(), pickup.z(), reach);
-        index.visitDominatorGroups(frontier, own.criteria, this);
-        return foundSlots;
+    /**
+     * Sets {@link #foundSlots} to the rivals that may have a fix within {@code reach} of {@code pickup}, listed or not. One
+     * of them stands for all that are equal, and {@link #foundCounts} has their number.
+     */
+    void findRivals(DenseTruck truck, Point pickup, double reach) {
+        searchBall(truck.getCloud().criteria, pickup.x(), pickup.y(), pickup.z(), reach);
+        collectSlots(truck, 1);
     }
 
     @Override
     public boolean visitDominators(int[] rows, int count) {
         for (int position = 0; position < count; position++) {
-            rowSlots.visitSlots(rows[position], slotCollector);
+            int truckCount = rowSlots.visitSlots(rows[position], maxSlotsPerRow, slotCollector);
+            hasOmittedSlots |= truckCount > maxSlotsPerRow;
+            while (foundCounts.size() < foundSlots.size()) {
+                foundCounts.add(truckCount);
+            }
         }
         return true;
     }
@@ -122,13 +123,18 @@ final class RivalSearch implements TruckIndex.GroupVisitor {
         list.spread = count == 0 ? 0 : (double) (sortKeys[count / 2] >> Integer.SIZE);
     }
 
-    private void startSearch(int ownSlot) {
+    /** Visits the result of the last search. */
+    private void collectSlots(DenseTruck truck, int newMaxSlotsPerRow) {
         if (searchNumbers.length < clouds.getSlotLimit() || searchNumber == Integer.MAX_VALUE) {
             searchNumbers = new int[clouds.getSlotLimit()];
             searchNumber = 0;
         }
-        searchNumbers[ownSlot] = ++searchNumber;
+        searchNumbers[truck.slot] = ++searchNumber;
+        maxSlotsPerRow = newMaxSlotsPerRow;
+        hasOmittedSlots = false;
         foundSlots.clear();
+        foundCounts.clear();
+        index.visitDominatorGroups(frontier, truck.getCloud().criteria, this);
     }
 
     private int searchAround(Cloud own, double radius) {

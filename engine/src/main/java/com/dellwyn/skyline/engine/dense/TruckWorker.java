@@ -3,7 +3,9 @@ package com.dellwyn.skyline.engine.dense;
 import com.dellwyn.skyline.engine.dense.DenseQuery.Request;
 import com.dellwyn.skyline.engine.model.Criteria;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Keeps the proofs of one dense truck at a time valid. Several may work on different trucks at once. */
 final class TruckWorker {
@@ -20,6 +22,7 @@ final class TruckWorker {
     private final BoundProver bounds;
     private final TruckPlanner planner;
     private final PairProver pairProver;
+    private final List<DenseTruck> trucksToPlan = new ArrayList<>();
     private final Proof proof = new Proof();
     private final ProofTable newPairs = new ProofTable(ProofTable.PAIR_COLUMN_COUNT);
 
@@ -57,7 +60,7 @@ final class TruckWorker {
         boolean hasEvents = truck.isPlanned && events.collectEvents(truck, changes);
         truck.isPlanned &= !truck.rivals.isDegraded();
         if (!truck.isPlanned) {
-            planTruck(truck);
+            trucksToPlan.add(truck);
         } else if (hasEvents || isRecordChanged) {
             if (isRecordChanged) {
                 expireDetailedMembers(truck.pairs);
@@ -72,12 +75,12 @@ final class TruckWorker {
         if (truck.isPlanned && pairs.size + uncoveredHandles.size() > truck.maxPairCount) {
             truck.removeRetiredPairs(queries);
             if (pairs.size + uncoveredHandles.size() > truck.maxPairCount * 7 / 8) {
-                planTruck(truck);
+                trucksToPlan.add(truck);
                 return;
             }
         }
         if (!truck.isPlanned) {
-            planTruck(truck);
+            trucksToPlan.add(truck);
             return;
         }
         bounds.startTruck(truck.getCloud(), truck.rivals);
@@ -87,6 +90,16 @@ final class TruckWorker {
                 provePair(truck, pairs, pairs.addPair(handle), false);
             }
         }
+    }
+
+    boolean hasPlansDue() {
+        return !trucksToPlan.isEmpty();
+    }
+
+    /** Must follow the other calls for a batch or for new queries, with current nodes in the {@link PickupTree}. */
+    void planTrucks() {
+        trucksToPlan.forEach(this::planTruck);
+        trucksToPlan.clear();
     }
 
     /** Logs a probability of 0 for each query that has {@code truck} as a member. */
@@ -117,7 +130,7 @@ final class TruckWorker {
         rows = events.expireCells(truck.cellProofs);
         for (int index = 0; index < rows.size(); index++) {
             if (!planner.tryRenewCell(truck, rows.getInt(index))) {
-                planTruck(truck);
+                trucksToPlan.add(truck);
                 return;
             }
         }

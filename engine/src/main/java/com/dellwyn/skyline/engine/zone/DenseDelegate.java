@@ -146,15 +146,8 @@ final class DenseDelegate {
         query.dense = null;
     }
 
-    private void visitSlots(int part, IntConsumer visitor) {
-        int owner = parts.getOwner(part);
-        if (!TruckOwners.isGroup(owner)) {
-            visitor.accept(owner);
-            return;
-        }
-        for (int slot : owners.listSlots(owner, false)) {
-            visitor.accept(slot);
-        }
+    private int visitSlots(int part, int maxCount, IntConsumer visitor) {
+        return owners.visitSlots(parts.getOwner(part), maxCount, visitor);
     }
 
     private void setDelegated(int slot, boolean isDelegated) {

@@ -4,11 +4,13 @@ import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,6 +120,19 @@ final class TruckOwners {
                 .intStream()
                 .filter(slot -> !isPublished || !hasArrived.get(slot))
                 .toArray();
+    }
+
+    /** Visits up to {@code maxCount} current trucks of {@code owner}, and returns the number of all. */
+    int visitSlots(int owner, int maxCount, IntConsumer visitor) {
+        if (!isGroup(owner)) {
+            visitor.accept(owner);
+            return 1;
+        }
+        IntIterator slots = getGroup(owner).slots.iterator();
+        for (int count = 0; count < maxCount && slots.hasNext(); count++) {
+            visitor.accept(slots.nextInt());
+        }
+        return getGroup(owner).slots.size();
     }
 
     /** Assigns the changed trucks to owners. */
