@@ -62,6 +62,9 @@ final class SimulatedZone {
         for (ZoneLogEntry entry : zoneLog.subList(0, Math.max(0, zoneLog.size() - random.nextInt(3)))) {
             successor.engine.replayEntry(entry);
             successor.verifyEntry(entry);
+            if (random.nextInt(4) == 0) {
+                successor.engine.getAssembler().advanceStreams();
+            }
         }
         return successor;
     }

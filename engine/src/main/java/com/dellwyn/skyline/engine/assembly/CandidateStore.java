@@ -184,25 +184,34 @@ final class CandidateStore {
         return ZoneTable.copyRange(cut, publishedTrucks, publishedOrigins, firstSlot, endSlot);
     }
 
-    /** Records the origins of another zone's entry. {@link #indexRestoredTrucks} must follow the last. */
-    void restoreOrigins(ZoneLogEntry entry) {
-        for (int index = 0; index < entry.slots().length; index++) {
-            int slot = entry.slots()[index];
-            while (origins.size() <= slot) {
-                appendSlot();
-            }
-            long origin = entry.trucks()[index] == null ? NO_ORIGIN : entry.origins()[index];
-            origins.set(slot, origin);
-            publishedOrigins.set(slot, origin);
+    /** Records a change of another zone's log. {@link #collectFreeSlots} must follow the last. */
+    void restoreSlot(int slot, byte @Nullable [] truck, long origin) {
+        while (origins.size() <= slot) {
+            appendSlot();
         }
+        if (truck == null && origins.getLong(slot) != NO_ORIGIN) {
+            slotsById.remove(slot + 1);
+        } else if (truck != null && origins.getLong(slot) == NO_ORIGIN) {
+            indexSlot(slot, hashId(truck));
+        }
+        origins.set(slot, truck == null ? NO_ORIGIN : origin);
+        publishedOrigins.set(slot, origins.getLong(slot));
+        listener.onTruckChanged(slot, truck);
     }
 
-    void indexRestoredTrucks() {
+    boolean holdsTruck(int slot) {
+        return slot < origins.size() && origins.getLong(slot) != NO_ORIGIN;
+    }
+
+    /** Prepares for {@code truckCount} trucks. */
+    void reserveSlots(int truckCount) {
+        slotsById.ensureCapacity(truckCount);
+    }
+
+    void collectFreeSlots() {
         for (int slot = origins.size() - 1; slot >= 0; slot--) {
-            if (origins.getLong(slot) == NO_ORIGIN) {
+            if (!holdsTruck(slot)) {
                 freeSlots.add(slot);
-            } else {
-                indexSlot(slot, hashId(publishedTrucks.copyId(slot)));
             }
         }
     }

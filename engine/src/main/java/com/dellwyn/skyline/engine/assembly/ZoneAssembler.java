@@ -61,7 +61,7 @@ public final class ZoneAssembler {
     private Map<Long, FilterSet> sentFilters = Map.of();
 
     private long @Nullable [] publishedCut;
-    private boolean hasUnindexedTrucks;
+    private boolean isRestoring;
     private boolean hasUncheckedBatches;
 
     private int referenceTruckCount;
@@ -92,11 +92,24 @@ public final class ZoneAssembler {
                     "a zone of %d partitions cannot restore a cut of %d, or after its first stream"
                             .formatted(streams.length, entry.cut().length));
         }
-        store.restoreOrigins(entry);
+        store.reserveSlots(entry.slots().length);
+        // An origin may pass from one slot to another.
+        for (int slot : entry.slots()) {
+            if (store.holdsTruck(slot)) {
+                mirrors[CandidateStore.getPartition(store.getOrigin(slot))].forgetSlot((int) store.getOrigin(slot));
+            }
+        }
+        for (int index = 0; index < entry.slots().length; index++) {
+            long origin = entry.origins()[index];
+            store.restoreSlot(entry.slots()[index], entry.trucks()[index], origin);
+            if (entry.trucks()[index] != null) {
+                mirrors[CandidateStore.getPartition(origin)].restoreSlot((int) origin, entry.slots()[index]);
+            }
+        }
         queues.restoreCut(entry.cut());
         loadOrder.admitAll();
         publishedCut = entry.cut();
-        hasUnindexedTrucks = true;
+        isRestoring = true;
     }
 
     /**
@@ -110,7 +123,6 @@ public final class ZoneAssembler {
             copy.applyEntry(entry);
         }
         store.setPublishedTrucks(copy.trucks);
-        indexRestoredTrucks();
     }
 
     /** Queues a batch for {@link #assembleCut}. The batches of one stream must arrive in order and without gaps. */
@@ -182,8 +194,9 @@ public final class ZoneAssembler {
 
     /** Returns whether a cut is due and supported, which is tested only if it {@code mayPublish}. */
     private boolean exchangeMessages(boolean mayPublish) {
-        if (hasUnindexedTrucks && !awaitsInventory.isEmpty()) {
-            indexRestoredTrucks();
+        if (isRestoring && !awaitsInventory.isEmpty()) {
+            isRestoring = false;
+            store.collectFreeSlots();
         }
         hasUncheckedBatches |=
                 queues.releaseBatches(batch -> mirrors[batch.stream().partition()].applyBatch(batch));
@@ -210,16 +223,6 @@ public final class ZoneAssembler {
                 .orElseThrow());
         refetchCount += isSupported || wasRefetching || publishedCut == null ? 0 : 1;
         return isSupported;
-    }
-
-    private void indexRestoredTrucks() {
-        hasUnindexedTrucks = false;
-        store.indexRestoredTrucks();
-        store.streamSlots().forEach(slot -> {
-            long origin = store.getOrigin(slot);
-            mirrors[CandidateStore.getPartition(origin)].restoreSlot((int) origin, slot);
-        });
-        putAllTrucks();
     }
 
     /** Moves the reference of the filters' distances to the median of the trucks inside the zone. */

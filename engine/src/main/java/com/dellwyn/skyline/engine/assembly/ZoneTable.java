@@ -32,6 +32,7 @@ public final class ZoneTable {
     }
 
     public void applyEntry(ZoneLogEntry entry) {
+        trucks.reserveIfEmpty(entry.trucks());
         for (int index = 0; index < entry.slots().length; index++) {
             int slot = entry.slots()[index];
             truckCount += (entry.trucks()[index] == null ? 0 : 1) - (trucks.contains(slot) ? 1 : 0);

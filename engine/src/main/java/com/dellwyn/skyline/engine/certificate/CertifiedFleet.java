@@ -39,7 +39,7 @@ public final class CertifiedFleet {
     private static final int MAX_EVENTS_PER_TRUCK = 8;
 
     /** Bounds what workers hold back until they are flushed. */
-    private static final int MAX_WAVE_SIZE = 512 * Prefetcher.GROUP_SIZE;
+    private static final int MAX_WAVE_SIZE = 256 * Prefetcher.GROUP_SIZE;
 
     /** Observes a batch. The certificates are valid only during the call, and null where the truck is absent. */
     public interface Listener {
@@ -206,6 +206,7 @@ public final class CertifiedFleet {
         changedSlots.clear();
         changedSlots.trim(MAX_WAVE_SIZE);
         listedTrucks = new Int2ObjectOpenHashMap<>(Math.min(listedTrucks.size(), MAX_WAVE_SIZE));
+        workers.forEach(Recertifier::trimBuffers);
         certificates.blocks.compactIfSparse();
     }
 
@@ -339,6 +340,7 @@ public final class CertifiedFleet {
     /** Runs {@code step} for each position of {@code slots}, in waves. Workers take turns, since costly trucks cluster. */
     private void shareWork(IntArrayList slots, int minShare, List<? extends Listener> listeners, Step step) {
         int share = parallelism.sharesSmallBatches() ? minShare / SMALL_BATCH_DIVISOR : minShare;
+        boolean isFirstBuild = certificates.blocks.getUsedCount() == 0;
         for (int waveStart = 0; waveStart < slots.size(); waveStart += MAX_WAVE_SIZE) {
             int first = waveStart;
             int end = Math.min(slots.size(), first + MAX_WAVE_SIZE);
@@ -360,7 +362,20 @@ public final class CertifiedFleet {
                     }
                 }
             });
+            if (isFirstBuild && end < slots.size()) {
+                reserveCertificates((double) slots.size() / end);
+            }
             flushWorkers();
+        }
+    }
+
+    /** If the store must grow for this wave, extrapolates its size. Memory that a process touches first is slow. */
+    private void reserveCertificates(double growthFactor) {
+        long waveSize =
+                workers.stream().mapToLong(Recertifier::getUnflushedSize).sum();
+        long usedSize = certificates.blocks.getUsedCount();
+        if (waveSize > certificates.blocks.getSpareCount()) {
+            certificates.blocks.reserveElements((long) ((usedSize + waveSize) * growthFactor) - usedSize);
         }
     }
 

@@ -99,7 +99,6 @@ final class Recertifier {
         listedSlots.forEach(fleet.isListed::set);
         flippedSlots.forEach(fleet.isClosed::flip);
         listedSlots.clear();
-        listedSlots.trim(RETAINED_ELEMENT_COUNT);
         flippedSlots.clear();
         flippedPartialSlots.forEach(fleet.isPartial::flip);
         flippedPartialSlots.clear();
@@ -108,6 +107,16 @@ final class Recertifier {
         influences.clear();
         resizedSlots.clear();
         resizedData.clear();
+    }
+
+    /** Returns the size of the certificates that {@link #flush} will allocate. */
+    int getUnflushedSize() {
+        return resizedData.size();
+    }
+
+    /** Releases what a large batch has left. */
+    void trimBuffers() {
+        listedSlots.trim(RETAINED_ELEMENT_COUNT);
         resizedData.trim(RETAINED_ELEMENT_COUNT);
     }
 

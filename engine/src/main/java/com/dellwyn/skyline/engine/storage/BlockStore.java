@@ -53,6 +53,23 @@ public final class BlockStore<A> {
         }
     }
 
+    /** Makes room for new blocks of about {@code count} elements at once, instead of in steps that each copy the array. */
+    public void reserveElements(long count) {
+        if (count - freeCount > capacity - end) {
+            growArray(Math.min(MAX_CAPACITY, end + count - freeCount), 8);
+        }
+    }
+
+    /** Returns the number of elements in blocks. */
+    public int getUsedCount() {
+        return end - freeCount;
+    }
+
+    /** Returns the number of elements that new blocks can take before the array grows. */
+    public int getSpareCount() {
+        return capacity - end;
+    }
+
     /** Returns the array, which {@link #put} and {@link #compactIfSparse} may replace. */
     public A getArray() {
         return array;
@@ -126,12 +143,16 @@ public final class BlockStore<A> {
             return freeOffsets.popInt();
         }
         if (size > capacity - end) {
-            A oldArray = array;
-            allocateArray((long) end + size, 3);
-            System.arraycopy(oldArray, 0, array, 0, end);
+            growArray((long) end + size, 3);
         }
         end += size;
         return end - size;
+    }
+
+    private void growArray(long neededCount, int spareDivisor) {
+        A oldArray = array;
+        allocateArray(neededCount, spareDivisor);
+        System.arraycopy(oldArray, 0, array, 0, end);
     }
 
     /** Allocates {@code neededCount} elements, and that number divided by {@code spareDivisor} to spare. */

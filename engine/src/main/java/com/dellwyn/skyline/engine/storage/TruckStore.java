@@ -53,6 +53,15 @@ public final class TruckStore {
         }
     }
 
+    /** Prepares an empty store for {@code trucks}. Does nothing otherwise, because they may replace present ones. */
+    public void reserveIfEmpty(byte[] @Nullable [] trucks) {
+        if (blocks.getUsedCount() == 0) {
+            blocks.reserveElements(Arrays.stream(trucks)
+                    .mapToLong(truck -> truck == null ? 0 : truck.length + BlockStore.UNIT / 2)
+                    .sum());
+        }
+    }
+
     /** See {@link BlockStore#compactIfSparse}. */
     public void compactIfSparse() {
         blocks.compactIfSparse();

@@ -56,6 +56,7 @@ public final class Zone {
 
     /** Moves the answers to the cut of {@code entry}, and sends their changes to their sinks. */
     public void applyEntry(ZoneLogEntry entry) {
+        evaluator.trucks.current.reserveIfEmpty(entry.trucks());
         for (int index = 0; index < entry.slots().length; index++) {
             if (!evaluator.trucks.current.holdsEqual(entry.slots()[index], entry.trucks()[index])) {
                 evaluator.putTruck(entry.slots()[index], entry.trucks()[index]);

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
+import com.dellwyn.skyline.server.runtime.HeapReserve;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import io.grpc.BindableService;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -30,6 +31,9 @@ public final class CoordinatorRole implements AutoCloseable {
 
     /** A gateway must get several heartbeats within its timeout. */
     private static final int MAX_HEARTBEAT_FACTOR = 2;
+
+    /** What a takeover allocates in large arrays, with a share for the partition leaders that start beside it. */
+    private static final long TAKEOVER_BYTES_PER_TRUCK = 2_000;
 
     private final ZoneServices services;
     private final PartitionLinks links;
@@ -90,6 +94,8 @@ public final class CoordinatorRole implements AutoCloseable {
         ClusterView view = services.views().get();
         zones.reconcile(view);
         links.reconcile(view);
+        HeapReserve.INSTANCE.setTargetBytes(
+                TAKEOVER_BYTES_PER_TRUCK * zones.getStandbys().countTakeoverTrucks());
         if (isTrimming.compareAndSet(false, true)) {
             services.zonePool().execute(() -> {
                 TaskGuard.runLogged(zones.getStandbys()::trimTails);

@@ -17,6 +17,7 @@ import com.dellwyn.skyline.server.coordinator.log.Standby;
 import com.dellwyn.skyline.server.coordinator.log.StandbyRegistry;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.runtime.HeapReserve;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.Set;
@@ -87,7 +88,7 @@ final class ZoneLifecycle {
         feed = new ZoneFeed(key, shared.links(), services.meters());
         int partitionCount = services.views().get().getPartitionCount();
         zone = new Zone(ZoneKeys.getTile(key), partitionCount, SETTINGS, feed, threads.parallelism());
-        log = new LogWriter(key, zone.getAssembler(), services.channels(), shared.pacer());
+        log = new LogWriter(key, services.nodeId(), zone.getAssembler(), services.channels(), shared.pacer());
         queries = new ZoneQueries(zone, threads.main(), services.runtime(), log::onSpecChanged);
         eventCounter = services.meters().counter("skyline.zone.events");
         creationNs = services.runtime().getMonotonicNs();
@@ -176,6 +177,7 @@ final class ZoneLifecycle {
 
     /** The two halves of the zone each need about a second, so they start together. */
     private void takeOver(Standby.Reader stoppedLog) {
+        HeapReserve.INSTANCE.release();
         feed.subscribe();
         List<ZoneLogEntry> entries = stoppedLog.readEntries();
         threads.side().execute(() -> {
@@ -200,8 +202,13 @@ final class ZoneLifecycle {
         boolean keepsFollowing = StartPolicy.shouldKeepFollowing(getPlacement(), liveLog.getStandby(), nowNs);
         List<ZoneLogEntry> entries = liveLog.readEntries();
         if (!entries.isEmpty()) {
+            boolean hasCheckpoint = !zone.isConsistent();
             entries.forEach(zone.getAssembler()::restoreEntry);
             replayEntries(entries, liveLog.listSpecs());
+            if (hasCheckpoint) {
+                // Builds the filters now, because queries will wait for the first own cut.
+                feed.advanceStreams(zone.getAssembler());
+            }
         }
         if (!keepsFollowing || liveLog.hasGap()) {
             closeReader();

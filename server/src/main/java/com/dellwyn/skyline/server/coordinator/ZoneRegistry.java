@@ -96,8 +96,12 @@ final class ZoneRegistry {
         long idleNs = entry.userCount > 0 ? 0 : services.runtime().getMonotonicNs() - entry.lastUseNs;
         boolean staysWarm = !isShortOfMemory
                 && view.isZoneAssigned(key, services.nodeId())
-                && (key.getEquipment().isEmpty() || idleNs <= EQUIPMENT_TIMEOUT_NS);
-        boolean isAbandoned = entry.userCount == 0 && entry.actor.getState() == ZoneState.WAITING;
-        return !staysWarm && (idleNs > UNASSIGNED_TIMEOUT_NS || (isAbandoned && !isShortOfMemory));
+                && (key.getEquipment().isEmpty()
+                        || (idleNs <= EQUIPMENT_TIMEOUT_NS
+                                && entry.actor.getLoad().getCandidateCount() > 0));
+        boolean isAbandoned = entry.userCount == 0
+                && entry.actor.getState() == ZoneState.WAITING
+                && !view.isZoneAssigned(key, services.nodeId());
+        return isAbandoned || (!staysWarm && idleNs > UNASSIGNED_TIMEOUT_NS);
     }
 }

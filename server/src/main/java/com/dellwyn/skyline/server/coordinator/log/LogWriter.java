@@ -31,6 +31,7 @@ public final class LogWriter {
     private static final int SLOTS_PER_PART = 8_192;
 
     private final ZoneKey key;
+    private final int ownerNodeId;
     private final ZoneAssembler assembler;
     private final PeerChannels channels;
     private final CheckpointPacer pacer;
@@ -43,8 +44,10 @@ public final class LogWriter {
     private final List<QuerySpec> removedSpecs = new ArrayList<>();
     private boolean hasClients;
 
-    public LogWriter(ZoneKey key, ZoneAssembler assembler, PeerChannels channels, CheckpointPacer pacer) {
+    public LogWriter(
+            ZoneKey key, int ownerNodeId, ZoneAssembler assembler, PeerChannels channels, CheckpointPacer pacer) {
         this.key = key;
+        this.ownerNodeId = ownerNodeId;
         this.assembler = assembler;
         this.channels = channels;
         this.pacer = pacer;
@@ -112,6 +115,7 @@ public final class LogWriter {
         LogStream stream = new LogStream(channels.getChannel(nodeId, PeerChannels.Lane.BULK), nowNs);
         stream.sendRecord(ZoneLogRecord.newBuilder()
                 .setZone(key)
+                .setOwnerNodeId(ownerNodeId)
                 .setTruckCount(assembler.getCandidateCount())
                 .addAllAddedSpecs(specs)
                 .setHasClients(hasClients)

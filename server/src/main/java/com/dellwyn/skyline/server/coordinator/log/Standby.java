@@ -37,6 +37,7 @@ public final class Standby {
     private record TailRecord(long number, long timeNs, ZoneLogRecord content) {}
 
     private final ZoneKey key;
+    private final int ownerNodeId;
     private final ZoneTable table = new ZoneTable();
     private final Multiset<QuerySpec> tableSpecs = LinkedHashMultiset.create();
     private final Queue<TailRecord> tail = new ConcurrentLinkedQueue<>();
@@ -57,6 +58,7 @@ public final class Standby {
     /** {@code header} is the first record of a stream, which must also be appended. */
     public Standby(ZoneLogRecord header, long nowNs) {
         key = header.getZone();
+        ownerNodeId = header.getOwnerNodeId();
         truckCount = header.getTruckCount();
         lastCutNs = nowNs;
     }
@@ -106,6 +108,14 @@ public final class Standby {
 
     ZoneKey getKey() {
         return key;
+    }
+
+    int getOwnerNodeId() {
+        return ownerNodeId;
+    }
+
+    int getTruckCount() {
+        return truckCount;
     }
 
     long getLastCutNs() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,15 @@ public final class StandbyRegistry extends ZoneLogGrpc.ZoneLogImplBase {
         return standbys.stream()
                 .filter(standby -> standby.hasCheckpoint() && !standby.hasEnded())
                 .count();
+    }
+
+    /** Returns the most trucks that the failure of one other coordinator would bring here. */
+    public long countTakeoverTrucks() {
+        return standbys.stream()
+                .collect(Collectors.groupingBy(Standby::getOwnerNodeId, Collectors.summingLong(Standby::getTruckCount)))
+                .values()
+                .stream()
+                .reduce(0L, Math::max);
     }
 
     /** Returns the best standby from which {@code zone} can start, now or once its checkpoint has arrived. */

@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <pre>
  * INITIAL -> HEALTHY        the first message arrives
- * FAILED -> RECOVERING      the first message of a new stream arrives
+ * FAILED -> HEALTHY         a new stream answers at once after a silence, so one of the two nodes was only slow
+ * FAILED -> RECOVERING      the first message of a new stream arrives otherwise
  * RECOVERING -> HEALTHY     the stream outlasts the probation, which doubles with each failure that follows it soon
  * HEALTHY -> RECOVERING     the coordinator is cut off from partitions, which also restarts the probation
  * any -> FAILED             the stream ends or is silent
@@ -20,6 +21,9 @@ final class LinkHealth {
 
     /** A new link usually means zones that load on a cold node, so its timeout starts high. */
     private static final long ASSUMED_DELAY_MS = 1_500;
+
+    /** Less than a fallback waits before it starts a zone whose owner is alive. */
+    private static final long FALSE_ALARM_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MIN_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -39,6 +43,7 @@ final class LinkHealth {
     private long stateNanos;
     private long silenceNanos;
     private long probationNanos;
+    private boolean wasHealthyUntilSilent;
 
     LinkHealth() {
         silenceTimeout.recordDelay(ASSUMED_DELAY_MS, 0);
@@ -55,7 +60,7 @@ final class LinkHealth {
         if (state == State.INITIAL) {
             enterState(State.HEALTHY);
         } else if (state == State.FAILED) {
-            enterState(State.RECOVERING);
+            enterState(wasHealthyUntilSilent && stateNanos < FALSE_ALARM_NANOS ? State.HEALTHY : State.RECOVERING);
         }
     }
 
@@ -65,6 +70,7 @@ final class LinkHealth {
     }
 
     void onFailure() {
+        wasHealthyUntilSilent = state == State.HEALTHY && isSilent();
         if (state != State.FAILED && isSilent()) {
             // Backs off even if the coordinator takes too long to answer again for the silence to count as a delay.
             silenceTimeout.recordDelay(toMillis(silenceNanos), toMillis(clockNanos));

@@ -37,13 +37,30 @@ class LinkHealthTest {
     }
 
     @Test
+    void needsNoProbationOnlyIfANewStreamAnswersAtOnceAfterASilence() {
+        assertThat(reconnectAfterSilence(100)).isEqualTo(LinkHealth.State.HEALTHY);
+        assertThat(reconnectAfterSilence(400)).isEqualTo(LinkHealth.State.RECOVERING);
+    }
+
+    @Test
     void doublesTheProbationOfAFlappingCoordinator() {
         assertThat(failAndMeasureProbationMs()).isEqualTo(3_000);
         assertThat(failAndMeasureProbationMs()).isEqualTo(6_000);
         assertThat(failAndMeasureProbationMs()).isEqualTo(12_000);
 
-        advanceMs(61_000);
+        receiveHeartbeatsForMs(61_000);
         assertThat(failAndMeasureProbationMs()).isEqualTo(3_000);
+    }
+
+    private LinkHealth.State reconnectAfterSilence(long delayMs) {
+        receiveHeartbeatsForMs(30_000);
+        while (!health.isSilent()) {
+            advanceMs(STEP_MS);
+        }
+        health.onFailure();
+        advanceMs(delayMs);
+        health.onMessage();
+        return health.getState();
     }
 
     private long failAndMeasureProbationMs() {
