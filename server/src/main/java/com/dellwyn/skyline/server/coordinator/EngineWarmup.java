@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
@@ -10,9 +12,11 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.coordinator.log.EntryCodec;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -31,7 +35,7 @@ public final class EngineWarmup implements Upstream {
     public enum Size {
         /** About a second of CPU time, which gets the vector kernels to the optimizing compiler. */
         KERNELS(300, 12, 20),
-        /** Several seconds, which also compiles their callers, and the paths of a leader change. */
+        /** Several seconds, which also compiles their callers, and the paths of a failover. */
         FULL(6_000, 150, 100);
 
         private final int trucksPerPartition;
@@ -48,6 +52,7 @@ public final class EngineWarmup implements Upstream {
     private static final int PARTITION_COUNT = 3;
     private static final int QUERY_COUNT = 300;
     private static final int ROUNDS_PER_TERM = 60;
+    private static final int ROUNDS_PER_TAKEOVER = 45;
     private static final int MOVES_PER_ROUND = 6;
 
     /** Contains the trucks of partition 0. Each further partition lies farther east. */
@@ -60,12 +65,14 @@ public final class EngineWarmup implements Upstream {
     private static final int CLOUD_RADIUS_E7 = 20_000;
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final Zone zone = new Zone(TILE, PARTITION_COUNT, ZoneAssembler.Settings.DEFAULT, this);
     private final Size size;
     private final byte[][][] records;
     private final List<CandidateSource<StreamId>> sources = new ArrayList<>();
     private final List<Query> queries = new ArrayList<>();
     private final DeltaLog deltaLog = new DeltaLog();
+    private final StreamId[] streams = new StreamId[PARTITION_COUNT];
+    private Zone zone = createZone();
+    private long subscription = 1;
     private FilterSet filters = FilterSet.EMPTY;
     private long deltaCount;
 
@@ -80,7 +87,7 @@ public final class EngineWarmup implements Upstream {
     }
 
     @Override
-    public void sendFilters(long subscription, byte[] difference) {
+    public void sendFilters(long subscriptionId, byte[] difference) {
         filters = filters.applyDifference(difference);
     }
 
@@ -105,6 +112,9 @@ public final class EngineWarmup implements Upstream {
                 sources.set(term % PARTITION_COUNT, startLeader(term % PARTITION_COUNT, term, round));
             }
             zone.advanceCut();
+            if (round % ROUNDS_PER_TAKEOVER == 0) {
+                takeOverZone();
+            }
             for (int count = 0; count < MOVES_PER_ROUND && zone.isConsistent(); count++) {
                 openOrMoveQuery();
             }
@@ -127,8 +137,37 @@ public final class EngineWarmup implements Upstream {
     private CandidateSource<StreamId> startLeader(int partition, int term, long sequence) {
         CandidateSource<StreamId> source =
                 new CandidateSource<>(sequence, records[partition].clone(), Map.of(), new ZoneSink());
-        source.subscribe(new StreamId(partition, term, 1), TILE, "", () -> filters);
+        subscribeZone(source, partition, term);
         return source;
+    }
+
+    private void subscribeZone(CandidateSource<StreamId> source, int partition, long term) {
+        streams[partition] = new StreamId(partition, term, subscription);
+        source.subscribe(streams[partition], TILE, "", () -> filters);
+    }
+
+    private Zone createZone() {
+        return new Zone(TILE, PARTITION_COUNT, ZoneAssembler.Settings.DEFAULT, this);
+    }
+
+    private void takeOverZone() {
+        ZoneLogEntry checkpoint = EntryCodec.decodeEntry(
+                EntryCodec.encodeEntry(requireNonNull(zone.getAssembler().createCheckpoint()))
+                        .build());
+        zone = createZone();
+        zone.getAssembler().restoreCopy(List.of(checkpoint));
+        zone.getAssembler().advanceStreams();
+        zone.applyEntry(checkpoint);
+        for (int index = 0; index < queries.size(); index++) {
+            queries.set(index, createQuery(index));
+        }
+        zone.resumeQueries(queries);
+        subscription++;
+        filters = FilterSet.EMPTY;
+        for (StreamId stream : streams) {
+            subscribeZone(sources.get(stream.partition()), stream.partition(), stream.term());
+            sources.get(stream.partition()).unsubscribe(stream);
+        }
     }
 
     private void updateTrucks(int partition, long sequence) {
@@ -152,19 +191,28 @@ public final class EngineWarmup implements Upstream {
     private void openOrMoveQuery() {
         deltaLog.discardBefore(deltaLog.getEndAddress());
         int index = queries.size() < QUERY_COUNT ? queries.size() : random.nextInt(QUERY_COUNT);
-        QueryParameters parameters = new QueryParameters(
+        if (index == queries.size()) {
+            queries.add(createQuery(index));
+            zone.openQueries(List.of(queries.getLast()));
+        } else {
+            zone.moveQuery(queries.get(index), drawParameters(index));
+        }
+    }
+
+    private Query createQuery(int index) {
+        QueryParameters parameters = drawParameters(index);
+        DeltaBuffer buffer = new DeltaBuffer(parameters, deltaLog);
+        buffer.attachOutput(_ -> deltaCount++, OpenQuery.getDefaultInstance(), null);
+        return new Query(parameters, buffer);
+    }
+
+    private QueryParameters drawParameters(int index) {
+        return new QueryParameters(
                 Point.fromE7(shiftRandomly(LAT_E7, REGION_RADIUS_E7), shiftRandomly(LON_E7, REGION_RADIUS_E7)),
                 random.nextDouble(0.05, 0.9),
                 Criteria.WORST,
                 Long.MAX_VALUE,
                 index % 50 == 0);
-        if (index == queries.size()) {
-            DeltaBuffer buffer = new DeltaBuffer(parameters, deltaLog);
-            buffer.attachOutput(_ -> deltaCount++, OpenQuery.getDefaultInstance(), null);
-            queries.add(zone.openQuery(parameters, buffer));
-        } else {
-            zone.moveQuery(queries.get(index), parameters);
-        }
     }
 
     /** A higher rating and more hours cost more, so that many trucks are unbeaten. */

@@ -180,11 +180,7 @@ final class ZoneLifecycle {
         HeapReserve.INSTANCE.release();
         feed.subscribe();
         List<ZoneLogEntry> entries = stoppedLog.readEntries();
-        threads.side().execute(() -> {
-            zone.getAssembler().restoreCopy(entries);
-            isAssemblerAside = true;
-            runSideTick();
-        });
+        restoreAssemblerAside(List.copyOf(entries));
         replayEntries(entries, stoppedLog.listSpecs());
         closeReader();
         threads.side().execute(() -> {
@@ -193,6 +189,14 @@ final class ZoneLifecycle {
                 enterState(ZoneState.SUBSCRIBING);
                 threads.tickRequester().run();
             });
+        });
+    }
+
+    private void restoreAssemblerAside(List<ZoneLogEntry> entries) {
+        threads.side().execute(() -> zone.getAssembler().restoreCopy(entries));
+        threads.side().execute(() -> {
+            isAssemblerAside = true;
+            runSideTick();
         });
     }
 
@@ -217,31 +221,35 @@ final class ZoneLifecycle {
         }
     }
 
-    /** Evaluates {@code specs} at every cut of {@code entries}, so that their clients can resume from any of those. */
+    /**
+     * Evaluates {@code specs} at every cut of {@code entries}, so that their clients can resume from any of those. It takes
+     * a checkpoint out of {@code entries}, or a collection during the build would copy all its trucks.
+     */
     private void replayEntries(List<ZoneLogEntry> entries, Set<QuerySpec> specs) {
         long startNs = services.runtime().getMonotonicNs();
         boolean hasCheckpoint = !zone.isConsistent();
         if (hasCheckpoint) {
             replayedTruckCount = entries.getFirst().slots().length;
-            publishEntry(entries.getFirst());
+            publishEntry(entries.removeFirst());
             logProgress("has built the certificates of " + replayedTruckCount + " trucks");
         }
         Tile tile = ZoneKeys.getTile(key);
         specs.removeIf(spec -> !tile.contains(FacePoint.fromE7(spec.getLatE7(), spec.getLonE7())));
         queries.restoreQueries(specs);
-        entries.stream().skip(hasCheckpoint ? 1 : 0).forEach(this::publishEntry);
+        entries.forEach(this::publishEntry);
         if (hasCheckpoint) {
             isInBackground = false;
-            logProgress("has replayed %d cuts for %d queries".formatted(entries.size() - 1, specs.size()));
+            logProgress("has replayed %d cuts for %d queries".formatted(entries.size(), specs.size()));
         }
         queries.runCommands(hasCheckpoint ? 0 : services.runtime().getMonotonicNs() - startNs);
     }
 
     private void publishEntry(ZoneLogEntry entry) {
         long eventCount = zone.countEvents();
+        long[] cut = entry.cut();
         zone.applyEntry(entry);
         eventCounter.increment((double) (zone.countEvents() - eventCount));
-        queries.publishCut(entry.cut());
+        queries.publishCut(cut);
     }
 
     private boolean advanceCut() {

@@ -61,7 +61,8 @@ public final class HeapReserve {
                 return false;
             }
             double freeBytes = MAX_HEAP_SHARE_WITH_OTHER_DATA * maxHeapBytes - oldBytes + getByteCount();
-            chunkCount = (long) Math.min(targetBytes, Math.min(freeBytes, MAX_HEAP_SHARE * maxHeapBytes)) / CHUNK_BYTES;
+            chunkCount = (long) Math.min((double) targetBytes, Math.min(freeBytes, MAX_HEAP_SHARE * maxHeapBytes))
+                    / CHUNK_BYTES;
             chunkCount = chunkCount < MIN_CHUNK_COUNT ? 0 : chunkCount;
             while (chunks.size() > chunkCount) {
                 chunks.removeLast();
