@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
 import com.dellwyn.skyline.server.coordinator.ZoneServices;
 import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.partition.PartitionRole;
+import com.dellwyn.skyline.server.peer.LivenessService;
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
@@ -77,6 +78,7 @@ final class BackendRoles implements LocalRoles {
                 SystemRuntime.INSTANCE));
         // Closed before the partition role, whose change feeds must have every applied entry.
         resources.addResource(raftHost);
+        services.add(new LivenessService());
         services.addAll(raftHost.getServices());
         services.addAll(candidateRole.getServices());
         services.addAll(partitionRole.getServices());

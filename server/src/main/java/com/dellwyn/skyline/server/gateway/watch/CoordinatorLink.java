@@ -2,7 +2,9 @@ package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
+import com.dellwyn.skyline.server.proto.LivenessGrpc;
 import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.PingMessage;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.QueryDelta;
@@ -10,6 +12,7 @@ import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.google.common.util.concurrent.ListenableFuture;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Context;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +45,7 @@ final class CoordinatorLink {
     private final WatchServices services;
     private final Executor eventLoop;
     private final LinkHealth health = new LinkHealth();
+    private final LivenessProbe liveness = new LivenessProbe(this::sendPing);
     private final Long2ObjectMap<Opening> openings = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<ZoneProgress> zones = new Long2ObjectOpenHashMap<>();
     private final Map<ZoneKey, OpeningWindow> windows = new HashMap<>();
@@ -115,9 +120,10 @@ final class CoordinatorLink {
         idleNanos = openings.isEmpty() ? idleNanos + elapsedNanos : 0;
         LinkHealth.State previousState = health.getState();
         health.advance(elapsedNanos);
+        liveness.advance(elapsedNanos);
         if (stream == null) {
             connect();
-        } else if (health.isSilent()) {
+        } else if (health.isSilent() && !liveness.isAlive()) {
             fail(Status.DEADLINE_EXCEEDED.withDescription("the stream is silent"));
         } else if (health.getState() != previousState) {
             LOGGER.info("The coordinator on node {} is healthy again", nodeId);
@@ -159,6 +165,21 @@ final class CoordinatorLink {
         } finally {
             Context.ROOT.detach(previous);
         }
+    }
+
+    /** Uses the lane whose messages never wait behind answers. */
+    private void sendPing(Runnable responseHandler) {
+        ListenableFuture<PingMessage> response = LivenessGrpc.newFutureStub(
+                        services.channels().getChannel(nodeId, PeerChannels.Lane.CONSENSUS))
+                .withDeadlineAfter(LivenessProbe.VALIDITY_NS, TimeUnit.NANOSECONDS)
+                .ping(PingMessage.getDefaultInstance());
+        response.addListener(
+                () -> {
+                    if (response.state() == Future.State.SUCCESS) {
+                        responseHandler.run();
+                    }
+                },
+                eventLoop);
     }
 
     private void fail(Status status) {
@@ -328,6 +349,7 @@ final class CoordinatorLink {
                 router.invalidateRoutes();
             }
             health.onMessage();
+            liveness.onMessage();
             message.getFramesList().forEach(CoordinatorLink.this::onFrame);
             if (message.getUnreachableNodeIdsList().stream().anyMatch(services.fleet()::isLiveLeader)) {
                 onCutOff();

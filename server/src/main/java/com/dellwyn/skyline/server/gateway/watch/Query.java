@@ -110,8 +110,9 @@ final class Query {
         return definition;
     }
 
-    boolean hasDetails() {
-        return definition.spec().getIncludeDetails();
+    /** Returns whether the next opening is sure to bring a whole answer with details. */
+    boolean needsDetailedReset() {
+        return definition.spec().getIncludeDetails() && heldToken == null;
     }
 
     int getRevision() {

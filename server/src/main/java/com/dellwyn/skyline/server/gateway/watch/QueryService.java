@@ -66,7 +66,7 @@ public final class QueryService implements AutoCloseable {
                 new Readiness(System.nanoTime()),
                 new WatchMetrics(registry, freshness),
                 new EquipmentQuota(isFleetEquipment, System::nanoTime),
-                new StreamBudget(maxUnsentBytes),
+                new StreamBudget(maxUnsentBytes, System.nanoTime()),
                 maxQueriesPerStream);
         registry.gauge("skyline.gateway.unsent.bytes", services.streamBudget(), StreamBudget::getHeldByteCount);
         this.explainer = new Explainer(fleet, services);

@@ -28,6 +28,11 @@ final class StreamBudget {
     private static final long CREDIT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_OPENING_CREDIT = 256;
 
+    /** A first answer with details can take tens of milliseconds to encode, and thousands can be requested at once. */
+    static final long UNPROVEN_DETAILS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    static final int UNPROVEN_DETAILS_BURST_COUNT = 10;
+
     enum Verdict {
         KEEP,
         SUSPEND_QUERIES,
@@ -37,7 +42,11 @@ final class StreamBudget {
     private final long limitBytes;
     private final AtomicLong heldByteCount = new AtomicLong();
 
-    StreamBudget(long limitBytes) {
+    /** When the answers with details that streams without credit have requested so far are paid for. */
+    private final AtomicLong unprovenDetailsEndNs;
+
+    StreamBudget(long limitBytes, long nowNs) {
+        unprovenDetailsEndNs = new AtomicLong(nowNs);
         this.limitBytes = limitBytes;
     }
 
@@ -99,8 +108,14 @@ final class StreamBudget {
         /** Returns whether {@link #tryStartOpening} would succeed. */
         boolean mayStartOpening(boolean hasDetails, long nowNs) {
             long totalByteCount = heldByteCount.get();
+            if (hasDetails
+                    && openingCredit == 0
+                    && unprovenDetailsEndNs.get() - nowNs
+                            >= UNPROVEN_DETAILS_BURST_COUNT * UNPROVEN_DETAILS_INTERVAL_NS) {
+                return false;
+            }
             if (totalByteCount <= limitBytes) {
-                return true;
+                return !hasDetails || openingCredit > 0 || unsentByteCount + pendingByteCount < INITIAL_WINDOW_BYTES;
             }
             if (nowNs - lastDrainedNs >= SUSPENSION_DELAY_NS) {
                 return false;
@@ -116,6 +131,10 @@ final class StreamBudget {
         boolean tryStartOpening(boolean hasDetails, long nowNs) {
             if (!mayStartOpening(hasDetails, nowNs)) {
                 return false;
+            }
+            if (hasDetails && openingCredit == 0) {
+                unprovenDetailsEndNs.updateAndGet(
+                        endNs -> nowNs + Math.max(0, endNs - nowNs) + UNPROVEN_DETAILS_INTERVAL_NS);
             }
             lastOpeningNs = nowNs;
             openingCredit = Math.max(0, openingCredit - 1);

@@ -220,7 +220,7 @@ public final class WatchSession {
 
     /** Returns whether a first answer for {@code query} may be requested now, and counts it if so. */
     boolean tryStartOpening(Query query) {
-        return !isBacklogged() && account.tryStartOpening(query.hasDetails(), System.nanoTime());
+        return !isBacklogged() && account.tryStartOpening(query.needsDetailedReset(), System.nanoTime());
     }
 
     boolean isOverLimit() {
@@ -280,7 +280,7 @@ public final class WatchSession {
         if (services.readiness().isRecovering() && query.isStale(services.freshness(), nowNanos)) {
             services.readiness().onStaleQuery(nowNanos);
         }
-        if (query.isSuspended() && !isBacklogged() && account.mayStartOpening(query.hasDetails(), nowNanos)) {
+        if (query.isSuspended() && !isBacklogged() && account.mayStartOpening(query.needsDetailedReset(), nowNanos)) {
             query.resume();
             router.routeQuery(query, OpeningWindow.Priority.BULK);
         }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class StreamBudgetTest {
     private static final int LIMIT_BYTES = 1 << 20;
 
-    private final StreamBudget budget = new StreamBudget(LIMIT_BYTES);
+    private final StreamBudget budget = new StreamBudget(LIMIT_BYTES, 0);
     private final Account stalled = budget.new Account(0);
 
     @Test
@@ -27,6 +27,22 @@ class StreamBudgetTest {
         assertThat(stalled.judgeStream(StreamBudget.SUSPENSION_DELAY_NS - 1)).isEqualTo(Verdict.KEEP);
         assertThat(stalled.judgeStream(StreamBudget.SUSPENSION_DELAY_NS)).isEqualTo(Verdict.SUSPEND_QUERIES);
         assertThat(stalled.judgeStream(StreamBudget.RESET_DELAY_NS)).isEqualTo(Verdict.RESET_STREAM);
+    }
+
+    @Test
+    void newStreamsShareARateOfDetailedAnswersAndAReaderDoesNot() {
+        assertThat(Stream.generate(() -> budget.new Account(0).tryStartOpening(true, 0))
+                        .limit(100)
+                        .filter(Boolean::booleanValue))
+                .hasSize(StreamBudget.UNPROVEN_DETAILS_BURST_COUNT);
+
+        Account reader = budget.new Account(0);
+        assertThat(reader.tryStartOpening(false, 0)).isTrue();
+        reader.onWrite(1_000, 1);
+        reader.setUnsentBytes(0, 0);
+        assertThat(reader.tryStartOpening(true, 0)).isTrue();
+        assertThat(budget.new Account(0).tryStartOpening(true, StreamBudget.UNPROVEN_DETAILS_INTERVAL_NS))
+                .isTrue();
     }
 
     @Test
