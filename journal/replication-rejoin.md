@@ -45,6 +45,8 @@ view counts until it has caught up.
 
 ## Evidence
 
+[The simulation](server-simulation.md) removes each rule in turn, and lists the further defects that it found.
+
 With the wait for other voters removed, both of these tests in `RejoinTest` fail: the old disk with a lagging replica and
 a lost leader, and the forgotten vote. `RandomFaultTest` passed 210 faults (seeds 11 to 13, on 2 cores): isolation, full
 disk, power cut, and empty, old or corrupt disks. Its nodes share one process, and its power cut is a failed, torn write.

@@ -108,7 +108,11 @@ final class FleetExport implements Fleet.Export {
                 .setExportId(exportId)
                 .setPartition(partition)
                 .build();
-        Leaders.Answer<Capture> answer = leaders.callLeader(partition, stub -> stub.captureExport(request));
+        Leaders.Answer<Capture> answer = leaders.callLeader(partition, stub -> {
+            // An attempt whose response is lost also leaves a capture.
+            usedNodeIds.add(leaders.getLeader(partition));
+            return stub.captureExport(request);
+        });
         usedNodeIds.add(answer.nodeId());
         return answer;
     }

@@ -18,6 +18,9 @@ final class ClusterScenario {
     private static final Duration WRITE_RECOVERY_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration FULL_RECOVERY_TIMEOUT = Duration.ofSeconds(60);
+    /** A node keeps 8 exports open, and those of a dead gateway for 10 minutes. */
+    private static final int MAX_EXPORT_COUNT = 7;
+
     private static final int NO_NODE = 0;
 
     private final Simulation simulation;
@@ -30,6 +33,7 @@ final class ClusterScenario {
     /** The change feed is promised to survive the loss of only one replica. */
     private final boolean losesOneDisk;
 
+    private int exportCount;
     private boolean hasWrittenAllTrucks;
 
     private ClusterScenario(Simulation simulation) {
@@ -91,7 +95,8 @@ final class ClusterScenario {
         }
         ClusterNode gateway = simulation.drawElement(gateways);
         double choice = simulation.getRandom().nextDouble();
-        if (choice < 0.02) {
+        if (choice < 0.02 && exportCount < MAX_EXPORT_COUNT) {
+            exportCount++;
             gateway.process.startVirtualThread(() -> workload.exportFleet(gateway.fleet));
         } else if (choice < 0.1) {
             var unused = workload.confirmSequences(gateway.fleet);

@@ -1,0 +1,77 @@
+# Simulation of the server
+
+## Problem
+
+Three ways to lose acknowledged writes survived 210 random faults in process and 251 on real nodes. Each needs a fault
+within milliseconds of a membership entry, and then a lost disk. Real tests inject a fault every few seconds, and cannot replay one.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| A model of the protocol | It would not have held MicroRaft, the stream numbering or the log. Most findings below are in such code. |
+| Rewrite every role as a state machine with `onMessage` and `doWork` | Handoffs, reads, exports and control block on virtual threads, and are short because of it. A rewrite would have tested new code instead of the released code. |
+| **Schedule the real threads.** Each is a virtual thread whose scheduler is the event queue. | Chosen. Components only had to take clocks, threads and timeouts from `NodeRuntime`. The price is one private constructor of the JDK, in test code, and no preemption. |
+
+The network implements gRPC's `Channel`, so stubs and services are the real ones. A replication seed covers at least 15 s
+in about 30 ms of one core, and a cluster seed 30 s in about 300 ms.
+
+## What broke replay
+
+A hash of all event times, compared between two JVMs, exposed these:
+
+- `Executors.newSingleThreadExecutor` registers a cleaner. It woke a killed node's threads at a garbage collection, and kept every run on the heap.
+- A thread-per-task executor interrupts its threads in the order of their identity hashes. Each thread now has its own generator for its delays.
+
+One run also corrupted the event queue. The likely cause is a virtual thread that met a monitor of the JVM's reference
+handler, and was resumed from another thread. The driver now waits for such a monitor, and it has not recurred.
+
+## Does it find the known defects?
+
+Faults at random times did not find the first defect in 1,500 seeds. Two changes did: faults that a vote or an uncommitted
+membership entry triggers as it is sent, and a fault in two steps, which cuts a node off and later joins it with a node that has lost its disk.
+
+Each row removes one rule from the code of commit b114e43, less its last changes to the harness. Seeds count from 1, and shift with any change of the code.
+
+| removed | seeds | lost write, second leader or stale read | first seeds |
+| --- | --- | --- | --- |
+| The whole fix: the gate and protocol of edc39c7 | 3,000 | 36 | 62, 72, 87, 197 |
+| Two voters wait for learners (a lost write after growth from two) | 3,000 | 5 | 8, 957, 1456 |
+| A sole voter asks its seeds (a founder's old disk) | 3,000 | 21 | 244, 570, 814 |
+| Reports name the committed membership (an uncommitted removal) | 3,000 | 5 | 806, 1068, 1123 |
+| A third voter is promoted only with a committed log | 10,000 | 3 | 6641 |
+| The view of a replica that began empty counts | 10,000 | 48 | 560 |
+| A promotion is withheld from its subject | 10,000 | 0 | |
+| The last other voter is demoted first | 10,000 | 0 | |
+
+The last two rules stay, because the argument in docs/replication.md needs them. The simulation does not show that they are needed.
+
+## What it found in the fixed code
+
+| finding | frequency | fix |
+| --- | --- | --- |
+| **A second leader.** The log moved from one node to another between their two reports, so neither showed it. The written argument had assumed simultaneous reports. | 1 in 4,000 | Ask everybody again whenever an answer shows a move. |
+| A membership request that a departing leader had forwarded arrived after a newer change, and undid it. The added nodes had deleted their replicas. | 2 in about 2,000 | Forwarding is deleted. Control asks the successor. |
+| A restarted replica's floor was an uncommitted entry, whose only holder then lost its disk. Nobody was electable. | 1 in 900 | Ask again each second while there is no leader. |
+| A move from {1, 3} to {2} passed through the sole voter 3. | 1 in 900 | Add before removing. |
+| A leader sent a demotion, and lost it in a power cut. The follower neither campaigned nor voted for the shorter log. | 1 in about 2,000 | Sync it first. |
+| Removing the target of a leadership transfer stopped the leader's replica. | 1 in 300 | Wait for the transfer. |
+| A power loss between a Raft stream's start and its acceptance silenced the pair for 14 s, until the keep-alive. | 2 in 9,000 | A timeout on the acceptance. |
+| Exports leaked a capture whenever a response was lost. Eight block all exports for 10 minutes. | 1 in 9,000 | Close on every node that was asked. Those of a dead gateway still wait. |
+
+Wrong guesses about the checks: the change feed does not survive three lost disks within 12 s, and does not promise to.
+With one node dead, an emptied node needs up to 3.5 s to rejoin, mostly three connection timeouts to the dead seed. That is within the 5 s target, and is left.
+
+## Write failover
+
+The slowest write of each run, over 600 seeds of `FailoverScenario`, in ms of virtual time:
+
+| code | kill | power loss | pause | isolation |
+| --- | --- | --- | --- | --- |
+| Before (150 seeds): median / 90% / worst | 108 / 165 / 295 | 757 / 1,069 / 1,175 | 683 / 896 / 1,155 | 710 / 1,039 / 1,144 |
+| A peer's idle time no longer raises its leader timeout | 114 / 168 / 371 | 645 / 739 / 1,292 | 632 / 721 / 967 | 613 / 710 / 1,670 |
+| And a call leaves a silent leader once a successor is known | 109 / 164 / 194 | 635 / 721 / 915 | 639 / 718 / 838 | 632 / 721 / 914 |
+
+The first change removes a timeout of over 1 s between nodes that had recently had nothing to send each other. The
+second removes the tail: a handoff step waited for its 1 s deadline, while its trucks took no update. The floor for a
+silent loss is the leader timeout of 600 ms.
