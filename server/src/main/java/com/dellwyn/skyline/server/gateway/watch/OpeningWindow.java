@@ -62,6 +62,11 @@ final class OpeningWindow {
         openingCount++;
     }
 
+    /** Until the first answer shows their size, admits as many openings as small answers allow. */
+    void assumeSmallAnswers() {
+        answerByteCount = Math.max(1, answerByteCount);
+    }
+
     /** Raises a relocation that still waits here to {@code priority}. */
     void promoteRelocation(Opening opening, Priority priority) {
         if (queues.get(PRIORITIES.indexOf(Priority.RELOCATION)).remove(opening)) {

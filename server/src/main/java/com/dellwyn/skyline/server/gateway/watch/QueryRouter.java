@@ -57,6 +57,10 @@ final class QueryRouter {
         }
         if (link != null && query.source == null) {
             query.source = link.addOpening(query, zone, priority);
+            if (priority == OpeningWindow.Priority.BULK && query.createResumePoint() != null) {
+                // A round trip to a zone that catches up after a takeover can take half a second.
+                query.source.window.assumeSmallAnswers();
+            }
         } else if (link != null && query.replacement == null && !isOpenedAt(query.source, link, zone)) {
             query.replacement = link.addOpening(query, zone, OpeningWindow.Priority.RELOCATION);
         }
