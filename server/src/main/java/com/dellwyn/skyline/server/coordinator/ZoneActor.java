@@ -163,7 +163,9 @@ final class ZoneActor {
 
         @Override
         public boolean sharesSmallBatches() {
-            return getState() == ZoneState.TAKING_OVER || getState() == ZoneState.SUBSCRIBING || getLoad().getUtilization() > MAX_SINGLE_THREAD_UTILIZATION;
+            return getState() == ZoneState.TAKING_OVER
+                    || getState() == ZoneState.SUBSCRIBING
+                    || getLoad().getUtilization() > MAX_SINGLE_THREAD_UTILIZATION;
         }
     }
 }
