@@ -106,7 +106,7 @@ public final class EvaluatorSimulation {
                 queries.remove(random.nextInt(queries.size())).close();
             } else if (choice < 5) {
                 SimulatedQuery query = queries.get(random.nextInt(queries.size()));
-                query.resume(resumed -> evaluator.resumeQueries(List.of(resumed)));
+                query.resume(random.nextBoolean(), resumed -> evaluator.resumeQueries(List.of(resumed)));
                 verifyAnswer(query);
             } else if (choice < 8) {
                 moveQuery(queries.get(random.nextInt(queries.size())));

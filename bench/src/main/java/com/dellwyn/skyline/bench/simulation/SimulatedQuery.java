@@ -87,10 +87,12 @@ public final class SimulatedQuery implements AnswerSink {
         mover.accept(query, parameters);
     }
 
-    /** Replaces the query with one that {@code resumer} adds, and keeps the answer. */
-    void resume(Consumer<Query> resumer) {
-        close();
-        query = new Query(parameters, this);
+    /** Passes the open query, or a new one in its place, to {@code resumer}, and keeps the answer. */
+    void resume(boolean keepsQuery, Consumer<Query> resumer) {
+        if (!keepsQuery) {
+            close();
+            query = new Query(parameters, this);
+        }
         resumer.accept(query);
     }
 

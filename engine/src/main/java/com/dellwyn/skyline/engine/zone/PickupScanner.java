@@ -10,6 +10,7 @@ import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,13 @@ final class PickupScanner {
         verdictMap.collectUndecided(tile, pickup, tile, pickup, slots);
         separateStoredParts();
         sendStoredDifference(query, false);
+        completeChanges(query);
+    }
+
+    /** Sends the stored part of an open query's answer as it is. */
+    void resendStoredValues(Query query) {
+        Int2DoubleMaps.fastForEach(
+                query.storedValues, entry -> sendChange(query, entry.getIntKey(), entry.getDoubleValue()));
         completeChanges(query);
     }
 

@@ -44,6 +44,10 @@ public final class Query {
         setParameters(parameters);
     }
 
+    boolean isOpen() {
+        return dense != null;
+    }
+
     /** A {@code value} of 0 removes the entry. */
     void storeValue(int owner, double value) {
         if (value > 0) {

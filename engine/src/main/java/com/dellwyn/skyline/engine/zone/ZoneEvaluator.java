@@ -8,6 +8,7 @@ import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
@@ -110,8 +111,23 @@ public final class ZoneEvaluator {
         addQueries(newQueries, (scanner, query) -> scanner.sendDifference(null, query));
     }
 
-    /** Adds queries whose clients hold their current answers, and sends again only the members with stored values. */
-    public void resumeQueries(List<Query> newQueries) {
+    /**
+     * Sends again only the members with stored values, to clients that hold the current answers. A query may be new or
+     * open. An open one needs no scan, unless the dense evaluator holds some of its values.
+     */
+    public void resumeQueries(List<Query> resumedQueries) {
+        List<Query> newQueries = new ArrayList<>();
+        for (Query query : resumedQueries) {
+            if (query.isOpen() && dense.getTruckCount() == 0) {
+                scanners.getFirst().resendStoredValues(query);
+                continue;
+            }
+            if (query.isOpen()) {
+                closeQuery(query);
+                query.storedValues.clear();
+            }
+            newQueries.add(query);
+        }
         addQueries(newQueries, PickupScanner::sendStoredAnswer);
     }
 

@@ -113,7 +113,10 @@ final class AnswerHistory {
         return served;
     }
 
-    /** Like {@link #addQuery}, but the query shares the history that follows {@code held}. Returns null if there is none. */
+    /**
+     * Returns an attached query with the history that follows {@code held}, or null if there is none. It is a detached query
+     * that is still open, or else a new one.
+     */
     @Nullable
     Resumption resumeQuery(ResumePoint held) {
         LoggedCut cut = findCut(new LongArrayList(held.getCutList()));
@@ -125,13 +128,15 @@ final class AnswerHistory {
         if (changes == null) {
             return null;
         }
+        if (detached.remove(source.spec, source)) {
+            attached.put(source.spec, source);
+            peakAttachedCount = Math.max(peakAttachedCount, attached.size());
+            return new Resumption(source, changes);
+        }
         // The source's spec has been validated.
         ServedQuery served = addQuery(source.spec);
         served.firstCutNumber = source.firstCutNumber;
         served.buffer.lastAddress = source.buffer.lastAddress;
-        if (detached.containsEntry(source.spec, source)) {
-            closeQuery(source);
-        }
         return new Resumption(served, changes);
     }
 

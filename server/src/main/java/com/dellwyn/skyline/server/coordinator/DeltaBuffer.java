@@ -47,6 +47,7 @@ final class DeltaBuffer implements AnswerSink {
         revision = opening.getRevision();
         missedChanges = newMissedChanges;
         isReset = newMissedChanges == null;
+        isCommandPending = true;
     }
 
     void detachOutput() {
