@@ -15,6 +15,8 @@ public interface ClusterView {
     /** Rises with each change. */
     long getVersion();
 
+    int getNodeCount();
+
     /** Fixed when the cluster is created. */
     int getPartitionCount();
 

@@ -116,6 +116,11 @@ public final class StateView implements ClusterView {
     }
 
     @Override
+    public int getNodeCount() {
+        return state.getMembersCount();
+    }
+
+    @Override
     public int getPartitionCount() {
         return replicaNodeIds.size();
     }

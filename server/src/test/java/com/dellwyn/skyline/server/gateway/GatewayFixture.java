@@ -49,6 +49,11 @@ final class GatewayFixture implements AutoCloseable {
         }
 
         @Override
+        public int getNodeCount() {
+            return nodeIds.size();
+        }
+
+        @Override
         public int getPartitionCount() {
             return partitionCount;
         }

@@ -116,7 +116,8 @@ final class WriterThrottle<K> {
             return;
         }
         if (lag == Lag.LAG_MOST_ZONES && (lagTickCount > BASELINE_GRACE_TICK_COUNT || baselineShare < 1)) {
-            baselineShare = Math.max(MIN_BASELINE_SHARE, baselineShare * BASELINE_DECAY_PER_TICK);
+            baselineShare = Math.max(
+                    MIN_BASELINE_SHARE, Math.min(baselineShare, 1 / BASELINE_HEADROOM) * BASELINE_DECAY_PER_TICK);
         }
         limitHeaviestWriters(nowNs);
     }

@@ -16,12 +16,22 @@ import org.jspecify.annotations.Nullable;
  * <p>A probe's result covers every update acknowledged before the probe was sent. So a cut is fresh if each of its
  * components covers the result of some probe sent within the last {@link #VALIDITY_NANOS}. Only send times count, and
  * the clock is read for each decision: neither a delayed response nor a process pause can make an old cut fresh.
+ *
+ * <p>A gateway without queries needs probes only for its readiness. It sends them at an interval that grows with the
+ * cluster, so that a leader gets no more from idle gateways in a large cluster than in a small one.
  */
 final class FreshnessMonitor {
     static final long PROBE_INTERVAL_MS = 250;
 
     /** The promised 2 s, less a margin for the time between a decision and the transmission. */
     static final long VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(1_850);
+
+    static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A multiple of the probe interval, less a margin for the timer. */
+    private static final long MIN_IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
+    private static final long IDLE_INTERVAL_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(40);
 
     record Probe(long sentNanos, Cut confirmed) {}
 
@@ -34,6 +44,15 @@ final class FreshnessMonitor {
     /** The valid probes, oldest first. */
     private final List<Probe> probes = new ArrayList<>();
 
+    private volatile long lastUseNanos;
+
+    /** When probes at the full rate began. */
+    private volatile long activationNanos;
+
+    /** Until when the latest probe of an idle gateway shows that all partitions are reachable. */
+    private volatile long idleValidityEndNanos;
+
+    private volatile long lastSentNanos;
     private volatile Requirement requirement;
     private volatile @Nullable Probe latestProbe;
 
@@ -42,18 +61,51 @@ final class FreshnessMonitor {
         this.prober = prober;
         this.nanoClock = nanoClock;
         this.startNanos = nanoClock.getAsLong();
+        lastUseNanos = startNanos;
+        activationNanos = startNanos;
+        idleValidityEndNanos = startNanos;
         this.requirement = new Requirement(null, startNanos);
     }
 
-    /** Sends a probe, and completes with its result. */
+    /** Sends a probe, and completes with its result. It counts as a use. */
     CompletableFuture<Cut> confirmCut() {
-        return prober.get().thenApply(sequences -> new Cut(sequences.clone()));
+        return recordUse() ? startRecordedProbe() : startProbe();
+    }
+
+    /** Must be called for each new query, which may need the first probe after an idle period. */
+    void onQueryAdded() {
+        if (recordUse()) {
+            sendProbe();
+        }
     }
 
     /** Sends a probe whose result this monitor keeps. A failed probe confirms nothing. */
     void sendProbe() {
-        long sentNanos = nanoClock.getAsLong();
-        var _ = confirmCut().thenAccept(confirmed -> addProbe(new Probe(sentNanos, confirmed)));
+        var _ = startRecordedProbe();
+    }
+
+    /** Must be called every {@link #PROBE_INTERVAL_MS}. */
+    void sendProbeIfDue(boolean hasQueries, int nodeCount) {
+        if (hasQueries) {
+            var _ = recordUse();
+        }
+        long nowNanos = nanoClock.getAsLong();
+        long idleIntervalNanos = Math.max(MIN_IDLE_INTERVAL_NANOS, nodeCount * IDLE_INTERVAL_NANOS_PER_NODE);
+        Probe latest = latestProbe;
+        if (nowNanos - lastUseNanos < IDLE_DELAY_NANOS
+                || latest == null
+                || latest.sentNanos() != lastSentNanos
+                || !latest.confirmed().isFullyConfirmed()
+                || nowNanos - latest.sentNanos() >= idleIntervalNanos) {
+            sendProbe();
+        } else {
+            idleValidityEndNanos = nowNanos + VALIDITY_NANOS;
+        }
+    }
+
+    /** Returns whether recent probes reached every partition. For an idle gateway, recent means its last interval. */
+    boolean isEveryPartitionReachable() {
+        return isEveryPartitionConfirmed() || nanoClock.getAsLong() - idleValidityEndNanos < 0;
     }
 
     boolean isStale(Cut cut) {
@@ -67,7 +119,7 @@ final class FreshnessMonitor {
 
     /** Returns whether a cut that is stale now can be expected to turn fresh as soon as it advances. */
     boolean isFreshCutExpected() {
-        return isEveryPartitionConfirmed() || nanoClock.getAsLong() - startNanos < VALIDITY_NANOS;
+        return isEveryPartitionConfirmed() || nanoClock.getAsLong() - activationNanos < VALIDITY_NANOS;
     }
 
     @Nullable
@@ -83,6 +135,30 @@ final class FreshnessMonitor {
             }
         }
         return VALIDITY_NANOS;
+    }
+
+    /** Returns whether the gateway was idle. */
+    private boolean recordUse() {
+        long nowNanos = nanoClock.getAsLong();
+        boolean wasIdle = nowNanos - lastUseNanos >= IDLE_DELAY_NANOS;
+        if (wasIdle && isEveryPartitionReachable()) {
+            activationNanos = nowNanos;
+        }
+        lastUseNanos = nowNanos;
+        return wasIdle;
+    }
+
+    private CompletableFuture<Cut> startProbe() {
+        return prober.get().thenApply(sequences -> new Cut(sequences.clone()));
+    }
+
+    private CompletableFuture<Cut> startRecordedProbe() {
+        long sentNanos = nanoClock.getAsLong();
+        lastSentNanos = sentNanos;
+        return startProbe().thenApply(confirmed -> {
+            addProbe(new Probe(sentNanos, confirmed));
+            return confirmed;
+        });
     }
 
     private @Nullable Cut findMinimumFreshCut() {

@@ -78,7 +78,8 @@ public final class QueryService implements AutoCloseable {
                 eventLoops,
                 Ticks.computeDelayNanos(probeInterval),
                 probeInterval,
-                () -> workers.execute(freshness::sendProbe));
+                () -> freshness.sendProbeIfDue(
+                        services.metrics().queryCount.get() > 0, views.get().getNodeCount()));
     }
 
     /** Must be called on {@code eventLoop}, as must every method of the session. */
@@ -105,7 +106,7 @@ public final class QueryService implements AutoCloseable {
     public Status checkReadiness() {
         return isClosing
                 ? WatchLoop.SHUTDOWN_STATUS
-                : services.readiness().checkStatus(services.freshness().isEveryPartitionConfirmed(), System.nanoTime());
+                : services.readiness().checkStatus(services.freshness().isEveryPartitionReachable(), System.nanoTime());
     }
 
     /** Ends every stream with UNAVAILABLE, gradually. Until its turn, a stream keeps getting frames. */

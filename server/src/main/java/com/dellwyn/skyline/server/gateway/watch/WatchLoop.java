@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The watch sessions and coordinator streams of one event loop. That thread reads the deltas, owns the queries and
@@ -30,6 +31,8 @@ final class WatchLoop {
 
     private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private final ScheduledExecutorService eventLoop;
     private final Executor tasks;
 
@@ -40,8 +43,11 @@ final class WatchLoop {
     private final QueryRouter router;
     private final List<Set<WatchSession>> slots = new ArrayList<>();
     private final Set<WatchSession> retriedSessions = new LinkedHashSet<>();
-    private final Future<?> ticker;
 
+    /** Null while the loop is idle. It then has no links either. */
+    private @Nullable Future<?> ticker;
+
+    private long lastSessionNanos;
     private boolean isDraining;
     private boolean isMaintenanceScheduled;
     private boolean isClosed;
@@ -59,10 +65,13 @@ final class WatchLoop {
         for (long slot = 0; slot < FLUSH_INTERVAL_MS / TICK_MS; slot++) {
             slots.add(new LinkedHashSet<>());
         }
-        this.ticker = TaskGuard.repeatAtFixedRate(eventLoop, TICK_NANOS, Duration.ofNanos(TICK_NANOS), this::onTick);
     }
 
     WatchSession openSession(FrameSink sink) {
+        lastSessionNanos = System.nanoTime();
+        if (ticker == null && !isClosed) {
+            ticker = TaskGuard.repeatAtFixedRate(eventLoop, TICK_NANOS, Duration.ofNanos(TICK_NANOS), this::onTick);
+        }
         WatchSession session = new WatchSession(this, services, router, sink);
         assignedSlotIndex = (assignedSlotIndex + 1) % slots.size();
         slots.get(assignedSlotIndex).add(session);
@@ -111,8 +120,15 @@ final class WatchLoop {
 
     void close() {
         isClosed = true;
-        ticker.cancel(false);
         slots.forEach(slot -> List.copyOf(slot).forEach(session -> session.abort(SHUTDOWN_STATUS)));
+        stopTickerAndLinks();
+    }
+
+    private void stopTickerAndLinks() {
+        if (ticker != null) {
+            ticker.cancel(false);
+            ticker = null;
+        }
         router.close();
     }
 
@@ -142,7 +158,12 @@ final class WatchLoop {
         isMaintenanceScheduled = false;
         long elapsedNanos = System.nanoTime() - lastMaintenanceNanos;
         lastMaintenanceNanos += elapsedNanos;
-        if (!isClosed) {
+        if (!slots.stream().allMatch(Set::isEmpty)) {
+            lastSessionNanos = lastMaintenanceNanos;
+        }
+        if (lastMaintenanceNanos - lastSessionNanos >= IDLE_DELAY_NANOS) {
+            stopTickerAndLinks();
+        } else if (!isClosed) {
             router.maintainLinks(Math.min(elapsedNanos, 2 * MAINTENANCE_INTERVAL_NANOS));
         }
     }

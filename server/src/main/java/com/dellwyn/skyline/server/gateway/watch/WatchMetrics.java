@@ -25,7 +25,7 @@ final class WatchMetrics {
     WatchMetrics(MeterRegistry registry, FreshnessMonitor freshness) {
         registry.gauge("skyline.gateway.streams", streamCount);
         registry.gauge("skyline.gateway.queries", queryCount);
-        registry.gauge("skyline.gateway.ready", freshness, monitor -> monitor.isEveryPartitionConfirmed() ? 1 : 0);
+        registry.gauge("skyline.gateway.ready", freshness, monitor -> monitor.isEveryPartitionReachable() ? 1 : 0);
         writes = registry.counter("skyline.gateway.writes");
         answers = registry.counter("skyline.gateway.answers");
         packedBytes = registry.counter("skyline.gateway.packed.bytes");

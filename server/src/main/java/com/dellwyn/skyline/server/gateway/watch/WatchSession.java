@@ -154,6 +154,7 @@ public final class WatchSession {
         queries.add(query);
         queriesById.put(query.id, query);
         services.metrics().queryCount.incrementAndGet();
+        services.freshness().onQueryAdded();
         router.routeQuery(query, priority);
     }
 

@@ -39,6 +39,43 @@ class FreshnessMonitorTest {
     }
 
     @Test
+    void idleGatewayOfALargeClusterProbesRarelyAndStillNoticesAnOutage() {
+        runIdleSeconds(20, committed);
+        probes.clear();
+
+        runIdleSeconds(80, committed);
+        assertThat(probes).hasSize(2);
+        assertThat(monitor.isEveryPartitionReachable()).isTrue();
+        assertThat(monitor.isStale(new Cut(committed)))
+                .as("without a valid probe")
+                .isTrue();
+
+        runIdleSeconds(43, new long[] {0, Cut.UNCONFIRMED, 0});
+        assertThat(monitor.isEveryPartitionReachable()).isFalse();
+        runIdleSeconds(1, committed);
+        assertThat(monitor.isEveryPartitionReachable()).isTrue();
+    }
+
+    @Test
+    void firstQueryOfAnIdleGatewayGetsAProbeAtOnce() {
+        runIdleSeconds(20, committed);
+
+        monitor.onQueryAdded();
+        assertThat(monitor.isFreshCutExpected()).isTrue();
+        probes.getLast().response.complete(committed);
+
+        assertThat(monitor.isStale(new Cut(committed))).isFalse();
+    }
+
+    private void runIdleSeconds(int seconds, long[] response) {
+        for (long tick = 0; tick < seconds * 1_000L / FreshnessMonitor.PROBE_INTERVAL_MS; tick++) {
+            nowNanos += TimeUnit.MILLISECONDS.toNanos(FreshnessMonitor.PROBE_INTERVAL_MS);
+            monitor.sendProbeIfDue(false, 1_000);
+            probes.forEach(probe -> probe.response.complete(response));
+        }
+    }
+
+    @Test
     void matchesTheDefinitionUnderDelaysLossesAndPauses() {
         Random random = new Random(1);
         int staleCount = 0;
