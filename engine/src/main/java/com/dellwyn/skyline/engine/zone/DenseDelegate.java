@@ -8,6 +8,9 @@ import com.dellwyn.skyline.engine.dense.DenseEvaluator;
 import com.dellwyn.skyline.engine.dense.DenseQuery;
 import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Box;
+import com.dellwyn.skyline.engine.index.Frontier;
+import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.model.Candidate;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -28,6 +31,9 @@ final class DenseDelegate {
     /** A delegated truck returns if fewer pickups are within the reach that its certificate had. */
     private static final int MIN_PICKUP_COUNT = 8;
 
+    /** A truck is not delegated if more rivals overlap it for each pickup near its cloud. */
+    private static final int MAX_RIVALS_PER_PICKUP = 2;
+
     /** It also returns if its cloud shrinks to this share. */
     private static final float MIN_RADIUS_SHARE = 1 / 8f;
 
@@ -46,6 +52,7 @@ final class DenseDelegate {
     private final Parallelism parallelism;
     private final Int2ObjectOpenHashMap<Delegation> delegations = new Int2ObjectOpenHashMap<>();
     private final Certificate view = new Certificate();
+    private final Frontier frontier = new Frontier();
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
 
     DenseDelegate(
@@ -156,26 +163,41 @@ final class DenseDelegate {
         }
     }
 
-    /** Shared proofs pay only among such pickups: elsewhere most rivals are witnesses or harmless. Equal pickups are adjacent. */
+    /**
+     * Shared proofs pay only among many pickups: elsewhere most rivals are witnesses or harmless. And each change of an
+     * overlapping rival costs them work, where a partial certificate ignores the rivals that it does not list.
+     */
     private boolean coversManyPickups(int slot, Query[] queries) {
         for (int part = parts.getFirstPart(slot); part != PartTable.NONE; part = parts.getNextPart(part)) {
             Ball ball = fleet.getTrucks().getBall(part);
-            int pickupCount = 0;
-            for (int index = 0; index < queries.length && pickupCount < minCloudPickupCount; index++) {
-                Query query = queries[index];
-                boolean isNear =
-                        ball.computeChord((float) query.x, (float) query.y, (float) query.z) <= 2 * ball.radius();
-                pickupCount += isNear
-                                && (index == 0
-                                        || !query.parameters.pickup().equals(queries[index - 1].parameters.pickup()))
-                        ? 1
-                        : 0;
-            }
-            if (pickupCount == minCloudPickupCount) {
+            int pickupCount = countPickupsWithin(ball.withRadius(2 * ball.radius()), queries);
+            if (minCloudPickupCount == 0
+                    || (pickupCount >= minCloudPickupCount
+                            && countRivals(part) <= MAX_RIVALS_PER_PICKUP * pickupCount)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private int countRivals(int part) {
+        TruckIndex index = fleet.getIndex();
+        Box box = index.getPlane().enclose(fleet.getTrucks().getBall(part));
+        return index.searchDominators(frontier, fleet.getTrucks().getCriteria(part), box, false);
+    }
+
+    /** Queries at one pickup are adjacent, and count once. */
+    private static int countPickupsWithin(Ball ball, Query[] queries) {
+        int pickupCount = 0;
+        for (int index = 0; index < queries.length; index++) {
+            Query query = queries[index];
+            boolean isNear = ball.computeChord((float) query.x, (float) query.y, (float) query.z) <= ball.radius();
+            pickupCount +=
+                    isNear && (index == 0 || !query.parameters.pickup().equals(queries[index - 1].parameters.pickup()))
+                            ? 1
+                            : 0;
+        }
+        return pickupCount;
     }
 
     private boolean isStillDense(int slot, Delegation delegation, Query[] queries) {

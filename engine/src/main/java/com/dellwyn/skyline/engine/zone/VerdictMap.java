@@ -121,7 +121,9 @@ final class VerdictMap {
                 return true;
             }
         }
-        assert isCurrent(slot, certificate) : "the verdicts of slot " + slot + " differ from its certificate";
+        // The proofs that a partial certificate gains may prune it in more tiles.
+        assert certificate.isPartial() || isCurrent(slot, certificate)
+                : "the verdicts of slot " + slot + " differ from its certificate";
         return false;
     }
 
@@ -165,9 +167,9 @@ final class VerdictMap {
         return 2 * (~(int) (slotSets[FixedTiles.COUNT + tile][slot >>> 6] >>> slot) & 1);
     }
 
-    /** A partial certificate, and one whose reach is smaller than any tile, is undecided wherever it reaches. No event changes that. */
+    /** A truck whose reach is smaller than any tile is undecided wherever it reaches, which no event changes. */
     private boolean isLocal(Certificate certificate) {
-        return certificate.isPartial() || certificate.getReach() < 2 * tiles.getMinRadius();
+        return certificate.getReach() < 2 * tiles.getMinRadius();
     }
 
     private static void addSlots(long[] selection, IntArrayList result) {
