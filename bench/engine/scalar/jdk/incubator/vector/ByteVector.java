@@ -20,4 +20,8 @@ public record ByteVector(byte lane) implements Vector<Byte> {
     public byte reduceLanes(VectorOperators.Associative operator) {
         return lane;
     }
+
+    public VectorMask<Byte> compare(VectorOperators.Comparison operator, byte other) {
+        return new VectorMask<>(lane <= other);
+    }
 }

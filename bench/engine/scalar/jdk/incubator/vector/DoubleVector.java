@@ -26,4 +26,16 @@ public record DoubleVector(double lane) implements Vector<Double> {
     public DoubleVector mul(Vector<Double> other) {
         return new DoubleVector(lane * ((DoubleVector) other).lane);
     }
+
+    public DoubleVector add(double other) {
+        return new DoubleVector(lane + other);
+    }
+
+    public DoubleVector sub(double other) {
+        return new DoubleVector(lane - other);
+    }
+
+    public DoubleVector div(Vector<Double> other) {
+        return div(((DoubleVector) other).lane);
+    }
 }

@@ -52,6 +52,10 @@ public record FloatVector(float lane) implements Vector<Float> {
         return new FloatVector(lane / ((FloatVector) other).lane);
     }
 
+    public FloatVector abs() {
+        return new FloatVector(Math.abs(lane));
+    }
+
     public FloatVector neg() {
         return new FloatVector(-lane);
     }
@@ -86,5 +90,29 @@ public record FloatVector(float lane) implements Vector<Float> {
 
     public VectorMask<Float> compare(VectorOperators.Comparison comparison, Vector<Float> other) {
         return new VectorMask<>(comparison.compareLanes(lane, ((FloatVector) other).lane));
+    }
+
+    public FloatVector add(float other, VectorMask<Float> mask) {
+        return mask.isSet() ? add(other) : this;
+    }
+
+    public FloatVector add(Vector<Float> other, VectorMask<Float> mask) {
+        return mask.isSet() ? add(other) : this;
+    }
+
+    public FloatVector mul(Vector<Float> other, VectorMask<Float> mask) {
+        return mask.isSet() ? mul(other) : this;
+    }
+
+    public FloatVector fma(float factor, float addend) {
+        return new FloatVector(Math.fma(lane, factor, addend));
+    }
+
+    public FloatVector fma(Vector<Float> factor, Vector<Float> addend) {
+        return fma(((FloatVector) factor).lane, ((FloatVector) addend).lane);
+    }
+
+    public float reduceLanes(VectorOperators.Associative operator) {
+        return lane;
     }
 }

@@ -24,4 +24,42 @@ public record IntVector(int lane) implements Vector<Integer> {
     public int reduceLanes(VectorOperators.Associative operator) {
         return lane;
     }
+
+    public static IntVector broadcast(VectorSpecies<Integer> species, int value) {
+        return new IntVector(value);
+    }
+
+    public static IntVector zero(VectorSpecies<Integer> species) {
+        return new IntVector(0);
+    }
+
+    public static IntVector fromArray(VectorSpecies<Integer> species, int[] array, int offset) {
+        return new IntVector(array[offset]);
+    }
+
+    public void intoArray(int[] array, int offset) {
+        array[offset] = lane;
+    }
+
+    public IntVector sub(Vector<Integer> other) {
+        return new IntVector(lane - ((IntVector) other).lane);
+    }
+
+    public IntVector or(Vector<Integer> other) {
+        return new IntVector(lane | ((IntVector) other).lane);
+    }
+
+    public IntVector max(int other) {
+        return new IntVector(Math.max(lane, other));
+    }
+
+    public VectorMask<Integer> eq(int other) {
+        return new VectorMask<>(lane == other);
+    }
+
+    /** The engine converts ints only with {@link VectorOperators#I2F}. */
+    @SuppressWarnings("unchecked")
+    public <F> Vector<F> convert(VectorOperators.Conversion<Integer, F> conversion, int part) {
+        return (Vector<F>) new FloatVector(lane);
+    }
 }

@@ -27,4 +27,20 @@ public record LongVector(long lane) implements Vector<Long> {
     public VectorMask<Long> lt(long other) {
         return new VectorMask<>(lane < other);
     }
+
+    public LongVector add(long other) {
+        return new LongVector(lane + other);
+    }
+
+    public LongVector sub(Vector<Long> other, VectorMask<Long> mask) {
+        return mask.isSet() ? sub(other) : this;
+    }
+
+    public VectorMask<Long> lt(Vector<Long> other) {
+        return lt(((LongVector) other).lane);
+    }
+
+    public DoubleVector reinterpretAsDoubles() {
+        return new DoubleVector(Double.longBitsToDouble(lane));
+    }
 }

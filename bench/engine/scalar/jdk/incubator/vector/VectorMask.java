@@ -12,4 +12,12 @@ public record VectorMask<E>(boolean isSet) {
     public long toLong() {
         return isSet ? 1 : 0;
     }
+
+    public boolean anyTrue() {
+        return isSet;
+    }
+
+    public int firstTrue() {
+        return isSet ? 0 : 1;
+    }
 }

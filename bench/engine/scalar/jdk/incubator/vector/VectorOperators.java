@@ -19,8 +19,13 @@ public final class VectorOperators {
 
     public record Associative() {}
 
+    public static final Associative ADD = new Associative();
     public static final Associative MAX = new Associative();
     public static final Associative MIN = new Associative();
+
+    public record Conversion<E, F>() {}
+
+    public static final Conversion<Integer, Float> I2F = new Conversion<>();
 
     private VectorOperators() {}
 }

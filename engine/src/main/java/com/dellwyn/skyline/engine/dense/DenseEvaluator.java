@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.engine.dense;
 
-import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.dense.DenseQuery.Request;
@@ -34,6 +33,7 @@ public final class DenseEvaluator {
     /** The rival lists outlast the last query by this many batches, so that one-shot queries find them. */
     private static final int MAX_IDLE_BATCH_COUNT = 300;
 
+    private static final int MAX_WORKER_COUNT = 12;
     private static final int TRUCKS_PER_GROUP = 256;
     private static final int MIN_GROUPS_PER_WORKER = 2;
 
@@ -239,7 +239,7 @@ public final class DenseEvaluator {
     /** Runs {@code step} for the index of each truck, and then the plans that became due. Workers take groups in turns, since costly trucks cluster. */
     private void shareTrucks(ObjIntConsumer<TruckWorker> step) {
         int groupCount = Math.ceilDiv(fleet.order.size(), TRUCKS_PER_GROUP);
-        int workerCount = Math.clamp(groupCount / MIN_GROUPS_PER_WORKER, 1, CertifiedFleet.MAX_WORKER_COUNT);
+        int workerCount = Math.clamp(groupCount / MIN_GROUPS_PER_WORKER, 1, MAX_WORKER_COUNT);
         while (workers.size() < workerCount) {
             addWorker();
         }

@@ -188,15 +188,15 @@ final class RivalEvents {
             // Without a branch, so that the vectors stay in registers: 1 - weight for a departure, its inverse for an
             // arrival.
             FloatVector factor = weight.neg().add(MAX_FACTOR);
-            factor = factor.blend(0, factor.lt(0))
+            factor = factor.blend(0f, factor.lt(0f))
                     .blend(
-                            FloatVector.broadcast(FLOATS, 1)
+                            FloatVector.broadcast(FLOATS, 1f)
                                     .div(weight.mul(-MAX_RESTORED_WEIGHT).add(1)),
                             prefix.lt(arrives ? ProofTable.PRODUCT_PREFIX : 0));
-            headroom = headroom.mul(factor, dependents.and(weight.compare(VectorOperators.GT, 0)));
+            headroom = headroom.mul(factor, dependents.and(weight.compare(VectorOperators.GT, 0f)));
             headroom = headroom.blend(Proof.MAX_HEADROOM, headroom.compare(VectorOperators.GT, Proof.MAX_HEADROOM));
         }
         headroom.intoArray(data, ProofTable.HEADROOM * table.capacity + first);
-        return headroom.compare(VectorOperators.LE, 1).toLong();
+        return headroom.compare(VectorOperators.LE, 1f).toLong();
     }
 }

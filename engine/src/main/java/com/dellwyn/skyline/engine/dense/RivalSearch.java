@@ -20,7 +20,7 @@ final class RivalSearch implements TruckIndex.GroupVisitor {
     /** The shares of the longest list that are enough rivals, and that a sample has. */
     private static final double ENOUGH_SHARE = 0.075;
 
-    private static final double SAMPLE_SHARE = 0.4;
+    private static final double SAMPLE_SHARE = 0.8;
 
     /** More equal trucks add little to a bound. */
     private static final int MAX_LISTED_EQUAL_COUNT = 8;

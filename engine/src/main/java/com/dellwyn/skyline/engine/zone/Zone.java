@@ -130,6 +130,10 @@ public final class Zone {
         return evaluator.getQueryCount();
     }
 
+    public int getDenseTruckCount() {
+        return evaluator.getDenseTruckCount();
+    }
+
     /** Returns the work of the evaluator of dense trucks so far. */
     public DenseWork getDenseWork() {
         return evaluator.getDenseWork();

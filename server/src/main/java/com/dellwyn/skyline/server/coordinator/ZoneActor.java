@@ -28,6 +28,9 @@ final class ZoneActor {
     private static final long MIN_TICK_GAP_NS =
             EngineTicks.PUBLISH_INTERVAL.minus(EngineTicks.PERIOD.dividedBy(2)).toNanos();
 
+    /** A tick visits most dense trucks however short it is, so their zone takes every second one. */
+    private static final long MIN_DENSE_TICK_GAP_NS = MIN_TICK_GAP_NS + EngineTicks.PUBLISH_INTERVAL.toNanos();
+
     /** Above this, one thread would fall behind whenever the machine is busy. See journal/hot-zones.md. */
     private static final double MAX_SINGLE_THREAD_UTILIZATION = 0.6;
 
@@ -83,7 +86,9 @@ final class ZoneActor {
         if (lifecycle.isAssemblerAside()) {
             submit(sideExecutor, tickTimer, lifecycle::runSideTick);
         }
-        if (isTickUrgent || services.runtime().getMonotonicNs() - tickRequestNs >= MIN_TICK_GAP_NS) {
+        if (isTickUrgent
+                || services.runtime().getMonotonicNs() - tickRequestNs
+                        >= (getLoad().getDense() ? MIN_DENSE_TICK_GAP_NS : MIN_TICK_GAP_NS)) {
             queueTick();
         }
     }

@@ -253,6 +253,8 @@ final class ZoneLifecycle {
     }
 
     private boolean advanceCut() {
+        // In a busy zone this tick was queued before their task.
+        queries.runMoves();
         long startNs = services.runtime().getMonotonicNs();
         ZoneLogEntry entry = feed.assembleCut(zone.getAssembler());
         // A standby must have every cut that a client holds.

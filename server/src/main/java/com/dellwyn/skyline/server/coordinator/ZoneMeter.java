@@ -19,6 +19,7 @@ final class ZoneMeter {
     private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long MAX_TIMELY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int PICKUP_SAMPLE_COUNT = 32;
+    private static final int MIN_DENSE_TRUCK_COUNT = 4_000;
 
     private final NodeRuntime runtime;
     private final AtomicLong busyNs = new AtomicLong();
@@ -68,6 +69,7 @@ final class ZoneMeter {
             windowStartNs += elapsedNs;
         }
         load = newLoad.setReady(lifecycle.zone.isConsistent())
+                .setDense(lifecycle.zone.getDenseTruckCount() >= MIN_DENSE_TRUCK_COUNT)
                 .setQueryCount(lifecycle.queries.getQueryCount())
                 .setCandidateCount(lifecycle.getCandidateCount())
                 .setFilterCount(lifecycle.getFilterCount())

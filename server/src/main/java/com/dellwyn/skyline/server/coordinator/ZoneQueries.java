@@ -148,7 +148,8 @@ final class ZoneQueries {
         }
     }
 
-    private void runMoves() {
+    /** Runs the waiting moves whose min_cut the published cut reaches. */
+    void runMoves() {
         List<QueryMove> moves = new ArrayList<>();
         List<GatewayQueries> servedGateways = new ArrayList<>();
         for (GatewayQueries queries : gateways.values()) {

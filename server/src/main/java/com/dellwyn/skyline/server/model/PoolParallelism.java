@@ -12,7 +12,7 @@ import java.util.function.IntConsumer;
  */
 public final class PoolParallelism implements Parallelism {
     private static final int MAX_ASSISTANT_COUNT =
-            Math.min(7, Runtime.getRuntime().availableProcessors() - 1);
+            Math.min(11, Runtime.getRuntime().availableProcessors() - 1);
 
     private final Executor pool;
 

@@ -30,6 +30,9 @@ final class ZoneResizer {
 
     static final int MAX_SHARD_COUNT = 8;
 
+    /** With fewer queries, most work of a dense zone is per truck, and each part would repeat it. */
+    static final int MIN_DIVISIBLE_DENSE_QUERY_COUNT = 2_500;
+
     /** Sampling noise must not split a warm zone that is near the limit. */
     private static final double WARM_LIMIT_FACTOR = 1.25;
 
@@ -121,6 +124,8 @@ final class ZoneResizer {
                 .orElse(ZoneLoad.getDefaultInstance());
         boolean isHot = busiestLoad.getUtilization() > policy.getZoneUtilizationLimit()
                 && busiestLoad.getQueryCount() >= MIN_DIVISIBLE_QUERY_COUNT
+                && (!busiestLoad.getDense()
+                        || (busiestLoad.getLagging() && busiestLoad.getQueryCount() >= MIN_DIVISIBLE_DENSE_QUERY_COUNT))
                 && busiestLoad.getUtilization() > MIN_HOT_SKEW * activity.computeUtilizationElsewhere(tile);
         if (history.hasPersisted(createKey(Condition.HOT, leaf), isHot, HOT_DURATION_MS)) {
             return divideHotZone(leaf, busiestLoad, trucks);

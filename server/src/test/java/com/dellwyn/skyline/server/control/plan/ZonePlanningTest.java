@@ -11,11 +11,13 @@ import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.control.plan.SimulatedCluster.Position;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -206,6 +208,19 @@ final class ZonePlanningTest {
     }
 
     @Test
+    void dividesADenseZoneOnlyIfItLagsWithManyQueries() {
+        int manyCount = ZoneResizer.MIN_DIVISIBLE_DENSE_QUERY_COUNT;
+
+        assertThat(countShardsOfHotDock(_ -> 1, load -> load.setDense(true).setLagging(true)))
+                .isEqualTo(1);
+        assertThat(countShardsOfHotDock(_ -> 1, load -> load.setDense(true).setQueryCount(manyCount)))
+                .isEqualTo(1);
+        assertThat(countShardsOfHotDock(
+                        _ -> 1, load -> load.setDense(true).setLagging(true).setQueryCount(manyCount)))
+                .isGreaterThan(1);
+    }
+
+    @Test
     void limitsTheShardCount() {
         assertThat(countShardsOfHotDock(shardCount -> 10.0 / shardCount)).isEqualTo(ZoneResizer.MAX_SHARD_COUNT);
     }
@@ -296,9 +311,15 @@ final class ZonePlanningTest {
     }
 
     private static long countShardsOfHotDock(IntToDoubleFunction utilizationByShardCount) {
+        return countShardsOfHotDock(utilizationByShardCount, UnaryOperator.identity());
+    }
+
+    private static long countShardsOfHotDock(
+            IntToDoubleFunction utilizationByShardCount, UnaryOperator<ZoneLoad.Builder> adjustment) {
         SimulatedCluster cluster = createWarmCluster();
         cluster.zoneModel = load -> ZoneKeys.getTile(load.getZone()).contains(DOCK.project())
-                ? load.setQueryCount(1000)
+                ? adjustment
+                        .apply(load.setQueryCount(1000))
                         .addPickupLatE7(DOCK.getLatE7())
                         .addPickupLonE7(DOCK.getLonE7())
                         .setUtilization(utilizationByShardCount.applyAsDouble(countShards(cluster)))
