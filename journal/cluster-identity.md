@@ -4,7 +4,8 @@
 
 Version 0.1.0 checked only `cluster_name` and the node id of a peer call. On three real nodes, erased and created again with the same
 configuration, a node on its earlier directory became ready, and its Raft logs met the new cluster's: entries of equal term and index
-count as equal. Which data survives then depends on the terms. In the same runs, the feed accepted cursor 18 of the first cluster
+count as equal. Which data survives then depends on the terms: the report of this defect lost all current trucks, and
+three attempts here kept them. In the same runs, the feed accepted cursor 18 of the first cluster
 once the second had passed it, and began at that cluster's twelfth truck.
 
 ## Where the id is kept
