@@ -24,16 +24,21 @@ import org.jspecify.annotations.Nullable;
  * decide. A request whose client has left during its delay is dropped. Thread-safe.
  */
 public final class RequestAdmission {
-    /** About a fifth of a core per core. See journal/overload-budgets.md. */
+    private static final int CORE_COUNT = Math.max(2, Runtime.getRuntime().availableProcessors());
+
+    /** A tenth of what a core sustains. A lag that remains at this rate has another cause. */
+    private static final double MIN_UPDATES_PER_CORE_SECOND = 500;
+
+    /** See journal/overload-budgets.md. */
     private static final double ONE_SHOT_MEMBERS_PER_CORE_SECOND = 50_000;
 
     /** The property is for measuring the engine at a fixed update rate, however far answers lag. */
     private static final boolean THROTTLES_WRITERS = !Boolean.getBoolean("skyline.ignoreLag");
 
-    private final WriterThrottle<ClientKey> writers = new WriterThrottle<>(System.nanoTime());
-    private final OneShotBudget<ClientKey> oneShots = new OneShotBudget<>(
-            ONE_SHOT_MEMBERS_PER_CORE_SECOND * Math.max(2, Runtime.getRuntime().availableProcessors()),
-            System.nanoTime());
+    private final WriterThrottle<ClientKey> writers =
+            new WriterThrottle<>(MIN_UPDATES_PER_CORE_SECOND * CORE_COUNT, System.nanoTime());
+    private final OneShotBudget<ClientKey> oneShots =
+            new OneShotBudget<>(ONE_SHOT_MEMBERS_PER_CORE_SECOND * CORE_COUNT, System.nanoTime());
     private final Executor workers;
     private final Counter refusedUpdateRequests;
     private final Counter refusedOneShots;

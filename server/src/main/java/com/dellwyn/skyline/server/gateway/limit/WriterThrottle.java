@@ -27,9 +27,6 @@ final class WriterThrottle<K> {
     static final Duration TICK = Duration.ofMillis(250);
     static final long MAX_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The updates per second that the limited writers without a baseline share. */
-    static final double SHARED_MIN_RATE = 1_000;
-
     private static final double MIN_RATE = 10;
     private static final int TICKS_PER_SECOND = (int) Duration.ofSeconds(1).dividedBy(TICK);
     private static final int HISTORY_TICK_COUNT = 8 * TICKS_PER_SECOND;
@@ -57,17 +54,25 @@ final class WriterThrottle<K> {
     private static final double FIRST_GROWTH_PER_TICK = 0.04;
 
     private static final double FAST_GROWTH_PER_TICK = 1.4;
+
+    /** Lags that follow each other lower the end of the fast growth only this much, as writes may not be their cause. */
+    private static final double SAFE_RATE_DECAY = 0.8;
+
     private static final int MAX_COUNTED_LAGS = 3;
     private static final int RELEASE_TICK_COUNT = 10 * TICKS_PER_SECOND;
     private static final int IDLE_TICK_COUNT = 300 * TICKS_PER_SECOND;
 
     private final Map<K, Writer> writers = new HashMap<>();
+    private final double sharedMinRate;
     private long tickCount;
+    private long lastLagTick = -UNCONFIRMED_TICK_COUNT;
     private long lastTickNs;
     private int lagTickCount;
     private double baselineShare = 1;
 
-    WriterThrottle(long nowNs) {
+    /** {@code sharedMinRate} is the updates per second that the limited writers share, however long answers lag. */
+    WriterThrottle(double sharedMinRate, long nowNs) {
+        this.sharedMinRate = sharedMinRate;
         lastTickNs = nowNs;
     }
 
@@ -112,9 +117,10 @@ final class WriterThrottle<K> {
         writers.values().forEach(writer -> writer.measureRate(elapsedSeconds));
         if (!isLagging) {
             baselineShare = Math.min(1, baselineShare * BASELINE_RECOVERY_PER_TICK);
-            writers.values().forEach(writer -> writer.onFreshTick(tickCount));
+            writers.values().forEach(writer -> writer.onFreshTick(tickCount, tickCount - lastLagTick));
             return;
         }
+        lastLagTick = tickCount;
         if (lag == Lag.LAG_MOST_ZONES && (lagTickCount > BASELINE_GRACE_TICK_COUNT || baselineShare < 1)) {
             baselineShare = Math.max(
                     MIN_BASELINE_SHARE, Math.min(baselineShare, 1 / BASELINE_HEADROOM) * BASELINE_DECAY_PER_TICK);
@@ -123,7 +129,7 @@ final class WriterThrottle<K> {
     }
 
     private void limitHeaviestWriters(long nowNs) {
-        double minRate = Math.max(MIN_RATE, SHARED_MIN_RATE / Math.max(1, countLimitedWriters()));
+        double minRate = Math.max(MIN_RATE, sharedMinRate / Math.max(1, countLimitedWriters()));
         ToDoubleFunction<Writer> floor =
                 writer -> Math.max(minRate, BASELINE_HEADROOM * baselineShare * writer.computeBaseline());
         List<Writer> excessiveWriters = writers.values().stream()
@@ -191,18 +197,24 @@ final class WriterThrottle<K> {
             if (!isLimited()) {
                 nextFreeNs = nowNs - maxCreditNs;
             }
-            if (!isLimitFalling) {
-                isLimitFalling = true;
-                fastGrowthLimit = getAllowedRate() / 2;
+            if (!isLimitFalling && (!isLimited() || getAllowedRate() > fastGrowthLimit)) {
+                fastGrowthLimit = Math.max(getAllowedRate() / 2, isLimited() ? SAFE_RATE_DECAY * fastGrowthLimit : 0);
                 lagCount = Math.min(lagCount + 1, MAX_COUNTED_LAGS);
+            } else if (!isLimitFalling) {
+                fastGrowthLimit *= SAFE_RATE_DECAY;
             }
+            isLimitFalling = true;
             limit = newLimit;
             lastSaturatedTick = tick;
         }
 
-        void onFreshTick(long tick) {
+        void onFreshTick(long tick, long freshTickCount) {
+            if (lagCount > 1 && freshTickCount % RELEASE_TICK_COUNT == 0) {
+                lagCount--;
+            }
             isLimitFalling = false;
-            if (tick - lastUseTick <= TICKS_PER_SECOND
+            if (freshTickCount > UNCONFIRMED_TICK_COUNT
+                    && tick - lastUseTick <= TICKS_PER_SECOND
                     && (!isLimited() || tick - lastSaturatedTick > 2L * TICKS_PER_SECOND)) {
                 freshRates[nextRateIndex] = (float) tickRate;
                 nextRateIndex = (nextRateIndex + 1) % HISTORY_TICK_COUNT;

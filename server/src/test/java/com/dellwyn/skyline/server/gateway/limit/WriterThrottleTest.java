@@ -36,7 +36,7 @@ class WriterThrottleTest {
     }
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final WriterThrottle<Writer> throttle = new WriterThrottle<>(0);
+    private final WriterThrottle<Writer> throttle = new WriterThrottle<>(1_000, 0);
     private final List<Writer> writers = new ArrayList<>();
     private final Queue<Lag> signals = new ArrayDeque<>(Collections.nCopies(SIGNAL_DELAY_TICK_COUNT, Lag.LAG_NONE));
     private double capacity = 30_000;
@@ -94,6 +94,24 @@ class WriterThrottleTest {
         runSeconds(20);
 
         assertThat(steady.refusedCount).isZero();
+    }
+
+    @Test
+    void newWriterRecoversQuicklyFromLagsThatItDidNotCause() {
+        Writer writer = new Writer(20_000);
+        runSeconds(2);
+        for (int lagIndex = 0; lagIndex < 4; lagIndex++) {
+            lagModel = () -> Lag.LAG_MOST_ZONES;
+            runSeconds(2);
+            lagModel = () -> Lag.LAG_NONE;
+            runSeconds(1);
+        }
+        runSeconds(15);
+        writer.refusedCount = 0;
+
+        runSeconds(5);
+
+        assertThat(writer.refusedCount).isZero();
     }
 
     @Test
