@@ -32,8 +32,8 @@ public final class CoordinatorRole implements AutoCloseable {
     /** A gateway must get several heartbeats within its timeout. */
     private static final int MAX_HEARTBEAT_FACTOR = 2;
 
-    /** What a takeover allocates in large arrays, with a share for the partition leaders that start beside it. */
-    private static final long TAKEOVER_BYTES_PER_TRUCK = 2_000;
+    /** What a takeover allocates, with shares for new partition leaders and for the young generation, which then grows. */
+    private static final long TAKEOVER_BYTES_PER_TRUCK = 3_000;
 
     private final ZoneServices services;
     private final PartitionLinks links;
