@@ -117,7 +117,7 @@ public final class ZoneAssembler {
      * {@link #assembleCut}, another thread may therefore apply them to the published trucks.
      */
     public void restoreCopy(List<ZoneLogEntry> entries) {
-        ZoneTable copy = new ZoneTable();
+        ZoneTable copy = new ZoneTable(0);
         for (ZoneLogEntry entry : entries) {
             restoreEntry(entry);
             copy.applyEntry(entry);

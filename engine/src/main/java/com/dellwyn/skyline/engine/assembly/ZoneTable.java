@@ -12,8 +12,14 @@ public final class ZoneTable {
     final TruckStore trucks = new TruckStore();
 
     private final LongArrayList origins = new LongArrayList();
+    private final int expectedTruckCount;
     private long[] cut = {};
     private int truckCount;
+
+    /** The first entry allocates room for {@code expectedTruckCount} trucks, or for its own if those are more. */
+    public ZoneTable(int expectedTruckCount) {
+        this.expectedTruckCount = expectedTruckCount;
+    }
 
     /** Returns the entry that sets the trucks of the slots in [{@code firstSlot}, {@code endSlot}). */
     static ZoneLogEntry copyRange(long[] cut, TruckStore trucks, LongList origins, int firstSlot, int endSlot) {
@@ -32,7 +38,7 @@ public final class ZoneTable {
     }
 
     public void applyEntry(ZoneLogEntry entry) {
-        trucks.reserveIfEmpty(entry.trucks());
+        trucks.reserveIfEmpty(entry.trucks(), expectedTruckCount);
         for (int index = 0; index < entry.slots().length; index++) {
             int slot = entry.slots()[index];
             truckCount += (entry.trucks()[index] == null ? 0 : 1) - (trucks.contains(slot) ? 1 : 0);

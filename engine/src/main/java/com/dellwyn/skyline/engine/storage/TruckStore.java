@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Candidate}s by slot. Reads may be concurrent. */
@@ -55,10 +56,17 @@ public final class TruckStore {
 
     /** Prepares an empty store for {@code trucks}. Does nothing otherwise, because they may replace present ones. */
     public void reserveIfEmpty(byte[] @Nullable [] trucks) {
+        reserveIfEmpty(trucks, 0);
+    }
+
+    /** The same for at least {@code truckCount} trucks of the sizes of {@code sample}. */
+    public void reserveIfEmpty(byte[] @Nullable [] sample, int truckCount) {
         if (blocks.getUsedCount() == 0) {
-            blocks.reserveElements(Arrays.stream(trucks)
-                    .mapToLong(truck -> truck == null ? 0 : truck.length + BlockStore.UNIT / 2)
-                    .sum());
+            var sizes = Arrays.stream(sample)
+                    .filter(Objects::nonNull)
+                    .mapToInt(truck -> truck.length + BlockStore.UNIT / 2)
+                    .summaryStatistics();
+            blocks.reserveElements(Math.max(sizes.getSum(), (long) (sizes.getAverage() * truckCount)));
         }
     }
 

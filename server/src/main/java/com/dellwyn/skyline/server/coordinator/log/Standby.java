@@ -38,7 +38,7 @@ public final class Standby {
 
     private final ZoneKey key;
     private final int ownerNodeId;
-    private final ZoneTable table = new ZoneTable();
+    private final ZoneTable table;
     private final Multiset<QuerySpec> tableSpecs = LinkedHashMultiset.create();
     private final Queue<TailRecord> tail = new ConcurrentLinkedQueue<>();
     private final AtomicLong tailBytes = new AtomicLong();
@@ -60,6 +60,7 @@ public final class Standby {
         key = header.getZone();
         ownerNodeId = header.getOwnerNodeId();
         truckCount = header.getTruckCount();
+        table = new ZoneTable(truckCount);
         lastCutNs = nowNs;
     }
 

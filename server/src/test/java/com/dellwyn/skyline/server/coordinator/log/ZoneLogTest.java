@@ -157,7 +157,7 @@ final class ZoneLogTest implements Upstream {
     }
 
     private void assertEqualsOwner(List<ZoneLogEntry> entries) {
-        ZoneTable table = new ZoneTable();
+        ZoneTable table = new ZoneTable(0);
         entries.forEach(table::applyEntry);
         assertThat(EntryCodec.encodeEntry(table.createCheckpoint())
                         .build()
