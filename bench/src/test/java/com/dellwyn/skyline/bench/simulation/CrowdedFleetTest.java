@@ -110,27 +110,43 @@ class CrowdedFleetTest {
         assertThat(evaluator.countEvents()).isZero();
     }
 
-    /** Truck 1 is closed, and so unlisted, until its price falls below that of its witness. */
+    /** Truck 1 is closed, and listed only as the witness of truck 3, until its price falls below that of truck 0. */
     @Test
     void aRivalThatItsPriceOpensIsListed() {
         IntStream.range(10, 100).forEach(slot -> putTruck(slot, 9 + slot, createFix(LAT, LON - 50)));
-        putTruck(0, 2, createFix(LAT, LON + 3));
-        putTruck(2, 4, createFix(LAT, LON - 3));
+        putTruck(1, 3, createFix(LAT, LON - 20));
+        putTruck(3, 3.5, createFix(LAT, LON - 40));
         verifyBatch();
-        openQuery(LAT, LON + 1, 0.5);
-        putTruck(1, 3, createFix(LAT, LON + 3.2));
+        putTruck(0, 2, createFix(LAT, LON - 3.1));
+        putTruck(2, 4, createFix(LAT, LON - 3), createFix(LAT, LON - 3.4));
         verifyBatch();
-        putTruck(1, 1, createFix(LAT, LON + 3.2));
+        putTruck(1, 3, createFix(LAT, LON - 3.2));
+        verifyBatch();
+        openQuery(LAT, LON, 0.1);
+
+        putTruck(1, 1, createFix(LAT, LON - 3.2));
+        verifyBatch();
+        removeTruck(0);
         verifyBatch();
 
-        // Truck 0 moves too little to cost truck 2 its bounds.
-        putTruck(0, 2, createFix(LAT, LON + 3.001));
+        assertThat(queries.getFirst().getProbabilities()).containsEntry("T2", 0.5);
+    }
+
+    /** Seen from its truck, such a witness has no direction, so its curve is nearly its own bound. */
+    @Test
+    void theLossOfAWitnessAtTheAntipodeIsDetected() {
+        IntStream.range(10, 100).forEach(slot -> putTruck(slot, 9 + slot, createFix(LAT, LON - 50)));
+        putTruck(2, 4, createFix(-LAT, LON + 180));
+        putTruck(0, 2, createFix(LAT, LON));
         verifyBatch();
-        queries.forEach(SimulatedQuery::close);
-        queries.clear();
-        for (double offset = -1; offset <= 1; offset += 0.05) {
-            openQuery(LAT, LON + offset, 0.5);
-        }
+        putTruck(1, 3, createFix(LAT, LON - 30));
+        verifyBatch();
+        openQuery(LAT, LON + 0.5, 0.5);
+
+        removeTruck(0);
+        verifyBatch();
+
+        assertThat(queries.getFirst().getProbabilities()).containsOnlyKeys("T1");
     }
 
     private void parkTruck(int slot) {
