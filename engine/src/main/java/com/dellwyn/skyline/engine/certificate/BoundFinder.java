@@ -42,6 +42,9 @@ final class BoundFinder implements TruckIndex.GroupVisitor {
     /** A search for all rivals first visits a sample of a ring with more. */
     private static final int MIN_PROBED_COUNT = 192;
 
+    /** The search after a sample reads the leaves again, so each must be worth this many more visits. */
+    private static final int VISITS_PER_LEAF = 2;
+
     /** A search for all rivals gives up after this many. */
     private static final int MAX_VISIT_COUNT = 4_096;
 
@@ -249,7 +252,7 @@ final class BoundFinder implements TruckIndex.GroupVisitor {
             }
             if (count > sampleCount) {
                 frontier.sampleResult(sampleCount);
-            } else if (count > MIN_PROBED_COUNT && count <= maxProbedCount) {
+            } else if (count > MIN_PROBED_COUNT + VISITS_PER_LEAF * frontier.getLeafCount() && count <= maxProbedCount) {
                 probeRing();
                 maxProbedCount = count / 2;
                 continue;

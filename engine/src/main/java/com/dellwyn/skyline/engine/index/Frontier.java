@@ -30,6 +30,11 @@ public final class Frontier {
         return isSampled;
     }
 
+    /** Returns how many leaves the last search read. Must precede its visit. */
+    public int getLeafCount() {
+        return size;
+    }
+
     /** Returns the number of matching lanes. */
     int countMatches() {
         int matchCount = 0;
