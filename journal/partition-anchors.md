@@ -35,3 +35,21 @@ A partition needs only some witnesses, so it now visits an even sample of a ring
 cores without a limit, 0.57 with 256 trucks and 0.52 with 96, and shipped 1.26, 1.26 and 1.28 changes per update. The limit is 128.
 On the cluster, partitions then took 3.8 cores, and the p99 was 204 ms over 25 s. Two longer runs gave 876 ms and, on a
 contended host, 25 s, and no further cause of delay was found. With 32 sectors and sampling before a ring is listed, five minutes on a new seed gave 189 ms.
+
+## The padding was removed
+
+On `metro`, zones are a few kilometres wide, and two padded balls put every bound at least 4 km out. Each truck then reached three zones.
+Cores of `bench/engine/run --scale 0.25` with 25 zones and 40 partitions, each pair at the same time on a busy machine, one run each:
+
+| workload | padding | partitions | zones | shipped per update | candidates per zone |
+| --- | --- | --- | --- | --- | --- |
+| `metro` | 2 km | 0.66 | 1.63 | 3.23 | 61,500 |
+| | 1 km | 0.58 | 1.48 | 2.61 | 49,000 |
+| | none | 0.48 | 1.14 | 1.86 | 33,200 |
+| `independent` | 2 km | 0.30 | 0.79 | 2.16 | 41,200 |
+| | none | 0.37 | 0.68 | 1.59 | 29,500 |
+| `anticorrelated` | 2 km | 0.46 | 1.30 | 4.50 | 80,600 |
+| | none | 0.55 | 1.28 | 4.08 | 71,600 |
+
+The least reach fell with the padding, from 3 km to 1 km and 500 m. Without padding the sum is about the same or lower, and less is shipped. The first
+measurement had only five zones, whose borders few trucks are near, and no hours that change with each position, which rebuild a padded certificate anyway.

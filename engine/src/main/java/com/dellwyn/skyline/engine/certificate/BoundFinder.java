@@ -252,7 +252,8 @@ final class BoundFinder implements TruckIndex.GroupVisitor {
             }
             if (count > sampleCount) {
                 frontier.sampleResult(sampleCount);
-            } else if (count > MIN_PROBED_COUNT + VISITS_PER_LEAF * frontier.getLeafCount() && count <= maxProbedCount) {
+            } else if (count > MIN_PROBED_COUNT + VISITS_PER_LEAF * frontier.getLeafCount()
+                    && count <= maxProbedCount) {
                 probeRing();
                 maxProbedCount = count / 2;
                 continue;

@@ -1,0 +1,66 @@
+# Certificates for any fleet
+
+## Problem
+
+A certificate listed every rival that could matter at any pickup and threshold. That is quadratic where clouds overlap: 20,000 equal trucks, a
+yard, or one fix on another continent, whose ball overlaps every cloud. Nodes ran out of memory. On `metro`, zones took 4.7 cores at
+scale 0.1, against 0.24 on `independent`.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Build the complete list, then reduce it to a proof (the prototype) | Not built: the build itself reads a whole yard, and a member keeps its long list. |
+| No certificate for weak trucks; search from the pickup when a member leaves | Not built: the search has no bound unless each weak truck has a reach, which needs the witnesses again. |
+| Hand every costly truck to the [dense proofs](../docs/architecture.md#dense-trucks) | 3 to 7 times slower on the fleets below that are no port. |
+| Partial certificates that grow by proofs, with stored values and watched discs for members | Chosen. No list exceeds a limit, and a member costs a search only when a fix enters or leaves its disc. |
+
+A stored value replaces the rule that a probability is a pure function, for these trucks only. The same store serves split clouds, whose parts' certificates
+change at different times within a batch. A truck that changes its method or its group is removed by one side and upserted by the other, and the upsert cancels
+the removal. So no pair of methods needs code for its transition.
+
+## What each step gains by itself
+
+Zone cores of `bench/engine/run --scale 0.1 --zones 6 --partitions 10`, with one step turned off and without dense proofs. A workload's runs ran at the
+same time on a machine with a load average of 30 to 40, once each, so 10% is noise.
+
+| turned off | `metro` | `depot` | other |
+| --- | --- | --- | --- |
+| nothing | 0.39 | 0.35 | |
+| Partial past 16 overlapping or 256 listed rivals | 0.41 | 0.46 | |
+| Partial where few pickups are within the bounds | 0.61 | 0.49 | `independent`: 0.29 against 0.23 |
+| Split clouds | 0.41 | 0.67 | `far-fixes` at scale 0.02: 0.26 against 0.10 |
+| Groups of equal trucks | | 0.43 | `identical` at scale 0.02: 0.13 against 0.07 |
+| No events for equal fixes with new times or criteria | 0.44 | 0.37 | |
+| Few witnesses for a closed truck | 0.41 | | |
+| A sample before a large ring | 0.38 | | |
+
+The steps overlap, so no row shows the old cost. The first version, with the limits, parts, groups
+and equal fixes, took `metro` from 4.7 to 0.98 zone cores with three zones.
+
+Smaller changes, counted per change of a zone on `metro`:
+
+| change | count | before | after |
+| --- | --- | --- | --- |
+| A partial certificate tries its old witnesses, then one sampled ring | rivals visited | 451 | 124 |
+| A change of criteria skips the ranks that it does not cross | index hits in partitions | 202 | 43 |
+| A closed truck lists a greedy cover, and every eighth event tests a long list against the pickups (made together) | index hits; certificates changed | 147; 5.8 | 37; 3.2 |
+| A sample before a large ring | rivals visited in a build from scratch | 282 | 124 |
+| The fixed tiles classify partial certificates too | cores for moves at scale 0.25 | 0.13 | 0.09 |
+| [No padding in partitions](partition-anchors.md#the-padding-was-removed) | changes shipped per update | 3.2 | 1.9 |
+
+## Wrong guesses and failures
+
+- **Partial certificates for unreached trucks seemed to gain 7%.** Only rebuilt certificates changed their kind, and the long ones are rarely rebuilt. Events now review them.
+- **A search that gave up and started again kept its rivals.** Bounds are rounded down after each group, so a rival found twice could raise its own bound, be listed twice, and
+  leave only once. The evaluator's simulation found it within 100 seeds.
+- **Halving a ring that holds too many trucks** cut visits by 7%. A sample of it cut them by half.
+- **Delegation by cost alone.** Strong trucks beside a yard also cost many products, and the dense proofs read their whole yard for each: `depot` at scale 1.0 did not finish. Delegation now needs 48 pickups
+  near the cloud, and at most two overlapping rivals for each. Zone cores without that last rule, with it, and without delegation: 9.2, 1.6 and 1.2 on `random` seed 130, and 7.6, 2.3 and 2.1 on seed 40.
+  It costs a port of 20,000 trucks and 400 pickups 22%.
+- **Ties that are not equal.** Trucks with equal criteria and one shared fix are all members, and each read all the others. A search now records the distance within which no rival dominates, for the next
+  truck with the same criteria and pickup.
+- **A planted fault that 400 seeds missed:** a closed, listed truck whose price opens it was not entered in other lists. It has a direct test.
+- 4 instead of 16 saved rivals per pickup, and 1,024 instead of 4,096 visits before a search gives up, changed nothing.
+
+Not built: exact witnesses among equal single fixes, since one proof rival does the same.
