@@ -12,6 +12,7 @@ import com.dellwyn.skyline.engine.geometry.Box;
 import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
@@ -31,7 +32,7 @@ final class DenseDelegate {
     /** A delegated truck returns if fewer pickups are within the reach that its certificate had. */
     private static final int MIN_PICKUP_COUNT = 8;
 
-    /** A truck is not delegated if more rivals overlap it for each pickup near its cloud. */
+    /** A truck with few fixes is not delegated if more rivals overlap it for each pickup near its cloud. */
     private static final int MAX_RIVALS_PER_PICKUP = 2;
 
     /** It also returns if its cloud shrinks to this share. */
@@ -168,12 +169,15 @@ final class DenseDelegate {
      * overlapping rival costs them work, where a partial certificate ignores the rivals that it does not list.
      */
     private boolean coversManyPickups(int slot, Query[] queries) {
+        // A certificate's work per pickup grows with the square of the number of fixes.
+        int fixCount = TruckRecord.getFixCount(trucks.current.readTruck(slot, buffer));
+        int rivalsPerPickup = Math.max(MAX_RIVALS_PER_PICKUP, fixCount * fixCount / 16);
         for (int part = parts.getFirstPart(slot); part != PartTable.NONE; part = parts.getNextPart(part)) {
             Ball ball = fleet.getTrucks().getBall(part);
             int pickupCount = countPickupsWithin(ball.withRadius(2 * ball.radius()), queries);
             if (minCloudPickupCount == 0
                     || (pickupCount >= minCloudPickupCount
-                            && countRivals(part) <= MAX_RIVALS_PER_PICKUP * pickupCount)) {
+                            && countRivals(part) <= (long) rivalsPerPickup * pickupCount)) {
                 return true;
             }
         }

@@ -1,0 +1,74 @@
+# Trucks whose clouds overlap
+
+## Problem
+
+At the port of `overlap`, 50,000 clouds of 8 to 32 fixes cover each other, so almost no truck has a witness. A certificate proves
+every (truck, pickup) pair separately, and again after each change of a rival in its proof. With 15,000 trucks and 300 pickups,
+partial certificates took 5.5 cores; delegating the trucks to shared proofs took that to 1.3 in the same pair of runs.
+
+A truck there has 213 rivals on average, but the members have few: of 2,600 per query, 950 have none, and 130 have over 32. The
+work is in proving that the other 47,000 trucks are not members.
+
+All figures are single runs on shared AMD EPYC machines with AVX-512, where equal runs differed by up to 40% and once by 2.5
+times. The work counts are exact. Unless a row names a benchmark, it is the evaluator alone on one thread, in a throwaway driver:
+50,000 trucks, 1,500 updates/s, 1,000 queries with thresholds from 0.05 to 0.9, 33 moves/s and a tick of 200 ms.
+
+## Options
+
+| option | result | verdict |
+| --- | --- | --- |
+| Exact sums of the rivals' weight in 32 rings around each tile, updated per changed rival | 1.9 cores in a planar C++ model, with about 4 million pairs. Its rings and tiles fit one port; a distant pickup or a second port needs others, and each tile costs 3 MB. | Not built |
+| Bounds with headroom, for cells of a quadtree and for single pairs | 5.5 to 7.4 cores, 13 million pairs, 1.1 GB. Nothing in it depends on the scale or on where the pickups are. | Chosen |
+| Radii around each fix, by direction, for any pickup | By an estimate, 2.5 times fewer pairs for trucks with over 64 rivals | Not built |
+
+The ring sums are probably the better design for the pickups inside one port. A cell's bound must give up twice the cell's radius,
+so a truck with 200 rivals has a mean ceiling of 0.2 although its mean probability is 0.005, and every query below that needs a pair
+proof. Ring sums screen each pickup again without reading a rival.
+
+## What each change gained
+
+| change | gain by itself |
+| --- | --- |
+| Stored products for members with 8 or more factors, instead of computing them again | 30 to 7 million factors/s |
+| Fixed cells with a column of ceilings, instead of balls around the current pickups in each truck | A move reads a fifth of the trucks instead of all. With the row above, 14 to 23 cores became 8 to 9. |
+| Crediting arrivals to the headroom | Cell proofs fell by about a quarter and pair proofs by a tenth. Half as many renewals were expected. |
+| One int per rival fix | Loading fell from 32% to 20% of the time, but its square root doubled the summing. No gain was measurable. It did replace a second kernel for witnesses. |
+| Moves in batches of 6, and of 333 | 70 ms per move became 50, and 15 (with 10,000 queries) |
+| Rivals ordered by strength or by slot, for the cache | None |
+| Storing every product that needed a search of the index | 5% fewer factors at the port, and none beside yards. Not kept. |
+| Smaller cells, other headrooms, finer steps of rivals | Within 10% of each other: fewer pairs cost as many more cells |
+| Leaving trucks with over 160, or over 48, overlapping rivals to their certificates | 4.2 and 9.8 cores instead of 1.9 (`bench/engine/run`, 25,000 trucks, 500 pickups) |
+
+## Roofline
+
+The estimate before the first line of code was 1.5 to 3 cores, from vector operations alone. It was wrong by a factor of three, because
+the work is bound by memory: a cache line from beyond the L3 cache costs a core 17 ns on these machines, with or without prefetching
+reads. Loading a rival takes 22 ns from the cache and 105 to 145 ns from memory; an exact factor 45 ns and 200 ns. Each second has 1.5
+million pair proofs, 0.5 million cell proofs, 19 million loaded rivals and 6.5 million factors. The output, 0.5 million changed
+entries, needs about 1.5 million factors, or 0.2 cores. So the remaining gain is in the number of pairs, not in the kernels.
+
+| trucks | queries | tick | cores | heap |
+| --- | --- | --- | --- | --- |
+| 25,000 | 1,000 | 200 ms | 3.2 to 3.8 | 0.7 GB |
+| 50,000 | 1,000 | 200 ms | 5.5 to 7.4 | 1.1 GB |
+| 100,000 | 1,000 | 200 ms | 17 to 21 | 1.9 GB |
+| 50,000 | 10,000 | 1 s | 28 | 5.4 GB |
+| 50,000 | 10 at threshold 1e-6 | 200 ms | 3.9 | 0.2 GB |
+
+These five ran at once on 8 cores. From 50,000 to 100,000 trucks the events grow 3.4 times, since both the updates and each truck's rivals double.
+
+## Failures
+
+- Delegating by cost alone made `depot` over ten times slower. Beside a yard, float bounds cannot use rivals on equal fixes, so each proof
+  fell back to a search of the index, and listed every truck of every group. A group is now one factor, and only a cloud that
+  holds many pickups, with not too many rivals for them, is delegated. Ties remain the weak case: such a proof ends at any departure of a rival.
+- Control divided the port's zone, because it used more than one core. Each part repeats the work per truck and must delegate all trucks
+  again, so a dense zone is now divided only if it lags and has 2,500 queries.
+- A zone that opened 1,000 queries between two cuts evaluated all of them by certificates, which took minutes. Openings now delegate too.
+- A check against dividing by a factor of 0 survived its planted fault, because it was redundant: the truncation check covers that case.
+- Nothing warms these kernels up. On 8 cores that three nodes and the driver shared, half the port never caught up with the compiler.
+
+## Admission
+
+A query at 1e-6 has 25,000 members there and takes about 0.2 cores. Evaluating it once to learn that takes a second, so the cost is estimated
+from the fixes of the clouds around the pickup, times the logarithm of the threshold. That gives 0.17 cores for this case.
