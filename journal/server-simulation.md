@@ -75,3 +75,24 @@ The slowest write of each run, over 600 seeds of `FailoverScenario`, in ms of vi
 The first change removes a timeout of over 1 s between nodes that had recently had nothing to send each other. The
 second removes the tail: a handoff step waited for its 1 s deadline, while its trucks took no update. The floor for a
 silent loss is the leader timeout of 600 ms.
+
+### On real nodes
+
+The simulation charges no CPU time, and real failovers compete with the takeover of zones. A quarter of the full load on a quarter
+of its cores is the closest run: `bench --workload independent --scale 0.25 --partitions 10 --fault kill,pause,partition`,
+with three nodes and the driver on one 8-vCPU VM. That VM was saturated, and the recorder stalled for 18 to 19 s per run. `writes_ms` of each fault:
+
+| code, seed | kill | pause | partition |
+| --- | --- | --- | --- |
+| Unchanged, 42 | 1,459, 1,325, 247 | 1,900, 2,468, 1,002 | 703, 744 |
+| Router, proposal batcher and peer threads at the highest priority, 43 | 1,329, 1,060, 968 | 1,746, 56 | 925, 2,906 |
+
+**The targets of 1 s and 2 s are missed under this load,** and the full load was not run. The priorities made no clear
+difference, and are not in the product. With scale 0.3 and 40 partitions on the same VM, writes took 0.9 to 15 s. No run had a violation
+of durability or exactness.
+
+## Open
+
+Two of 10,000 cluster seeds lose a range of the change feed (20,351 and 23,359 at commit 0734012), although only one node ever lost its disk.
+Two replicas lacked the range after a snapshot, and the third lost its disk or was deleted after a move before they had copied it.
+A fix would count a replica as caught up, for readiness and for moves, only once its feed has no gap that a peer covers.
