@@ -57,6 +57,20 @@ entries, needs about 1.5 million factors, or 0.2 cores. So the remaining gain is
 
 These five ran at once on 8 cores. From 50,000 to 100,000 trucks the events grow 3.4 times, since both the updates and each truck's rivals double.
 
+With independent criteria a truck has 6,000 rivals, and the port took 22 cores (in the variant that stores every searched product). A truck with
+any exact product sees every change of every rival, and each of its products takes them all. Filtering those events per product is the next step.
+
+## On a cluster
+
+Three nodes and the driver on 32 vCPUs, at a load average of 25 to 48 with other work. One run each, with no wrong answer.
+
+| `bench --workload overlap` | freshness p50 / p99 / max | server cores | memory | notes |
+| --- | --- | --- | --- | --- |
+| `--scale 0.005 --port-pickups 1000 --seed 7` | 1.2 / 2.3 / 2.6 s | 9.4 | 7.3 GB | A tick took 0.7 s, and the 1,000 openings 46 s. Moves waited for two ticks, and now run before the next. |
+| `--scale 0.025 --seed 8` | 0.14 / 3.8 / 10.5 s | 9.0 | 6.0 GB | The port has 25 pickups, too few for delegation, which gains nothing there (2.5 against 2.2 cores in process). Its zone lagged by 1 to 2 s, and by 10 s while control divided it. |
+
+In process, scale 1.0 took 34 cores in its 40 zones at a tick of 100 ms, before the credits and the rule on pickups.
+
 ## Failures
 
 - Delegating by cost alone made `depot` over ten times slower. Beside a yard, float bounds cannot use rivals on equal fixes, so each proof
@@ -66,7 +80,7 @@ These five ran at once on 8 cores. From 50,000 to 100,000 trucks the events grow
   again, so a dense zone is now divided only if it lags and has 2,500 queries.
 - A zone that opened 1,000 queries between two cuts evaluated all of them by certificates, which took minutes. Openings now delegate too.
 - A check against dividing by a factor of 0 survived its planted fault, because it was redundant: the truncation check covers that case.
-- Nothing warms these kernels up. On 8 cores that three nodes and the driver shared, half the port never caught up with the compiler.
+- Nothing warms these kernels up. On 8 cores that three nodes and the driver shared, half the port lagged by 8 s, while the compiler took 1.4 cores.
 
 ## Admission
 

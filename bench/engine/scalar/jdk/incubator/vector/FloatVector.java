@@ -84,6 +84,10 @@ public record FloatVector(float lane) implements Vector<Float> {
         return new VectorMask<>(lane < ((FloatVector) other).lane);
     }
 
+    public VectorMask<Float> compare(VectorOperators.Comparison comparison, long other) {
+        return compare(comparison, (float) other);
+    }
+
     public VectorMask<Float> compare(VectorOperators.Comparison comparison, float other) {
         return new VectorMask<>(comparison.compareLanes(lane, other));
     }
