@@ -1,5 +1,7 @@
 # Feedback filters
 
+[shared-feedback.md](shared-feedback.md) has the design that replaced this one.
+
 ## Problem
 
 Local pruning ships too much. The study's figures, in trucks per zone of 32, anti-correlated: 1,783,504 with the min/max distance

@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
 /**
  * The trucks that a zone holds of one partition, each as its slot there (4 bytes) and a digest of its record (8). A new
  * stream sends only what differs, whichever replica, term or coordinator the trucks came from. Two different records
- * have the same digest with a probability of 2^-64; see journal/inventories.md.
+ * have the same digest with a probability of 2^-64; see journal/shared-feedback.md.
  */
 public final class Inventory {
     private static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES;

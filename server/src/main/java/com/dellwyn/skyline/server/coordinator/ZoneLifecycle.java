@@ -50,7 +50,7 @@ final class ZoneLifecycle {
 
     /**
      * The property is for measurements. 0 turns feedback off, and 3 trades fewer refetches for more shipping; see
-     * journal/feedback.md.
+     * journal/shared-feedback.md.
      */
     private static final ZoneAssembler.Settings SETTINGS = ZoneAssembler.Settings.DEFAULT.withFilterDepth(
             Integer.getInteger("skyline.reserveDepth", ZoneAssembler.Settings.DEFAULT.filterDepth()));
