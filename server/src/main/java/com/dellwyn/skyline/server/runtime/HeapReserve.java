@@ -25,6 +25,9 @@ public final class HeapReserve {
     /** Smaller failovers fit in the free heap. */
     private static final int MIN_CHUNK_COUNT = 16;
 
+    /** The first touch of a gigabyte within seconds slows the whole machine. */
+    private static final int MAX_ADDED_CHUNK_COUNT = 16;
+
     private final long maxHeapBytes;
     private final Runnable collectionStarter;
     private final List<byte[]> chunks = new ArrayList<>();
@@ -50,7 +53,7 @@ public final class HeapReserve {
     }
 
     /**
-     * Brings the reserve to its target, and returns true, unless it has recently been released. {@code oldBytes} is the
+     * Brings the reserve a step nearer to its target, and returns true, unless it has recently been released. {@code oldBytes} is the
      * size of the old generation. Call it only if {@link System#gc} starts a concurrent collection.
      */
     public boolean resize(long oldBytes) {
@@ -64,6 +67,7 @@ public final class HeapReserve {
             chunkCount = (long) Math.min((double) targetBytes, Math.min(freeBytes, MAX_HEAP_SHARE * maxHeapBytes))
                     / CHUNK_BYTES;
             chunkCount = chunkCount < MIN_CHUNK_COUNT ? 0 : chunkCount;
+            chunkCount = Math.min(chunkCount, chunks.size() + MAX_ADDED_CHUNK_COUNT);
             while (chunks.size() > chunkCount) {
                 chunks.removeLast();
             }

@@ -25,13 +25,17 @@ final class HeapReserveTest {
             assertThat(reserve.getByteCount()).isZero();
         }
         assertThat(reserve.resize(0)).isTrue();
+        assertThat(reserve.getByteCount()).isEqualTo(16L * CHUNK_BYTES);
+        reserve.resize(0);
         assertThat(reserve.getByteCount()).isEqualTo(17L * CHUNK_BYTES);
     }
 
     @Test
     void takesALimitedShareOfTheHeapAndYieldsToOtherData() {
         reserve.setTargetBytes(HEAP_BYTES);
-        reserve.resize(0);
+        for (int count = 0; count < 4; count++) {
+            reserve.resize(0);
+        }
         assertThat(reserve.getByteCount()).isBetween(HEAP_BYTES / 10, HEAP_BYTES / 8);
 
         reserve.resize(HEAP_BYTES * 9 / 10);
