@@ -1,5 +1,7 @@
 # Fresh answers after a kill
 
+The standby zones and their budget below were [later replaced](zone-log.md).
+
 ## Problem
 
 After SIGKILL of one node, writes resumed within 1.5 s, but every query was fresh only after up to 5 s at scale 0.02. The
