@@ -80,16 +80,18 @@ silent loss is the leader timeout of 600 ms.
 
 The simulation charges no CPU time, and real failovers compete with the takeover of zones. A quarter of the full load on a quarter
 of its cores is the closest run: `bench --workload independent --scale 0.25 --partitions 10 --fault kill,pause,partition`,
-with three nodes and the driver on one 8-vCPU VM. That VM was saturated, and the recorder stalled for 18 to 19 s per run. `writes_ms` of each fault:
+with three nodes and the driver on one 8-vCPU VM. That VM was saturated, and the recorder stalled for 18 to 22 s per run. `writes_ms` of each fault:
 
 | code, seed | kill | pause | partition |
 | --- | --- | --- | --- |
 | Unchanged, 42 | 1,459, 1,325, 247 | 1,900, 2,468, 1,002 | 703, 744 |
 | Router, proposal batcher and peer threads at the highest priority, 43 | 1,329, 1,060, 968 | 1,746, 56 | 925, 2,906 |
+| The same, 42 | 1,506, 2,178, 284 | 2,197, 1,378, 258 | 1,311, 689 |
 
 **The targets of 1 s and 2 s are missed under this load,** and the full load was not run. The priorities made no clear
 difference, and are not in the product. With scale 0.3 and 40 partitions on the same VM, writes took 0.9 to 15 s. No run had a violation
-of durability or exactness.
+of durability or exactness, and every run had violations of `listing` and `rejoin_freshness`. Two more runs ended without a verdict: the VM's
+ephemeral ports overlap the launcher's range, and a restarted node found its port taken.
 
 ## Open
 
