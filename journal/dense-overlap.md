@@ -35,7 +35,7 @@ proof. Ring sums screen each pickup again without reading a rival.
 | One int per rival fix | Loading fell from 32% to 20% of the time, but its square root doubled the summing. No gain was measurable. It did replace a second kernel for witnesses. |
 | Moves in batches of 6, and of 333 | 70 ms per move became 50, and 15 (with 10,000 queries) |
 | Rivals ordered by strength or by slot, for the cache | None |
-| Storing every product that needed a search of the index | 5% fewer factors at the port, and none beside yards. Not kept. |
+| Storing every product that needed a search of the index | 5% fewer factors at the port and none beside yards, so it was first dropped. With independent criteria, 93 million factors/s became 29, and 66 cores 22. |
 | Smaller cells, other headrooms, finer steps of rivals | Within 10% of each other: fewer pairs cost as many more cells |
 | Leaving trucks with over 160, or over 48, overlapping rivals to their certificates | 4.2 and 9.8 cores instead of 1.9 (`bench/engine/run`, 25,000 trucks, 500 pickups) |
 
@@ -57,7 +57,7 @@ entries, needs about 1.5 million factors, or 0.2 cores. So the remaining gain is
 
 These five ran at once on 8 cores. From 50,000 to 100,000 trucks the events grow 3.4 times, since both the updates and each truck's rivals double.
 
-With independent criteria a truck has 6,000 rivals, and the port took 22 cores (in the variant that stores every searched product). A truck with
+With independent criteria a truck has 6,000 rivals, and the port took 22 cores. A truck with
 any exact product sees every change of every rival, and each of its products takes them all. Filtering those events per product is the next step.
 
 ## On a cluster

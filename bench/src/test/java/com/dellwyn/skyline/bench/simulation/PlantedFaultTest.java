@@ -79,7 +79,7 @@ class PlantedFaultTest {
         ignored arrival ; dense/RivalEvents ; if (after != null) { ; if (after != null && before != null) {
         ignored change to equal criteria ; dense/RivalEvents ; (before.criteria == own.criteria) == (after.criteria == own.criteria) ; true
         unwatched rivals outside the list ; dense/DenseTruck ; proof.extent > watchedRadius ; false
-        sample taken for a complete list ; dense/PairProver ; list.isComplete && ; true &&
+        sample taken for a complete list ; dense/PairProver ; truck.rivals.isComplete && ; true &&
         ceiling rounded down ; dense/Cell ; 1 << CODE_SHIFT) - CODE_BASE ; 1 << CODE_SHIFT) - CODE_BASE - 32
         ceiling that outlives its proof ; dense/DenseTruck ; cell.setCeiling(index, Float.POSITIVE_INFINITY) ; cell.hashCode()
         truncation that is not checked again ; dense/ExactProduct ; !isTruncated || survivals ; true || survivals

@@ -21,7 +21,10 @@ final class PairProver {
     /** A product above this share of the cutoff is stored, since a proof with so little headroom would soon expire. */
     private static final double STORED_SHARE = 0.5;
 
-    /** A stored product is dropped below this share of the cutoff. */
+    /** The same after a search of the index: each of its many rivals would consume the headroom of a proof. */
+    private static final double SEARCHED_STORED_SHARE = 1e-6;
+
+    /** A stored product that needed no search is dropped below this share of the cutoff. */
     private static final double DROPPED_SHARE = 0.3;
 
     /** This near the cutoff the product is neither truncated nor stored, so that membership does not depend on history. */
@@ -61,7 +64,7 @@ final class PairProver {
             return computeProduct(truck, request, true, proof);
         }
         double probability = product.computeProbability();
-        if (probability < DROPPED_SHARE * request.cutoff()) {
+        if (probability < DROPPED_SHARE * request.cutoff() && listsAllRivals(truck, request.pickup())) {
             return provePair(truck, request, false, proof);
         }
         return Math.abs(probability - request.cutoff()) < DECISIVE_DISTANCE
@@ -79,14 +82,16 @@ final class PairProver {
         product.reset(own, pickup, request.maxSquaredChord(), mayTruncate);
         int prefix = addRivals(list.slots, null, list.size, STOP_SHARE * cutoff);
         double probability = product.computeProbability();
-        if (probability >= STORED_SHARE * cutoff && !(list.isComplete && distance + product.getReach() < list.radius)) {
+        double storedShare = STORED_SHARE;
+        if (probability >= STORED_SHARE * cutoff && !listsAllRivals(truck, pickup)) {
+            storedShare = SEARCHED_STORED_SHARE;
             search.findRivals(truck, pickup, product.getReach());
             product.reset(own, pickup, request.maxSquaredChord(), mayTruncate);
             addRivals(
                     search.foundSlots.elements(),
                     search.foundCounts.elements(),
                     search.foundSlots.size(),
-                    STOP_SHARE * cutoff);
+                    storedShare * cutoff);
             prefix = ProofTable.UNLISTED_PREFIX;
             probability = product.computeProbability();
         }
@@ -94,7 +99,7 @@ final class PairProver {
             return computeProduct(truck, request, false, proof);
         }
         boolean isStored = mayTruncate
-                && probability >= STORED_SHARE * cutoff
+                && probability >= storedShare * cutoff
                 && product.factorCount - firstFactorCount >= MIN_STORED_FACTOR_COUNT;
         if (isStored || probability >= cutoff) {
             return setExactProof(truck, request, probability, isStored ? product.store(null) : null, proof);
@@ -102,6 +107,12 @@ final class PairProver {
         product.truncateBelow((cutoff - probability) / 8);
         proof.setValues(distance, product.getReach(), cutoff / product.computeProbability(), prefix);
         return 0;
+    }
+
+    /** Returns whether the list has every rival with a fix within the reach of the product. */
+    private boolean listsAllRivals(DenseTruck truck, Point pickup) {
+        double distance = truck.getCloud().measureDistance(pickup.x(), pickup.y(), pickup.z());
+        return truck.rivals.isComplete && distance + product.getReach() < truck.rivals.radius;
     }
 
     private double setExactProof(
