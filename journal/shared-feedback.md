@@ -41,7 +41,16 @@ because zones at the coast are mostly water; this choice has no measurement of i
 ## Depth
 
 At scale 0.1 with seed 101, a depth of 3 had no refetch on `anticorrelated`, and none on `resurface` until all dominant trucks vanished; a depth of 2 had 6 in 5 s and 31 in 20 s.
-It costs 5 to 6% more shipping and candidates ([comparisons](../docs/comparisons.md#filter-depth)). The default stays 2 only because 3 has no run at the full load yet.
+It costs 5 to 6% more shipping and candidates ([comparisons](../docs/comparisons.md#filter-depth)).
+
+On `resurface` at scale 1 with seed 78, over 4 to 18 s, both at once on a shared machine:
+
+| depth | cores | shipped | candidates | filters | refetches |
+| --- | --- | --- | --- | --- | --- |
+| 2 | 7.8 | 2.61 | 144,000 | 11,500 | 34 |
+| 3 (chosen) | 8.0 | 2.71 | 149,000 | 16,400 | 0 |
+
+A refetch delays a zone by a tick, and at a depth of 2 about one tick in a hundred has one, which is the p99. The other figures in this entry are for a depth of 2.
 A depth of 1 now behaves like 2, because refetches raise it.
 
 ## Streams that continue

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * the depth, which makes a failure rarer by orders of magnitude, and at last suspend all filters. So a cut always follows.
  */
 public final class ZoneFeedback {
-    /** With two filters per hidden truck, the loss of one truck delays no cut. */
-    public static final int DEFAULT_DEPTH = 2;
+    /** With three filters per hidden truck, the loss of two trucks in one tick delays no cut; see journal/shared-feedback.md. */
+    public static final int DEFAULT_DEPTH = 3;
 
     private static final int ROUNDS_PER_DEPTH_STEP = 2;
     private static final int MAX_ROUND_COUNT = 8;

@@ -49,7 +49,7 @@ final class ZoneLifecycle {
     private static final Logger LOG = LoggerFactory.getLogger(ZoneLifecycle.class);
 
     /**
-     * The property is for measurements. 0 turns feedback off, and 3 trades fewer refetches for more shipping; see
+     * The property is for measurements. 0 turns feedback off, and 2 trades more refetches for less shipping; see
      * journal/shared-feedback.md.
      */
     private static final ZoneAssembler.Settings SETTINGS = ZoneAssembler.Settings.DEFAULT.withFilterDepth(
