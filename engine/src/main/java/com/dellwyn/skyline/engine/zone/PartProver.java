@@ -28,9 +28,6 @@ final class PartProver implements TruckIndex.GroupVisitor {
     /** Among thousands of rivals, those of a few leaves of the index usually make a proof. */
     private static final int FIRST_LEAF_COUNT = 48;
 
-    /** A search that reads more rivals is remembered. */
-    private static final int MIN_REMEMBERED_COUNT = 64;
-
     private static final int MAX_DECISIVE_COUNT = 4;
 
     private record Search(Point pickup, long criteria) {}
@@ -146,7 +143,7 @@ final class PartProver implements TruckIndex.GroupVisitor {
         if (isUndecided() && frontier.isSampled()) {
             searchRivals(parameters, Integer.MAX_VALUE);
         }
-        if (isUndecided() && readCount > MIN_REMEMBERED_COUNT) {
+        if (isUndecided() && isLongSearch()) {
             safeSquaredChords.put(
                     search, Math.max(safeSquaredChord, Math.min(nearestReadSquaredChord, liveSquaredChord + 1)));
         }
@@ -197,6 +194,11 @@ final class PartProver implements TruckIndex.GroupVisitor {
         return isUndecided();
     }
 
+    /** Returns whether the search has read more rivals than a list holds, so that its result is worth remembering. */
+    private boolean isLongSearch() {
+        return readCount > maxProofCount;
+    }
+
     private boolean isUndecided() {
         return bound >= target && liveSquaredChord >= safeSquaredChord;
     }
@@ -243,7 +245,7 @@ final class PartProver implements TruckIndex.GroupVisitor {
         }
         applyRival(rivalOwner, truck);
         setMinShare(minShare);
-        if (bound < target && readCount > MIN_REMEMBERED_COUNT) {
+        if (bound < target && isLongSearch()) {
             if (decisiveRivals.size() == MAX_DECISIVE_COUNT) {
                 decisiveRivals.removeInt(0);
             }
