@@ -49,11 +49,35 @@ Smaller changes, counted per change of a zone on `metro`:
 | The fixed tiles classify partial certificates too | cores for moves at scale 0.25 | 0.13 | 0.09 |
 | [No padding in partitions](partition-anchors.md#the-padding-was-removed) | changes shipped per update | 3.2 | 1.9 |
 
+## Results
+
+Cores of `bench/engine/run --scale 1 --seed 7311 --intervals 12,6 --partition-tick-ms 50 --zone-tick-ms 100`, second interval, one run each on an otherwise idle
+machine with 8 EPYC vCPUs. The aim was about 5 on `independent` and `metro`, 7 on `anticorrelated` and 9 on the others.
+
+| workload | partitions | zones | moves | shipped per update |
+| --- | --- | --- | --- | --- |
+| `independent` | 1.7 | 3.5 | 0.4 | 1.3 |
+| `anticorrelated` | 1.9 | 5.2 | 1.4 | 2.7 |
+| `hotspot` | 1.8 | 5.9 | 1.7 | 2.7 |
+| `metro` | 2.6 | 7.7 | 0.6 | 1.7 |
+| `depot` | 2.0 | 6.9 | 0.6 | 2.7 |
+
+The profile of `metro` is flat: builds, the search for affected certificates, the tile tree and partitions take a tenth to a fifth each. An overlap limit of 6, a slack of 30%
+and a least reach of 1,500 m in partitions gained nothing.
+
+The sweep of seeds 1 to 200 has a median of 125 µs per update. 14 draws cost more than five times that, the worst that finished 15 times, and 40, 147 and 200 did not finish in 30 s of CPU time. These three
+and the worst have clouds of a kilometre or more among many pickups: each change of a listed rival proves its truck again for every pickup, and a member searches the index again. Strong trucks that get most updates are the other cause.
+A next step is to add the rival that reaches a watched disc to the list, which would spare that search.
+
+Loading partitions and zones at scale 0.2 takes 8 s of CPU time instead of 22 on `metro`. On `anticorrelated` it takes 6.3 s instead of 5.1, and in a cold JVM 16 instead of 12; those
+figures include the change of the zone's assembler. A first answer there takes 1.3 ms, as before.
+
 ## Wrong guesses and failures
 
 - **Partial certificates for unreached trucks seemed to gain 7%.** Only rebuilt certificates changed their kind, and the long ones are rarely rebuilt. Events now review them.
 - **A search that gave up and started again kept its rivals.** Bounds are rounded down after each group, so a rival found twice could raise its own bound, be listed twice, and
   leave only once. The evaluator's simulation found it within 100 seeds.
+- **Sampling every large ring** made a build of `anticorrelated` a fifth slower: its matches are spread over many leaves, which the second search reads again. The sample now depends on their number.
 - **Halving a ring that holds too many trucks** cut visits by 7%. A sample of it cut them by half.
 - **Delegation by cost alone.** Strong trucks beside a yard also cost many products, and the dense proofs read their whole yard for each: `depot` at scale 1.0 did not finish. Delegation now needs 48 pickups
   near the cloud, and at most two overlapping rivals for each. Zone cores without that last rule, with it, and without delegation: 9.2, 1.6 and 1.2 on `random` seed 130, and 7.6, 2.3 and 2.1 on seed 40.
