@@ -43,6 +43,9 @@ final class WriterThrottle<K> {
     /** If most zones lag for longer than a burst's backlog lasts, the capacity has fallen, and baselines are lowered. */
     private static final int BASELINE_GRACE_TICK_COUNT = 8 * TICKS_PER_SECOND;
 
+    /** After a large writer's pause, such as that between an import and its stream, zones lag until their code is compiled. */
+    private static final int COLD_START_TICK_COUNT = 45 * TICKS_PER_SECOND;
+
     private static final double BASELINE_DECAY_PER_TICK = 0.93;
     private static final double BASELINE_RECOVERY_PER_TICK = 1.005;
     private static final double MIN_BASELINE_SHARE = 0.2;
@@ -65,6 +68,7 @@ final class WriterThrottle<K> {
     private final Map<K, Writer> writers = new HashMap<>();
     private final double sharedMinRate;
     private long tickCount;
+    private long coldStartEndTick;
     private long lastLagTick = -UNCONFIRMED_TICK_COUNT;
     private long lastTickNs;
     private int lagTickCount;
@@ -79,6 +83,9 @@ final class WriterThrottle<K> {
     /** Returns how long the request must wait, or throws RESOURCE_EXHAUSTED if that would be too long. */
     long admitUpdates(K key, int updateCount, long nowNs) {
         Writer writer = writers.computeIfAbsent(key, _ -> new Writer());
+        if (tickCount - writer.lastUseTick > UNCONFIRMED_TICK_COUNT && writer.computeBaseline() > sharedMinRate) {
+            coldStartEndTick = tickCount + COLD_START_TICK_COUNT;
+        }
         writer.lastUseTick = tickCount;
         long delayNs = 0;
         if (writer.isLimited()) {
@@ -121,7 +128,9 @@ final class WriterThrottle<K> {
             return;
         }
         lastLagTick = tickCount;
-        if (lag == Lag.LAG_MOST_ZONES && (lagTickCount > BASELINE_GRACE_TICK_COUNT || baselineShare < 1)) {
+        if (lag == Lag.LAG_MOST_ZONES
+                && tickCount >= coldStartEndTick
+                && (lagTickCount > BASELINE_GRACE_TICK_COUNT || baselineShare < 1)) {
             baselineShare = Math.max(
                     MIN_BASELINE_SHARE, Math.min(baselineShare, 1 / BASELINE_HEADROOM) * BASELINE_DECAY_PER_TICK);
         }

@@ -90,8 +90,8 @@ class WriterThrottleTest {
         runSeconds(60);
 
         steady.rate = 20_000;
-        backlog = 2.5 * capacity;
-        runSeconds(20);
+        backlog = 8 * capacity;
+        runSeconds(40);
 
         assertThat(steady.refusedCount).isZero();
     }
