@@ -15,6 +15,9 @@ dead, a clean restart of a second therefore left no partition with a leader, for
 | Replace the node after 10 s | Needs a spare machine, and copies every replica after each slow restart. |
 | Control suspends the voter, and the leader confirms the silence | Chosen. The node stays a target, so placement, replacement and its data are unaffected. |
 
+With one node dead for 15 s, writes resumed 3.2 s after the second node's process was launched, 4.0 s with a fourth node, and 4.4 s with an
+empty disk. Each is one run, with 8 partitions on a shared 32-vCPU AMD EPYC.
+
 ## What two voters do to durability
 
 An acknowledged update had two copies at least, and still has: the quorum of two is two. An update that only the dead node and
