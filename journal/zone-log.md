@@ -61,13 +61,42 @@ So eight idle cores need about 0.7 s. The best takeover answered after 0.75 s.
 
 - **Wrong guess:** that the engine was slow. Samples showed 1.5 s of Java work per zone in a build of 2.5 to 3 s, with idle cores. The time went to the first touch of
   new heap: threads took up to 200 ms to reach a safepoint. Growing arrays by a third at a time had allocated 1,030 MB per takeover; it is now 400 MB.
-- The reserve of 2 KB per truck left collections of 100 to 200 ms, because the young generation grew into it. With 3 KB, 2 of 10 nodes had a pause over 100 ms
-  or near it. The reserve costs 2 to 3 GB on six nodes at scale 0.5.
+- The reserve of 2 KB per truck left collections of 100 to 200 ms, because the young generation grew into it. With 3 KB, one of 10 takeovers at scale 1.0
+  had a pause over 100 ms. At 2 KB, memory on six nodes rose by 2 to 3 GB.
 - The time from a zone's first own cut until its last query was fresh fell from about 0.7 to 0.2 s with the single round trip, which was measured with two other changes.
 - Reusing the restored query cut the step between the replay and the first tick from 0.25 to 0.4 s to under 0.13 s.
 
+## Scale 1.0
+
+| filling of the reserve | kills | the minute after each, while the node rejoins and gets zones | queries reset, of 30,000 | memory |
+| --- | --- | --- | --- | --- |
+| all at once, 10 s after a takeover | 8.4 and 4.1 s | up to 9.1 and 8.1 s | 427 | 29.6 GB |
+| 32 MB/s | 3.9 and 4.1 s | up to 1.4 and 3.0 s | 42 | 24.4 GB |
+
+**Failure:** the first version of the reserve touched a gigabyte per node within seconds. The two runs also differ in seed and in the hosts' other load, so
+pacing may not explain all of the difference. In the second, the last zone had its own cut 3.5 s after each kill, and all 57 sampled answers were right.
+
+## With the history checker
+
+Seven runs of `bench --fault` at scale 0.05 and 0.1, each with three nodes and the driver on one such VM, injected 46 faults in quick succession and compared
+5,932 answers. No run violated `durability`, `exactness`, `monotonic_cuts`, `no_mixing` or `freshness`.
+
+| fault | count | every query is fresh | faults that reset over 1% of the queries |
+| --- | --- | --- | --- |
+| `kill` | 19 | 0.2 to 4.3 s | 5 |
+| `restart` | 8 | 0.2 to 0.5 s | 1 |
+| `pause` | 7 | 1.0 to 3.5 s | 3 |
+| `partition`, `one-way-partition`, `link-loss` | 10 | 0.3 to 7.0 s, mostly only after the repair at 5 s | 2 |
+| `overlap` | 2 | 1.9 and 4.1 s | 2 |
+
+Those 13 faults reset 5 to 55% of the queries. Four were examined. Three came within 2 s of a planned move: a follower has no standby of its own, and its predecessor closes
+the queries that have moved. In the fourth, the standby was on a node that had just recovered, and a gateway passed it over for its probation.
+`listing` failed in every run, and the reported cases precede the first fault. `rejoin_freshness` failed in one, after an `overlap`.
+
 ## What is left
 
+- The target of 2 s is missed.
+- A follower could forward the log, which would close the gap around planned moves.
 - In the 3 s after a kill, the five survivors spend 7 to 8 more CPU-seconds in zones, 2.5 in new leaders, and 4 to 10 in the optimizing compiler. The nodes that
   get both leaders and a zone are saturated, while a third of the cluster idles. Four fifths of that compilation is outside the engine, in code that
   had never seen a failure. A warm-up of the engine cannot reach it.
