@@ -43,13 +43,13 @@ final class EngineBenchmarkTest {
     @Test
     void answersAreExactAtCutsThatLagWithoutAReserve() {
         SteadyRun run = new SteadyRun(
-                new Workload(WorkloadKind.ANTICORRELATED, 0.01, 11), new SteadyRun.Settings(16, 2, 1, 25, 50, 50));
+                new Workload(WorkloadKind.RESURFACE, 0.01, 11), new SteadyRun.Settings(16, 2, 1, 25, 50, 50));
 
-        SteadyRun.Result result = run.runTicks(100);
+        SteadyRun.Result result = run.runTicks(300);
 
         assertThat(result.refetchCount()).isPositive();
-        assertThat(result.verifiedCount()).isEqualTo(100);
-        assertThat(result.laggingVerifiedCount()).isBetween(1, 90);
+        assertThat(result.verifiedCount()).isEqualTo(300);
+        assertThat(result.laggingVerifiedCount()).isBetween(10, 270);
         assertThat(result.maxHoldMs()).isLessThan(1_000);
     }
 
