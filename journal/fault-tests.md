@@ -397,6 +397,83 @@ Of the five promises, each has a verdict. These parts of them, and of docs/, hav
 
 The variants (`limits`, which has the queries by equipment, `coarse`, `yard` and `wide-clouds`) were not run at this commit. Neither were the other faults and workloads at scale 1.0.
 
+## The measurements of 0.1.0
+
+[The independent check](independent-check.md) has those of 0.2.0.
+
+No run that reached its verdict had a `durability`, `exactness`, `monotonic_cuts`, `no_mixing`, `api_rules` or `availability`
+violation. **At the full load, freshness after a fault and the recovery targets are missed. A gateway that is short of CPU time does not
+list every query once a second.** The runs are at commit 4cce8c5 on AMD EPYC VMs, unless stated.
+[The check of 4cce8c5](#the-check-of-4cce8c5) has each run, and the promises that nothing checks.
+
+The simulation passed seeds 6,100,000 to 6,199,999 with assertions on, 40,000 of them with 256-bit vectors.
+
+### One machine, scale 0.02
+
+Ten runs of `bench --fault` cover every fault but `external`: 251 faults, 7.4 million acknowledged updates, 24.6 million frames and 23,150
+answers compared with the oracle. Four runs, one per workload, had three nodes and the driver on 6 vCPUs of a 32-vCPU machine. The six runs
+with more nodes had 8 or 10 vCPUs. Times are the median and the maximum, in seconds.
+
+| fault | count | writes resume | every query is fresh |
+| --- | --- | --- | --- |
+| `kill` | 27 | 0.4 / 0.8 | 0.8 / 2.0 |
+| `restart` | 13 | 0.1 / 0.1 | 0.3 / 0.4 |
+| `pause` | 27 | 0.8 / 1.0 | 1.8 / 3.4 |
+| `partition`, `one-way-partition`, `link-loss` | 79 | 0.1 / 1.6 | 5.5 / 8.1 |
+| `empty-disk`, `old-disk`, `corrupt-disk` | 31 | 0.3 / 0.8 | 0.6 / 2.5 |
+| `clock-jump`, `slow-client` | 8 | 0.1 / 0.1 | 0.3 / 0.6 |
+| `node-loss` | 10 | 0.3 / 0.5 | 0.5 / 1.8 |
+| `control-loss` | 21 | 0.1 / 0.1 | 0.3 / 0.3 |
+| `full-disk`, `overlap`, `overload`, from the repair | 15 | 0.1 / 4.3 | 0.3 / 4.8 |
+| `majority-loss`, `old-disk-lagging`, from the restart | 6 | 8.3 / 10.5 | 11.3 / 19.1 |
+| `region-loss`, from the restart | 10 | 8.0 / 18.5 | 12.8 / 37.3 |
+| `restart-all`, from the restart | 4 | 13.8 / 14.1 | 21.9 / 29.4 |
+
+All 27 kills met the 1.5 s target for writes and the 2 s target for answers, the slowest by 6 ms. Two verdicts failed:
+
+- **`rejoin_freshness`**, 708 times in one run. The reported violations follow `restart-all`, before the nodes were ready.
+- **`listing`**, 1,380 times in nine runs. The reported gaps were 1.5 to 6.4 s, all within 20 s of the start of the load or 27 s of a restart of
+  three nodes.
+
+### One machine, scale 1.0
+
+One run with `anticorrelated` and 40 partitions covers 8.8 million acknowledged updates, 10.4 million frames and 519 compared answers. Three nodes,
+the driver and its TCP proxies shared 32 vCPUs.
+
+| fault | writes resume | every query is fresh |
+| --- | --- | --- |
+| `kill` | 2.1 s | 14.6 s |
+| `partition` | 3.8 s | 25.5 s |
+
+It had 42,283 violations of `freshness`, 160,974 of `rejoin_freshness`, 5,950 of `listing`, and no others. The reported ones follow the
+`partition`, after which the nodes loaded zones for 16 s. The ten reported for `freshness` came 4 to 6 s after every node was ready, with answers
+up to 2.5 s old.
+
+### Separate machines
+
+These runs are at the older commit 3143b91, before changes to failover and to the decision of `stale`. They used
+`--fault external` with `anticorrelated`, 40 partitions, and 8 vCPUs per node and for the recorder. Three runs cover 27.8 million
+acknowledged updates, 61 million frames and 2,709 compared answers. Each row is one fault, in seconds from its start. One
+node is restarted after 20 to 23 s, and all nodes after 3 s.
+
+| scale, nodes | fault | writes resume | every query is fresh |
+| --- | --- | --- | --- |
+| 0.5, 3 | SIGKILL of one node | 3.0 | 22 |
+| 0.5, 3 | Power loss of one node | 1.5 | 26 |
+| 0.5, 3 | One node cut off for 10 s | 2.5 | 29 |
+| 0.5, 3 | 5% packet loss for 20 s | no gap of 0.5 | late by at most 0.2 |
+| 0.5, 3 | 80 ms between the nodes | no gap of 0.5 | late by up to 2.3 when the delay began |
+| 0.5, 3 | Power loss of one node, with that delay | 2.8 | 48 |
+| 0.5, 3 | Power loss of all nodes | 20 | 38 |
+| 1.0, 6 | Power loss of all nodes | 15 | 37 |
+
+- **`late_frame`** failed for 39 frames in one run at scale 0.5, and for 2,844 at scale 1.0. The reported ones arrived with
+  `stale: false` 2.7 to 4.0 s after an acknowledgement that they lacked, while thousands of queries were opening. None was
+  proved to have been sent late.
+- **`recovery`** failed twice in another run at scale 1.0: 104 queries were not fresh 120 s after their subscription, and 1,553
+  not 189 s after a power loss of all nodes. One saturated node then led 14 of the 40 partitions. Commit c73221b moves leaders
+  away from such a node, and was not run at this scale.
+
 ## Findings
 
 1. **`RESOURCE_EXHAUSTED` for applied updates. Fixed.** During an outage many calls pass their deadline and reset their

@@ -1,0 +1,104 @@
+# The independent check of 0.2.0
+
+A model that wrote none of the system listed its promises, recorded what clients sent and received during faults, and checked the record.
+It did so at f1c1550, and again at 799d7a7, the last change of the code. Each seed was chosen before its run, and ran once.
+
+## Promises, and verdicts at 799d7a7
+
+| promise | checked by | verdict |
+| --- | --- | --- |
+| Durability | History checker, scripts, three power losses | Held, except when a sole founder's configuration is restored with its disk |
+| Exactness | History checker; a separate brute-force oracle over WebSocket and HTTP | Held |
+| Monotonic cuts | The same | Held |
+| Freshness | History checker | Held from readiness on. **Failed** from the rejoin on, in two of seven runs. |
+| No mixing | History checker | Held |
+| Error codes, linearizable reads, exports, the feed, revisions | History checker | Held. The simulation has [found a gap in the feed](server-simulation.md#open) that these runs did not reach. |
+| A query is listed once a second | History checker | **Failed** in six of seven runs |
+| Partitions with a majority take writes; every node recovers | History checker | Held |
+| After a kill, writes within 1.5 s and answers within 2 s | History checker | Held in 6 of 6 kills at scale 0.02. Answers **missed** it in 2 of 2 at scale 0.1. |
+| Arrival order, backups, cluster identity, upgrade, resume | Scripts | Held |
+| With one node dead, writes resume within 5 s of a second node's start | Script | **Missed** in 2 of 8 restarts, by at most 0.3 s, counted from the process start |
+
+## History checker
+
+Each run had all its nodes and the driver on one 8-vCPU AMD EPYC VM. The defaults are three nodes, scale 0.02, 8 partitions and `--duration 240`.
+Scale 0.1 had 16 partitions, and seed 884017 ran for 180 s.
+
+| mix | `--fault` |
+| --- | --- |
+| disks, 4 nodes | `node-loss,empty-disk,old-disk,old-disk-lagging,kill` |
+| regions, 5 nodes | `region-loss,node-loss,old-disk,pause,partition` |
+| control, 6 nodes | `control-loss,kill,slow-client,overload,clock-jump` |
+| quick | `kill,pause,partition,restart,empty-disk,overlap` |
+| drain | `external`, for 170 s: add nodes 4 and 5, drain 1, empty 4 during the drain, erase 1, kill 3 |
+
+| commit | seed | workload | faults | count | acknowledged updates | answers compared | `rejoin_freshness` | `listing` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| f1c1550 | 881016 | `anticorrelated` | `random` | 14 | 476,818 | 1,353 | 0 | 452 |
+| f1c1550 | 881017 | `metro` | `random` | 14 | 483,995 | 1,420 | 11 | 88 |
+| f1c1550 | 881018 | `anticorrelated` | disks | 4 | no verdict | | | |
+| f1c1550 | 881019 | `metro` | regions | 8 | 441,760 | 1,193 | 2,457 | 36 |
+| f1c1550 | 881020 | `anticorrelated` | control | 12 | 596,440 | 1,171 | 0 | 55 |
+| f1c1550 | 882016 | `hotspot`, `limits` | `random` | 14 | 536,671 | 1,501 | 0 | 281 |
+| f1c1550 | 882017 | `metro`, scale 0.1 | quick | 12 | 2,113,102 | 1,460 | 163 | 398 |
+| f1c1550 | 882019 | `anticorrelated` | disks | 10 | 421,952 | 1,165 | 0 | 0 |
+| f1c1550 | 882020 | `resurface`, `dominant-churn` | `kill,overlap,pause,one-way-partition,restart` | 15 | 431,063 | 1,283 | 0 | 5 |
+| f1c1550 | 7401 | `metro` | drain | 1 | 319,864 | 817 | no verdict | 186 |
+| 799d7a7 | 883016 | `anticorrelated` | `random` | 14 | 490,540 | 1,399 | 0 | 346 |
+| 799d7a7 | 883017 | `metro` | `random` | 14 | 450,364 | 1,249 | 0 | 72 |
+| 799d7a7 | 883018 | `anticorrelated` | disks | 9 | 442,350 | 1,194 | 54 | 48 |
+| 799d7a7 | 883019 | `metro` | regions | 10 | 428,190 | 1,207 | 0 | 42 |
+| 799d7a7 | 883020 | `anticorrelated` | control | 12 | 616,197 | 1,129 | 0 | 1 |
+| 799d7a7 | 884017 | `anticorrelated`, scale 0.1 | quick | 9 | 1,647,350 | 1,070 | 2,458 | 6 |
+| 799d7a7 | 8501 | `metro` | drain | 1 | 321,685 | 802 | no verdict | 0 |
+
+No other verdict failed. Only seeds 882019 and 8501 exited with 0. The report describes ten violations per verdict, so the causes below are of those.
+
+- `listing` failed in the first 27 s of the load, and after restarts of several nodes. Seed 884017 also had it after `empty-disk`, and once across a `pause`.
+- `rejoin_freshness` failed after `old-disk-lagging`, `region-loss` and `overlap`.
+- At scale 0.1, all four kills missed the 2 s target for answers: 3.4 and 6.6 s at f1c1550, and 2.6 and 2.8 s at 799d7a7. Writes took at most 1.3 s.
+- Seed 881018 ended when a restarted node found its peer port in use. The VM's ephemeral ports begin at 16,384, inside the launcher's range. The runs
+  from 882016 on had a network namespace with Linux's default range.
+
+## Scripts
+
+A throwaway Node.js program drove real processes over HTTP and WebSocket, with its own model of the update rules and its own oracle. Its steady load was
+240 updates/s. The results are of 799d7a7, and f1c1550 had the same verdicts.
+
+| scenario | seeds at f1c1550; at 799d7a7 | result |
+| --- | --- | --- |
+| Grow from one node to three, and restore the first disk, also while the others are paused | 7202; 8202 | No acknowledgement in 20 s alone. None of 8,952 trucks lost, also after a rolling restart. |
+| The same, with the first node's earlier configuration | 7501; 8601 | **Two clusters**; see below |
+| A directory, feed cursors and `min_cut` of a previous cluster, of 0.2.0 and of 0.1.0 | 7001, 7304; 8102, 8402 | The node exits with 2, and all 32 requests are `OUT_OF_RANGE`. No truck is lost or revived. |
+| Shuffled full, partial and removing updates of 1,500 trucks, with a kill | 7101; 8101 | Every truck equals the model after 9,044 updates. |
+| Export and import midway, then late and replayed updates to both clusters | the same | Both equal the model, and their exports are equal. |
+| One node dead for 12 s, then SIGTERM, SIGKILL or an old disk of a second; 3 and 4 nodes | 7103, 7301; 8301, 8401 | Nothing lost. Every partition writes 3.7 to 5.3 s after the process start, always before the node's port opens. Over 5 s: 2 of 8, and 3 of 8 at f1c1550. |
+| Upgrade from 0.1.0 under load after SIGTERM, SIGKILL and 15 s of mixed versions; then an empty disk | 7102, 7302, 7303; 8103, 8104, 8302 | Trucks, a tombstone, the feed and an old `min_cut` carry over, and the answer is exact. |
+| Resume 30 queries after each of six kills of their gateway | 7201; 8201 | 150 of 150 resume without a reset within 3 s, and 16 of 30 after 12 s. 745 compared answers are exact, and no cut decreases. |
+| Three power losses of the machine with all three nodes, which drop unsynced writes | none; 1 to 4 | None of 21,924 trucks lost. |
+
+### A restored configuration makes two clusters
+
+A machine image from before a cluster of one grew holds the old disk and a configuration whose only seed is the node itself. With the others reachable, the
+node rejoined and lost nothing. With them paused for 20 s, it acknowledged 3,684 updates alone. Fifteen seconds after they resumed, both sides still served:
+the others lacked 3,298 of those updates, and the node lacked 3,096 of 3,888 earlier ones. `status` on the others only called the node silent.
+
+Nothing on that machine distinguishes it from a cluster of one, so it cannot refuse the first writes. The nodes could detect the split once they meet, and do not.
+The failure model did not exclude this case, and now does.
+
+## Review of changed tests
+
+| change since edc39c7 | as strict? |
+| --- | --- |
+| `ModelTruck` in the history checker | Yes. It follows the revised update rules, and also compares `available` and `expired`. |
+| `TruckCheck` | Yes, for those rules. An unapplied removal or full update is in no feed, so the replay tries both orders where they overlap in time, and only there. An expiry is accepted only after the TTL. Four new cases of `HistoryCheckerTest` cover these rules. |
+| `RestartIT` | Yes. It still compares whole records, now with `field_times_ms`. |
+| `MembershipTest.movesSoleMemberAndRefusesInvalidTargets` | Its assertions are the same, but it now removes the stopped node from the seeds. That is a documented change of behaviour, and `OldDiskRejoinTest` asserts the new wait. |
+| `EngineBenchmarkTest.answersAreExactAtCutsThatLagWithoutAReserve` | **No, at first.** With its bound lowered from 10 to 1, it verified 2 lagging answers instead of 34. Commit 799d7a7 restores the bound with `resurface` and 300 ticks, which gave 14. |
+| `FeedbackTest` for `RefetchTest` | Yes for hiding, silent partitions, progress under repeated losses and the size of a refetch, mostly with exact counts. **It has no case** for feedback while a snapshot is missing. The case of a backlog of offers went with `Zone.isSettled`. |
+| `FeedbackTest` for `LeaderChangeTest` | Its bound is tighter: exactly the changed truck. **Its input is narrower:** one constructed fleet instead of 20 random ones. Both test cost, not exactness. |
+| `min_cut`, from the browser to the JavaScript client | Yes. The client's tests assert the exact `min_cut` and `resume` that it sends, and that no cut decreases across a real reconnect. The browser test still checks the answer after a kill, but no longer the command. |
+
+## Not checked
+
+Scales above 0.1; separate machines, packet loss and delay; TLS; `explain`; `--force-recovery-without`; the feed's 10 minutes and a tombstone's 24 hours.
