@@ -91,5 +91,5 @@ It was not bisected, but profiles of overloaded runs showed three causes:
 - Zones were halved while the fleet loaded, which left 37 in the US instead of 27. Cold zones are now divided again.
 - Growing heaps stalled nodes and the driver; see [memory.md](memory.md). The baseline has that fault too.
 
-The same comparison with `09f1403` (seed 5101, 60 s after 30 s) is in [the manual](../docs/performance.md#against-the-baseline).
+The same comparison with `09f1403` (seed 5101, 60 s after 30 s) is in [earlier-runs.md](earlier-runs.md#against-the-baseline).
 Its candidate still had the early marking that memory.md describes.

@@ -1,7 +1,7 @@
 # Scaling out
 
-The question was which bottleneck appears next as load and machines grow. [The manual](../docs/performance.md) has the
-hardware and the current figures, and [baseline.md](baseline.md) the first ones. Every figure is from a single run.
+The question was which bottleneck appears next as load and machines grow. [earlier-runs.md](earlier-runs.md#more-machines) has the
+hardware and the last figures, and [baseline.md](baseline.md) the first ones. Every figure is from a single run.
 
 ## Bottlenecks, in the order found
 
