@@ -143,10 +143,12 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
         }
 
         private void publishFrames() {
+            // Read once: a frame that advances a zone's cut must carry the deltas of all its answered queries.
+            Predicate<ZoneKey> isCold = coldZones;
             Map<ZoneKey, ZoneFrame.Builder> frames = new HashMap<>();
             queries.forEach((key, query) -> {
                 OpenQuery open = query.request;
-                if (coldZones.test(open.getZone()) || (open.getMinCutCount() > 0 && open.getMinCut(0) > sequence)) {
+                if (isCold.test(open.getZone()) || (open.getMinCutCount() > 0 && open.getMinCut(0) > sequence)) {
                     return;
                 }
                 ZoneFrame.Builder frame = frames.computeIfAbsent(
