@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.server.control;
 
-import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.HandshakeGrpc;
 import com.dellwyn.skyline.server.proto.IdentityRequest;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Collections;

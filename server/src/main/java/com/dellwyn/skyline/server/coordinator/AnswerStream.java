@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import com.dellwyn.skyline.server.peer.BoundedSender;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.grpc.Status;

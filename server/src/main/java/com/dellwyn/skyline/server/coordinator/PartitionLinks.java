@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.transport.PeerChannels;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

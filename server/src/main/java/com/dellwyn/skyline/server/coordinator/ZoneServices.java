@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;

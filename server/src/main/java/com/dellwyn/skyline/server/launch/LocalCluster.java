@@ -2,8 +2,8 @@ package com.dellwyn.skyline.server.launch;
 
 import com.dellwyn.skyline.server.node.ConfigException;
 import com.dellwyn.skyline.server.node.NodeConfig;
-import com.dellwyn.skyline.server.peer.HostPort;
 import com.dellwyn.skyline.server.proto.NodeSettings;
+import com.dellwyn.skyline.server.transport.HostPort;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

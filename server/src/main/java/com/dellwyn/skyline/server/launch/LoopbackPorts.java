@@ -1,6 +1,6 @@
 package com.dellwyn.skyline.server.launch;
 
-import com.dellwyn.skyline.server.peer.HostPort;
+import com.dellwyn.skyline.server.transport.HostPort;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;

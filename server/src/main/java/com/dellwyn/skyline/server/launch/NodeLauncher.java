@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.launch;
 
 import com.dellwyn.skyline.server.node.NodeConfig;
-import com.dellwyn.skyline.server.peer.HostPort;
 import com.dellwyn.skyline.server.security.Credentials;
+import com.dellwyn.skyline.server.transport.HostPort;
 import java.io.File;
 import java.io.IOException;
 import java.net.HttpURLConnection;

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.model;
 
-import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.transport.Ticks;
 import com.google.common.util.concurrent.RateLimiter;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;

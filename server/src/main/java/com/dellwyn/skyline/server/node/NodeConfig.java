@@ -1,12 +1,12 @@
 package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.cluster.Roles;
-import com.dellwyn.skyline.server.peer.HostPort;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.security.Credentials;
 import com.dellwyn.skyline.server.security.TlsValidator;
+import com.dellwyn.skyline.server.transport.HostPort;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.control.ClusterMismatchException;
-import com.dellwyn.skyline.server.peer.NameResolution;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.dellwyn.skyline.server.transport.NameResolution;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.replication;
 
-import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.transport.Ticks;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Comparator;

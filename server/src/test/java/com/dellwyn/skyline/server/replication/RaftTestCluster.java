@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.replication;
 
-import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
 import io.grpc.Channel;

@@ -1,6 +1,6 @@
 package com.dellwyn.skyline.server.simulation;
 
-import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
 import io.grpc.Channel;

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.bench.replication;
 
-import com.dellwyn.skyline.server.peer.PeerIdentity;
-import com.dellwyn.skyline.server.peer.PeerNetwork;
+import com.dellwyn.skyline.server.transport.PeerIdentity;
+import com.dellwyn.skyline.server.transport.PeerNetwork;
 import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.StateMachine;

@@ -1,6 +1,6 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import com.dellwyn.skyline.server.peer.AdaptiveTimeout;
+import com.dellwyn.skyline.server.transport.AdaptiveTimeout;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -2,7 +2,7 @@ package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.Fleet;
-import com.dellwyn.skyline.server.peer.PeerChannels;
+import com.dellwyn.skyline.server.transport.PeerChannels;
 import java.util.function.Supplier;
 
 /** The thread-safe collaborators that all event loops of a gateway share. */

@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.partition.routing;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
-import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
 import com.dellwyn.skyline.server.proto.partition.Leaderships;
 import com.dellwyn.skyline.server.proto.partition.LeadershipsRequest;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc.PartitionsBlockingStub;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;

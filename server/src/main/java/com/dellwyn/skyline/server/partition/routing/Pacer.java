@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.partition.routing;
 
-import com.dellwyn.skyline.server.peer.Ticks;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.dellwyn.skyline.server.transport.Ticks;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;

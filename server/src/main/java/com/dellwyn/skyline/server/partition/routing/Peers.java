@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.server.partition.routing;
 
-import com.dellwyn.skyline.server.peer.PeerChannels;
-import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc.PartitionsBlockingStub;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.transport.PeerChannels;
+import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
 import com.google.common.util.concurrent.FutureCallback;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
 import com.dellwyn.skyline.server.proto.RaftSnapshotPart;
@@ -9,6 +8,7 @@ import com.dellwyn.skyline.server.proto.ReplicationGrpc;
 import com.dellwyn.skyline.server.replication.EventLoop;
 import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.replication.raft;
 
-import com.dellwyn.skyline.server.peer.AdaptiveTimeout;
 import com.dellwyn.skyline.server.proto.RaftBatch;
+import com.dellwyn.skyline.server.transport.AdaptiveTimeout;
 import java.util.HashMap;
 import java.util.Map;
 

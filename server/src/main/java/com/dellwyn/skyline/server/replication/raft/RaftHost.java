@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.server.replication.raft;
 
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
-import com.dellwyn.skyline.server.peer.PeerChannels;
 import com.dellwyn.skyline.server.replication.EventLoop;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
@@ -13,6 +12,7 @@ import com.dellwyn.skyline.server.replication.snapshot.SnapshotFiles;
 import com.dellwyn.skyline.server.replication.snapshot.SnapshotStore;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;

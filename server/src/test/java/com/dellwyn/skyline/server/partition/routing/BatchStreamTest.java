@@ -2,13 +2,13 @@ package com.dellwyn.skyline.server.partition.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dellwyn.skyline.server.peer.RecordingChannel;
 import com.dellwyn.skyline.server.proto.partition.BatchReplies;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import com.dellwyn.skyline.server.transport.RecordingChannel;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,13 +2,13 @@ package com.dellwyn.skyline.server.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dellwyn.skyline.server.peer.RecordingChannel;
-import com.dellwyn.skyline.server.peer.WindowedCall;
 import com.dellwyn.skyline.server.proto.RaftBatch;
 import com.dellwyn.skyline.server.proto.RaftEmpty;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import com.dellwyn.skyline.server.replication.EventLoop;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import com.dellwyn.skyline.server.transport.RecordingChannel;
+import com.dellwyn.skyline.server.transport.WindowedCall;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;

@@ -2,9 +2,9 @@ package com.dellwyn.skyline.server.replication.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dellwyn.skyline.server.peer.WindowedCall;
 import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
 import com.dellwyn.skyline.server.proto.RaftSnapshotPart;
+import com.dellwyn.skyline.server.transport.WindowedCall;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.server.peer;
+package com.dellwyn.skyline.server.transport;
 
 import java.net.InetSocketAddress;
 import java.net.URI;

@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.server.peer;
+package com.dellwyn.skyline.server.transport;
 
 /**
  * How long a peer may be silent before it counts as failed. A late message shows that the peer is slow,

@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.server.peer;
+package com.dellwyn.skyline.server.transport;
 
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;

@@ -1,8 +1,8 @@
-package com.dellwyn.skyline.server.peer;
+package com.dellwyn.skyline.server.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import com.dellwyn.skyline.server.peer.PeerChannels.Lane;
+import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;

@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.server.peer;
+package com.dellwyn.skyline.server.transport;
 
 import com.google.common.util.concurrent.RateLimiter;
 import java.security.Security;

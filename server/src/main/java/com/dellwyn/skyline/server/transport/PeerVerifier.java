@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.server.peer;
+package com.dellwyn.skyline.server.transport;
 
 import com.dellwyn.skyline.server.proto.ControlGrpc;
 import com.dellwyn.skyline.server.proto.HandshakeGrpc;
