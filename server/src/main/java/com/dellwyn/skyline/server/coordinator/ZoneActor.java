@@ -143,8 +143,8 @@ final class ZoneActor {
     }
 
     private void submit(Executor serialExecutor, Timer timer, Runnable task) {
-        serialExecutor.execute(
-                () -> timer.record(ZoneMeter.measureCpuNs(() -> runUnlessEnded(task)), TimeUnit.NANOSECONDS));
+        serialExecutor.execute(() -> timer.record(
+                ZoneMeter.measureCpuNs(services.runtime(), () -> runUnlessEnded(task)), TimeUnit.NANOSECONDS));
     }
 
     private void runUnlessEnded(Runnable task) {

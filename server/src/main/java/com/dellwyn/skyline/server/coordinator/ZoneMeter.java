@@ -4,8 +4,6 @@ import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * wall time would make every zone look hot. Thread-safe, but only the zone's own task may call {@link #updateLoad}.
  */
 final class ZoneMeter {
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long MAX_TIMELY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int PICKUP_SAMPLE_COUNT = 32;
@@ -35,10 +33,10 @@ final class ZoneMeter {
     }
 
     /** Runs {@code task}, and returns the CPU time that it took on this thread. */
-    static long measureCpuNs(Runnable task) {
-        long startNs = THREADS.getCurrentThreadCpuTime();
+    static long measureCpuNs(NodeRuntime runtime, Runnable task) {
+        long startNs = runtime.getThreadCpuNs();
         task.run();
-        return THREADS.getCurrentThreadCpuTime() - startNs;
+        return runtime.getThreadCpuNs() - startNs;
     }
 
     ZoneLoad getLoad() {
@@ -46,7 +44,7 @@ final class ZoneMeter {
     }
 
     void runMetered(Runnable task) {
-        busyNs.addAndGet(measureCpuNs(task));
+        busyNs.addAndGet(measureCpuNs(runtime, task));
     }
 
     /** {@code tickLatencyNs} is the time since the tick was due, or 0 if the zone was not live. */

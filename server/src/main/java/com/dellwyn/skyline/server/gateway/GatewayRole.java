@@ -7,10 +7,12 @@ import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
 import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.dellwyn.skyline.server.transport.PeerChannels;
+import com.google.common.collect.ImmutableList;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.util.EventLoopGroups;
@@ -38,7 +40,7 @@ public final class GatewayRole implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration HEALTH_INTERVAL = Duration.ofMillis(100);
-    private static final long CLOSE_TIMEOUT_MS = 200;
+    private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(200);
     private static final int MAX_STREAMS_PER_CONNECTION = 10_000;
 
     /** Each event loop has its own coordinator streams, so each costs CPU time: see journal/gateway-fan-out.md. */
@@ -61,8 +63,8 @@ public final class GatewayRole implements AutoCloseable {
                     .priority(Thread.MAX_PRIORITY)
                     .build());
 
-    private final Executor workers =
-            task -> Thread.ofVirtual().name("gateway-worker").start(task);
+    private final NodeRuntime runtime;
+    private final Executor workers;
     private final ClusterAdmin admin;
     private final QueryService queries;
     private final Server server;
@@ -70,20 +72,23 @@ public final class GatewayRole implements AutoCloseable {
 
     /** Binds the port and starts serving. */
     public GatewayRole(
+            NodeRuntime runtime,
             GatewayOptions options,
             Fleet fleet,
             PeerChannels channels,
             Supplier<ClusterView> views,
             ClusterAdmin admin,
             PrometheusMeterRegistry registry) {
+        this.runtime = runtime;
+        this.workers = runtime::startVirtualThread;
         this.admin = admin;
         GatewayOptions.Limits limits = options.limits();
         queries = new QueryService(
+                runtime,
                 fleet,
                 channels,
                 views,
-                eventLoops,
-                workers,
+                ImmutableList.copyOf(eventLoops),
                 registry,
                 limits.maxQueriesPerStream(),
                 limits.maxUnsentBytes(),
@@ -96,11 +101,12 @@ public final class GatewayRole implements AutoCloseable {
             AccessControl access =
                     new AccessControl(options, address.getAddress().isLoopbackAddress());
             ServerBuilder builder = configureServer(options, address).decorator(access::serveAllowedOrigins);
-            RequestBudget budget = new RequestBudget(limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops);
+            RequestBudget budget = new RequestBudget(
+                    limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops, runtime::getMonotonicNs);
             ApiMetrics metrics = new ApiMetrics(registry);
             builder.decorator(metrics::serveTimed);
             RequestAdmission admission =
-                    new RequestAdmission(() -> admin.getClusterLoad().getLag(), eventLoops, workers, registry);
+                    new RequestAdmission(() -> admin.getClusterLoad().getLag(), eventLoops, runtime, registry);
             new HttpApi(fleet, metrics, queries, admin, workers, admission, access, budget).addRoutes(builder);
             builder.service(
                     "/v1/watch",
@@ -138,10 +144,12 @@ public final class GatewayRole implements AutoCloseable {
         }
         queries.close();
         // Armeria closes the port and the connections at once, then idles for 2 s before its acceptor thread ends.
-        server.stop()
-                .whenCompleteAsync((_, _) -> stopEventLoops(), workers)
-                .copy()
-                .completeOnTimeout(null, CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        runtime.completeOnTimeout(
+                        server.stop()
+                                .whenCompleteAsync((_, _) -> stopEventLoops(), workers)
+                                .thenApply(_ -> true),
+                        false,
+                        CLOSE_TIMEOUT)
                 .join();
     }
 

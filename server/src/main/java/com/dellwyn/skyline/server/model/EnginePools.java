@@ -1,13 +1,15 @@
 package com.dellwyn.skyline.server.model;
 
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The threads that run a node's engines, in one pool per urgency. Loading a zone takes tasks of seconds. In a shared
@@ -18,17 +20,19 @@ public final class EnginePools implements AutoCloseable {
     /** The Java priority of the threads that load zones or warm up the engines. */
     public static final int LOADING_PRIORITY = 4;
 
-    private static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 16);
-
-    private final ScheduledThreadPoolExecutor partitionPool =
-            new ScheduledThreadPoolExecutor(THREAD_COUNT, createFactory("engine-partition-", Thread.NORM_PRIORITY));
-    private final ThreadPoolExecutor zonePool = createPool("engine-zone-", Thread.NORM_PRIORITY);
-    private final ThreadPoolExecutor loadingPool = createPool("engine-loading-", LOADING_PRIORITY);
-    private final List<ThreadPoolExecutor> pools = List.of(partitionPool, zonePool, loadingPool);
+    private final NodeRuntime runtime;
+    private final int threadCount;
+    private final ScheduledExecutorService partitionPool;
+    private final ExecutorService zonePool;
+    private final ExecutorService loadingPool;
 
     /** Starts all threads: one that a loading thread started could not raise its inherited priority without privilege. */
-    public void startThreads() {
-        pools.forEach(ThreadPoolExecutor::prestartAllCoreThreads);
+    public EnginePools(NodeRuntime runtime, int threadCount) {
+        this.runtime = runtime;
+        this.threadCount = threadCount;
+        partitionPool = runtime.createScheduler(threadCount, createFactory("engine-partition-", Thread.NORM_PRIORITY));
+        zonePool = createPool("engine-zone-", Thread.NORM_PRIORITY);
+        loadingPool = createPool("engine-loading-", LOADING_PRIORITY);
     }
 
     public ScheduledExecutorService getPartitionPool() {
@@ -45,26 +49,26 @@ public final class EnginePools implements AutoCloseable {
 
     @Override
     public void close() {
-        pools.forEach(ThreadPoolExecutor::shutdownNow);
+        List.of(partitionPool, zonePool, loadingPool).forEach(ExecutorService::shutdownNow);
     }
 
     /** Drops the tasks that arrive after the shutdown, from zones that are still running. */
-    private static ThreadPoolExecutor createPool(String namePrefix, int priority) {
-        return new ThreadPoolExecutor(
-                THREAD_COUNT,
-                THREAD_COUNT,
+    private ExecutorService createPool(String namePrefix, int priority) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 createFactory(namePrefix, priority),
                 new ThreadPoolExecutor.DiscardPolicy());
+        pool.prestartAllCoreThreads();
+        return pool;
     }
 
-    private static ThreadFactory createFactory(String namePrefix, int priority) {
-        return Thread.ofPlatform()
-                .name(namePrefix, 0)
-                .daemon()
-                .priority(priority)
-                .factory();
+    private ThreadFactory createFactory(String namePrefix, int priority) {
+        AtomicInteger nextIndex = new AtomicInteger();
+        return task -> runtime.createThreadFactory(namePrefix + nextIndex.getAndIncrement(), priority)
+                .newThread(task);
     }
 }

@@ -16,7 +16,7 @@ import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.StateMachine;
 import com.dellwyn.skyline.server.replication.raft.RaftHost;
-import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.LivenessService;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
@@ -30,10 +30,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a node serves on its peer port for the data path: replication, partitions and zones. */
-final class BackendRoles implements LocalRoles {
+public final class BackendRoles implements LocalRoles, AutoCloseable {
+    private static final int MAX_POOL_THREAD_COUNT = 16;
 
-    private final WarmupSchedule warmup;
-    private final NodeMetrics metrics;
+    private final NodeEnvironment environment;
+    private final Resources resources = new Resources();
     private final LateCutMeter lateCuts;
     private final List<BindableService> services = new ArrayList<>();
     private final RaftHost raftHost;
@@ -44,25 +45,18 @@ final class BackendRoles implements LocalRoles {
      * The partition role is created on every node, and is idle without replicas. A node that is restarted without that
      * role can therefore serve its replicas until they have moved.
      */
-    BackendRoles(
-            NodeConfig config,
-            PeerChannels channels,
-            ViewStore views,
-            NodeMetrics metrics,
-            WarmupSchedule warmup,
-            Resources resources) {
-        this.warmup = warmup;
-        this.metrics = metrics;
-        MeterRegistry registry = metrics.getRegistry();
+    public BackendRoles(NodeConfig config, ViewStore views, NodeEnvironment environment) {
+        this.environment = environment;
+        NodeRuntime runtime = environment.runtime();
+        PeerChannels channels = environment.channels();
+        MeterRegistry registry = environment.registry();
         lateCuts = new LateCutMeter(registry);
         int nodeId = config.getNodeId();
-        EnginePools pools = resources.addResource(new EnginePools());
-        if (config.hasEngineRole()) {
-            pools.startThreads();
-        }
+        int poolThreadCount = config.hasEngineRole() ? Math.min(runtime.getCoreCount(), MAX_POOL_THREAD_COUNT) : 1;
+        EnginePools pools = resources.addResource(new EnginePools(runtime, poolThreadCount));
         CandidateRole candidateRole =
-                resources.addResource(new CandidateRole(SystemRuntime.INSTANCE, pools.getPartitionPool(), registry));
-        raftHost = new RaftHost(nodeId, config.getDataDirectory(), channels, registry);
+                resources.addResource(new CandidateRole(runtime, pools.getPartitionPool(), registry));
+        raftHost = new RaftHost(nodeId, config.getDataDirectory(), channels, registry, environment.storage(), runtime);
         raftHost.setPlacementHint(
                 groupId -> StateView.getPossibleVoterNodeIds(views.get().getPlacement(groupId)));
         raftHost.setSeedNodeIds(List.copyOf(config.getSettings().getSeedsMap().keySet()));
@@ -75,7 +69,7 @@ final class BackendRoles implements LocalRoles {
                 candidateRole,
                 Duration.ofSeconds(config.getSettings().getPolicy().getPositionTtlSeconds()),
                 registry,
-                SystemRuntime.INSTANCE));
+                runtime));
         // Closed before the partition role, whose change feeds must have every applied entry.
         resources.addResource(raftHost);
         services.add(new LivenessService());
@@ -86,13 +80,7 @@ final class BackendRoles implements LocalRoles {
             NodeSettings settings = config.getSettings();
             coordinatorRole = resources.addResource(new CoordinatorRole(
                     new ZoneServices(
-                            nodeId,
-                            SystemRuntime.INSTANCE,
-                            channels,
-                            views,
-                            pools.getZonePool(),
-                            pools.getLoadingPool(),
-                            registry),
+                            nodeId, runtime, channels, views, pools.getZonePool(), pools.getLoadingPool(), registry),
                     settings.getStandbyZones() ? (long) settings.getStandbyLimitMb() << 20 : 0));
             services.addAll(coordinatorRole.getServices());
         } else {
@@ -100,7 +88,7 @@ final class BackendRoles implements LocalRoles {
         }
     }
 
-    List<BindableService> getServices() {
+    public List<BindableService> getServices() {
         return services;
     }
 
@@ -139,16 +127,21 @@ final class BackendRoles implements LocalRoles {
 
     @Override
     public boolean isWarmingUp() {
-        return warmup.isRunning();
+        return environment.isWarmingUp().getAsBoolean();
     }
 
     @Override
     public OptionalDouble measureLateCutShare() {
-        return lateCuts.measureShare(System.nanoTime());
+        return lateCuts.measureShare(environment.runtime().getMonotonicNs());
     }
 
     @Override
     public Map<String, Double> getMetrics() {
-        return metrics.summarizeMeters();
+        return environment.metricSummary().get();
+    }
+
+    @Override
+    public void close() {
+        resources.close();
     }
 }

@@ -3,12 +3,12 @@ package com.dellwyn.skyline.server.node;
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.control.ControlAgent;
-import com.dellwyn.skyline.server.control.ControlOptions;
 import com.dellwyn.skyline.server.control.ViewStore;
 import com.dellwyn.skyline.server.gateway.GatewayOptions;
 import com.dellwyn.skyline.server.gateway.GatewayRole;
 import com.dellwyn.skyline.server.partition.FleetClient;
 import com.dellwyn.skyline.server.proto.NodeSettings;
+import com.dellwyn.skyline.server.replication.StorageOptions;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.security.Credentials;
 import com.dellwyn.skyline.server.security.TlsFiles;
@@ -71,11 +71,20 @@ final class Node implements AutoCloseable {
                         views::getClusterId),
                 nodeId -> findPeerAddress(views, nodeId),
                 config.getSecurityDirectory().map(Credentials::getNodeTlsFiles).orElse(null)));
-        BackendRoles roles = new BackendRoles(config, network, views, metrics, warmup, resources);
+        BackendRoles roles = resources.addResource(new BackendRoles(
+                config,
+                views,
+                new NodeEnvironment(
+                        SystemRuntime.INSTANCE,
+                        network,
+                        StorageOptions.DEFAULT,
+                        metrics.getRegistry(),
+                        metrics::summarizeMeters,
+                        warmup::isRunning)));
         lostNodeIds.ifPresent(roles::forceRecovery);
         resources.addResource(gatewayResources);
         ControlAgent agent = resources.addResource(
-                new ControlAgent(createControlOptions(), views, network, roles, SystemRuntime.INSTANCE));
+                new ControlAgent(config.toControlOptions(), views, network, roles, SystemRuntime.INSTANCE));
         List<BindableService> services = new ArrayList<>(roles.getServices());
         services.addAll(agent.getServices());
         network.startServer(HostPort.parse(settings.getPeerAddress()).toSocketAddress(), services);
@@ -92,8 +101,14 @@ final class Node implements AutoCloseable {
         if (config.hasRole(Roles.GATEWAY)) {
             FleetClient fleet = gatewayResources.addResource(
                     new FleetClient(network, views, metrics.getRegistry(), SystemRuntime.INSTANCE));
-            gatewayResources.addResource(
-                    new GatewayRole(gatewayOptions, fleet, network, views, agent.getAdmin(), metrics.getRegistry()));
+            gatewayResources.addResource(new GatewayRole(
+                    SystemRuntime.INSTANCE,
+                    gatewayOptions,
+                    fleet,
+                    network,
+                    views,
+                    agent.getAdmin(),
+                    metrics.getRegistry()));
         } else {
             gatewayResources.addResource(new ProbeServer(gatewayOptions, agent.getAdmin(), metrics.getRegistry()));
         }
@@ -128,14 +143,6 @@ final class Node implements AutoCloseable {
                     : settings.getSeedsOrDefault(nodeId, null);
         }
         return address != null ? address : views.findPeerAddress(nodeId).orElse(null);
-    }
-
-    private ControlOptions createControlOptions() {
-        return new ControlOptions(
-                config.toMember(),
-                settings.getSeedsMap().keySet().stream().sorted().toList(),
-                settings.getInitialNodeCount(),
-                settings.getPolicy());
     }
 
     private GatewayOptions createGatewayOptions() throws IOException {

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.control.ControlOptions;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeSettings;
@@ -103,6 +104,14 @@ public final class NodeConfig {
         return settings.hasSecurityDir()
                 ? Optional.of(baseDirectory.resolve(settings.getSecurityDir()))
                 : Optional.empty();
+    }
+
+    public ControlOptions toControlOptions() {
+        return new ControlOptions(
+                toMember(),
+                settings.getSeedsMap().keySet().stream().sorted().toList(),
+                settings.getInitialNodeCount(),
+                settings.getPolicy());
     }
 
     /** Returns this node as the control group records it. */

@@ -28,6 +28,11 @@ public interface NodeRuntime {
 
     Instant getWallTime();
 
+    /** Returns the CPU time of the calling thread, which must come from {@link #createThreadFactory}. */
+    long getThreadCpuNs();
+
+    int getCoreCount();
+
     /** Returns a fast generator for the calling thread. */
     RandomGenerator getRandom();
 
@@ -45,14 +50,17 @@ public interface NodeRuntime {
     }
 
     /**
-     * Returns an executor with one daemon thread, which discards delayed and new tasks after its shutdown. Schedule on it
-     * through {@link TaskGuard}.
+     * Returns an executor with {@code threadCount} started threads, which discards delayed and new tasks after its
+     * shutdown. Schedule on it through {@link TaskGuard}.
      */
-    ScheduledExecutorService createScheduler(String threadName);
+    ScheduledExecutorService createScheduler(int threadCount, ThreadFactory threads);
 
-    /** The same with a thread of the highest priority, where priorities exist. */
+    default ScheduledExecutorService createScheduler(String threadName) {
+        return createScheduler(1, createThreadFactory(threadName, Thread.NORM_PRIORITY));
+    }
+
     default ScheduledExecutorService createUrgentScheduler(String threadName) {
-        return createScheduler(threadName);
+        return createScheduler(1, createThreadFactory(threadName, Thread.MAX_PRIORITY));
     }
 
     /** See {@link java.util.concurrent.locks.LockSupport#parkNanos}. */
@@ -66,6 +74,18 @@ public interface NodeRuntime {
 
     /** See {@link CompletableFuture#completeOnTimeout}. */
     <T> CompletableFuture<T> completeOnTimeout(CompletableFuture<T> future, T value, Duration timeout);
+
+    /** Returns a future that completes after {@code delay}. Its dependent stages must not block. */
+    default CompletableFuture<?> startTimer(Duration delay) {
+        return completeOnTimeout(new CompletableFuture<>(), true, delay);
+    }
+
+    /** See {@link CompletableFuture#orTimeout}. */
+    default void failOnTimeout(CompletableFuture<?> future, Duration timeout) {
+        CompletableFuture<?> timer = startTimer(timeout);
+        var _ = timer.thenRun(() -> future.completeExceptionally(new TimeoutException()));
+        var _ = future.whenComplete((_, _) -> timer.cancel(false));
+    }
 
     /** Returns the deadline of a gRPC call that starts now. */
     Deadline createDeadline(Duration timeout);

@@ -1,6 +1,9 @@
 package com.dellwyn.skyline.server.runtime;
 
+import com.google.common.base.Suppliers;
 import io.grpc.Deadline;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,6 +17,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The clocks, randomness and threads of the JVM. */
@@ -22,6 +26,9 @@ public final class SystemRuntime implements NodeRuntime {
 
     private final SecureRandom uniqueIds = new SecureRandom();
     private final ThreadFactory virtualThreads = Thread.ofVirtual().factory();
+
+    /** Lazy, because loading the management classes delays a start. */
+    private final Supplier<ThreadMXBean> threadMeter = Suppliers.memoize(ManagementFactory::getThreadMXBean);
 
     private SystemRuntime() {}
 
@@ -33,6 +40,16 @@ public final class SystemRuntime implements NodeRuntime {
     @Override
     public Instant getWallTime() {
         return Instant.now();
+    }
+
+    @Override
+    public long getThreadCpuNs() {
+        return threadMeter.get().getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public int getCoreCount() {
+        return Runtime.getRuntime().availableProcessors();
     }
 
     @Override
@@ -56,20 +73,12 @@ public final class SystemRuntime implements NodeRuntime {
     }
 
     @Override
-    public ScheduledExecutorService createScheduler(String threadName) {
-        return createScheduler(threadName, Thread.NORM_PRIORITY);
-    }
-
-    @Override
-    public ScheduledExecutorService createUrgentScheduler(String threadName) {
-        return createScheduler(threadName, Thread.MAX_PRIORITY);
-    }
-
-    private ScheduledExecutorService createScheduler(String threadName, int priority) {
-        ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
-                1, createThreadFactory(threadName, priority), new ThreadPoolExecutor.DiscardPolicy());
+    public ScheduledExecutorService createScheduler(int threadCount, ThreadFactory threads) {
+        ScheduledThreadPoolExecutor executor =
+                new ScheduledThreadPoolExecutor(threadCount, threads, new ThreadPoolExecutor.DiscardPolicy());
         executor.setRemoveOnCancelPolicy(true);
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        executor.prestartAllCoreThreads();
         return executor;
     }
 

@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.server.transport;
 
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
-import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -26,13 +25,5 @@ public final class Ticks {
     public static long computeDelayNanos(NodeRuntime runtime, Duration period, Duration phase) {
         long nowNanos = ChronoUnit.NANOS.between(Instant.EPOCH, runtime.getWallTime());
         return period.toNanos() - Math.floorMod(nowNanos - phase.toNanos(), period.toNanos());
-    }
-
-    public static long computeDelayNanos(Duration period, Duration phase) {
-        return computeDelayNanos(SystemRuntime.INSTANCE, period, phase);
-    }
-
-    public static long computeDelayNanos(Duration period) {
-        return computeDelayNanos(period, Duration.ZERO);
     }
 }

@@ -21,6 +21,7 @@ import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.google.protobuf.ByteString;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
@@ -121,6 +122,7 @@ final class FanOutBenchmark extends CoordinatorGrpc.CoordinatorImplBase {
         GatewayFixture.View view = new GatewayFixture.View(1, 0, List.of(0), PARTITION_COUNT);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         GatewayRole gateway = new GatewayRole(
+                SystemRuntime.INSTANCE,
                 GatewayOptions.createPlaintext(GatewayFixture.HOST, 0),
                 fleet,
                 (_, _) -> channel,

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.BindableService;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
@@ -120,7 +121,14 @@ final class GatewayFixture implements AutoCloseable {
             openChannel(servers.getLast().getPort());
             var _ = publisher.scheduleWithFixedDelay(coordinator::publishFrames, 0, 10, TimeUnit.MILLISECONDS);
         }
-        gateway = new GatewayRole(options, fleet, (nodeId, _) -> channels.get(nodeId), () -> view, admin, registry);
+        gateway = new GatewayRole(
+                SystemRuntime.INSTANCE,
+                options,
+                fleet,
+                (nodeId, _) -> channels.get(nodeId),
+                () -> view,
+                admin,
+                registry);
     }
 
     static void waitUntilAsserted(ThrowingRunnable assertion) {

@@ -111,6 +111,16 @@ public final class SimulatedProcess implements NodeRuntime {
     }
 
     @Override
+    public long getThreadCpuNs() {
+        return 0;
+    }
+
+    @Override
+    public int getCoreCount() {
+        return 2;
+    }
+
+    @Override
     public RandomGenerator getRandom() {
         return simulation.getRandom();
     }
@@ -141,8 +151,8 @@ public final class SimulatedProcess implements NodeRuntime {
     }
 
     @Override
-    public ScheduledExecutorService createScheduler(String threadName) {
-        return new SimulatedScheduler(this, createThreadFactory(threadName, Thread.NORM_PRIORITY));
+    public ScheduledExecutorService createScheduler(int threadCount, ThreadFactory threads) {
+        return new SimulatedScheduler(this, threadCount, threads);
     }
 
     @Override

@@ -13,12 +13,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** An executor with one simulated thread, whose delays pass in virtual time. */
+/** An executor with simulated threads, whose delays pass in virtual time. */
 final class SimulatedScheduler extends ThreadPoolExecutor implements ScheduledExecutorService {
     private final SimulatedProcess process;
 
-    SimulatedScheduler(SimulatedProcess process, ThreadFactory threads) {
-        super(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), threads, new DiscardPolicy());
+    SimulatedScheduler(SimulatedProcess process, int threadCount, ThreadFactory threads) {
+        super(threadCount, threadCount, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), threads, new DiscardPolicy());
         this.process = process;
     }
 

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
@@ -11,10 +12,9 @@ import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,17 +35,17 @@ public final class RequestAdmission {
     /** The property is for measuring the engine at a fixed update rate, however far answers lag. */
     private static final boolean THROTTLES_WRITERS = !Boolean.getBoolean("skyline.ignoreLag");
 
-    private final WriterThrottle<ClientKey> writers =
-            new WriterThrottle<>(MIN_UPDATES_PER_CORE_SECOND * CORE_COUNT, System.nanoTime());
-    private final OneShotBudget<ClientKey> oneShots =
-            new OneShotBudget<>(ONE_SHOT_MEMBERS_PER_CORE_SECOND * CORE_COUNT, System.nanoTime());
-    private final Executor workers;
+    private final WriterThrottle<ClientKey> writers;
+    private final OneShotBudget<ClientKey> oneShots;
+    private final NodeRuntime runtime;
     private final Counter refusedUpdateRequests;
     private final Counter refusedOneShots;
 
     public RequestAdmission(
-            Supplier<Lag> lags, ScheduledExecutorService timer, Executor workers, MeterRegistry registry) {
-        this.workers = workers;
+            Supplier<Lag> lags, ScheduledExecutorService timer, NodeRuntime runtime, MeterRegistry registry) {
+        this.runtime = runtime;
+        writers = new WriterThrottle<>(MIN_UPDATES_PER_CORE_SECOND * CORE_COUNT, runtime.getMonotonicNs());
+        oneShots = new OneShotBudget<>(ONE_SHOT_MEMBERS_PER_CORE_SECOND * CORE_COUNT, runtime.getMonotonicNs());
         refusedUpdateRequests = registry.counter("skyline.gateway.refusals", "request", "updates");
         refusedOneShots = registry.counter("skyline.gateway.refusals", "request", "one_shot");
         Gauge.builder("skyline.gateway.limited.writers", this::countLimitedWriters)
@@ -58,7 +58,8 @@ public final class RequestAdmission {
             ServiceRequestContext context, int updateCount, Supplier<CompletableFuture<UpdateResponse>> call) {
         return CompletableFuture.completedFuture(ClientKey.fromRequest(context))
                 .thenApply(client -> admitRequest(
-                        refusedUpdateRequests, () -> writers.admitUpdates(client, updateCount, System.nanoTime())))
+                        refusedUpdateRequests,
+                        () -> writers.admitUpdates(client, updateCount, runtime.getMonotonicNs())))
                 .thenCompose(delayNs -> runAfterDelay(context, delayNs, call));
     }
 
@@ -69,7 +70,7 @@ public final class RequestAdmission {
             Function<SkylineRequest, CompletableFuture<SkylineResponse>> query) {
         ClientKey client = ClientKey.fromRequest(context);
         OneShotBudget<ClientKey>.Permit permit =
-                admitRequest(refusedOneShots, () -> oneShots.admitQuery(client, System.nanoTime()));
+                admitRequest(refusedOneShots, () -> oneShots.admitQuery(client, runtime.getMonotonicNs()));
         return runAfterDelay(context, permit.delayNs, () -> {
                     CompletableFuture<SkylineResponse> answer = query.apply(request);
                     var _ = context.log().whenComplete().thenRun(() -> answer.cancel(false));
@@ -97,8 +98,8 @@ public final class RequestAdmission {
     }
 
     private synchronized void onTick(Lag lag) {
-        writers.onTick(THROTTLES_WRITERS ? lag : Lag.LAG_NONE, System.nanoTime());
-        oneShots.onTick(lag != Lag.LAG_NONE, System.nanoTime());
+        writers.onTick(THROTTLES_WRITERS ? lag : Lag.LAG_NONE, runtime.getMonotonicNs());
+        oneShots.onTick(lag != Lag.LAG_NONE, runtime.getMonotonicNs());
     }
 
     private synchronized int countLimitedWriters() {
@@ -107,13 +108,13 @@ public final class RequestAdmission {
 
     private <T> CompletableFuture<T> runAfterDelay(
             ServiceRequestContext context, long delayNs, Supplier<CompletableFuture<T>> call) {
-        CompletableFuture<Supplier<CompletableFuture<T>>> start = CompletableFuture.completedFuture(call);
         return delayNs == 0
-                ? start.thenCompose(Supplier::get)
-                : start.thenComposeAsync(
-                        _ -> context.log().isComplete()
-                                ? CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException())
-                                : call.get(),
-                        CompletableFuture.delayedExecutor(delayNs, TimeUnit.NANOSECONDS, workers));
+                ? CompletableFuture.completedFuture(call).thenCompose(Supplier::get)
+                : runtime.startTimer(Duration.ofNanos(delayNs))
+                        .thenComposeAsync(
+                                _ -> context.log().isComplete()
+                                        ? CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException())
+                                        : call.get(),
+                                runtime::startVirtualThread);
     }
 }

@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import org.reactivestreams.Publisher;
 import org.reactivestreams.Subscriber;
 import org.reactivestreams.Subscription;
@@ -40,8 +41,9 @@ public final class RequestBudget implements DecoratingHttpServiceFunction {
     private final BodyBudget budget;
 
     /** {@code bulkCapacityCheck} throws if a large request would be refused after its upload. */
-    public RequestBudget(int maxRequestBytes, Runnable bulkCapacityCheck, ScheduledExecutorService timer) {
-        budget = new BodyBudget(maxRequestBytes, bulkCapacityCheck, System::nanoTime);
+    public RequestBudget(
+            int maxRequestBytes, Runnable bulkCapacityCheck, ScheduledExecutorService timer, LongSupplier nanoClock) {
+        budget = new BodyBudget(maxRequestBytes, bulkCapacityCheck, nanoClock);
         // A gRPC call has only the timeout that its client sets.
         TaskGuard.repeatTask(timer, EXPIRY_INTERVAL, budget::abortExpiredUploads);
     }

@@ -20,6 +20,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -133,7 +134,7 @@ final class CoordinatorLink {
         if (slotExpiryNanos >= SLOT_EXPIRY_INTERVAL_NANOS) {
             slotExpiryNanos = 0;
             for (OpeningWindow window : windows.values()) {
-                if (window.expireOldestSlot(System.nanoTime())) {
+                if (window.expireOldestSlot(services.getMonotonicNs())) {
                     scheduleAdmission(window);
                 }
             }
@@ -171,7 +172,7 @@ final class CoordinatorLink {
     private void sendPing(Runnable responseHandler) {
         ListenableFuture<PingMessage> response = LivenessGrpc.newFutureStub(
                         services.channels().getChannel(nodeId, PeerChannels.Lane.CONSENSUS))
-                .withDeadlineAfter(LivenessProbe.VALIDITY_NS, TimeUnit.NANOSECONDS)
+                .withDeadline(services.runtime().createDeadline(Duration.ofNanos(LivenessProbe.VALIDITY_NS)))
                 .ping(PingMessage.getDefaultInstance());
         response.addListener(
                 () -> {
@@ -314,7 +315,7 @@ final class CoordinatorLink {
     }
 
     private void sendCommands() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = services.getMonotonicNs();
         while (!changedWindows.isEmpty()) {
             OpeningWindow window = changedWindows.removeFirst();
             for (Opening opening = window.admitNext(nowNanos); opening != null; opening = window.admitNext(nowNanos)) {

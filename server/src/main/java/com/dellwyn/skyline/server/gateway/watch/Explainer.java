@@ -11,7 +11,7 @@ import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 
 /**
  * Evaluates one truck for one query. A coordinator may have pruned the truck, so its record is read before and after
@@ -96,7 +96,8 @@ final class Explainer {
             try {
                 return CoordinatorGrpc.newBlockingStub(
                                 services.channels().getChannel(nodeId, PeerChannels.Lane.REQUESTS))
-                        .withDeadlineAfter(COORDINATOR_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .withDeadline(
+                                services.runtime().createDeadline(Duration.ofSeconds(COORDINATOR_TIMEOUT_SECONDS)))
                         .explainRecord(request);
             } catch (StatusRuntimeException e) {
                 lastFailure = e.getStatus();

@@ -6,14 +6,14 @@ import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.Subscribe;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 
 /** A query that is opened, answered once and closed. It aims for a cut that was confirmed after the call began. */
 final class OneShotQuery implements FrameSink {
-    private static final long TIMEOUT_SECONDS = 30;
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Comparator<Member> MOST_PROBABLE_FIRST =
             Comparator.comparingDouble(Member::getProbability).reversed().thenComparing(Member::getTruckId);
 
@@ -45,8 +45,8 @@ final class OneShotQuery implements FrameSink {
                                     OpeningWindow.Priority.INTERACTIVE);
                             return firstFrame.thenApplyAsync(frame -> createResponse(frame, confirmed), workers);
                         },
-                        eventLoop)
-                .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+                        eventLoop);
+        services.runtime().failOnTimeout(response, TIMEOUT);
         var _ = response.whenComplete((_, _) -> firstFrame.cancel(false));
         return response;
     }

@@ -8,7 +8,6 @@ import com.dellwyn.skyline.server.proto.ResumePoint;
 import com.dellwyn.skyline.server.proto.ResumeToken;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,7 @@ final class Query {
     private static final int MIN_BACKLOG_LIMIT_BYTES = 64 << 10;
 
     final String id;
-    int shardHash = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+    int shardHash;
     int routingEpoch;
     int sessionIndex;
 
@@ -43,7 +42,7 @@ final class Query {
     Opening replacement;
 
     private final WatchSession session;
-    private final long createdNanos = System.nanoTime();
+    private final long createdNanos;
     private final Cut preferredFirstCut;
     private QueryDefinition definition;
     private int revision = 1;
@@ -76,6 +75,8 @@ final class Query {
         this.definition = definition;
         this.minCut = minCut;
         this.preferredFirstCut = preferredFirstCut;
+        createdNanos = session.getRuntime().getMonotonicNs();
+        shardHash = session.getRuntime().getRandom().nextInt(Integer.MAX_VALUE);
     }
 
     /** Declares the answer that the client holds from an earlier stream. Call it before the query is routed. */
@@ -155,7 +156,7 @@ final class Query {
             isFirstDeltaPending = true;
             isResetPending = delta.getReset();
             resetByteCount = Math.max(pendingChanges.size(), isResetPending ? 0 : resetByteCount);
-            firstDeltaNanos = System.nanoTime();
+            firstDeltaNanos = session.getRuntime().getMonotonicNs();
         } else {
             setPendingChanges(pendingChanges.concat(delta.getChanges()));
         }

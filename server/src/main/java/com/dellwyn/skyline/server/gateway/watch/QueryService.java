@@ -6,22 +6,21 @@ import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import com.dellwyn.skyline.server.transport.Ticks;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -36,37 +35,38 @@ public final class QueryService implements AutoCloseable {
 
     private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-    private final EventLoopGroup eventLoops;
+    private final List<ScheduledExecutorService> eventLoops;
     private final Executor workers;
     private final WatchServices services;
     private final Explainer explainer;
-    private final Map<EventExecutor, WatchLoop> loops = new HashMap<>();
+    private final Map<ScheduledExecutorService, WatchLoop> loops = new LinkedHashMap<>();
     private final Future<?> prober;
     private volatile boolean isClosing;
 
-    /** {@code eventLoops} serve the client connections. Tasks on {@code workers} may block. */
+    /** {@code eventLoops} serve the client connections, with one thread each. */
     public QueryService(
+            NodeRuntime runtime,
             Fleet fleet,
             PeerChannels channels,
             Supplier<ClusterView> views,
-            EventLoopGroup eventLoops,
-            Executor workers,
+            List<ScheduledExecutorService> eventLoops,
             MeterRegistry registry,
             int maxQueriesPerStream,
             long maxUnsentBytes,
             Predicate<String> isFleetEquipment) {
         this.eventLoops = eventLoops;
-        this.workers = workers;
-        FreshnessMonitor freshness = new FreshnessMonitor(fleet::confirmSequences, System::nanoTime);
+        this.workers = runtime::startVirtualThread;
+        FreshnessMonitor freshness = new FreshnessMonitor(fleet::confirmSequences, runtime::getMonotonicNs);
         this.services = new WatchServices(
+                runtime,
                 channels,
                 fleet,
                 views,
                 freshness,
-                new Readiness(System.nanoTime()),
+                new Readiness(runtime.getMonotonicNs()),
                 new WatchMetrics(registry, freshness),
-                new EquipmentQuota(isFleetEquipment, System::nanoTime),
-                new StreamBudget(maxUnsentBytes, System.nanoTime()),
+                new EquipmentQuota(isFleetEquipment, runtime::getMonotonicNs),
+                new StreamBudget(maxUnsentBytes, runtime.getMonotonicNs()),
                 maxQueriesPerStream);
         registry.gauge("skyline.gateway.unsent.bytes", services.streamBudget(), StreamBudget::getHeldByteCount);
         this.explainer = new Explainer(fleet, services);
@@ -75,18 +75,18 @@ public final class QueryService implements AutoCloseable {
         Duration probeInterval = Duration.ofMillis(FreshnessMonitor.PROBE_INTERVAL_MS);
         workers.execute(freshness::sendProbe);
         this.prober = TaskGuard.repeatAtFixedRate(
-                eventLoops,
-                Ticks.computeDelayNanos(probeInterval),
+                eventLoops.getFirst(),
+                Ticks.computeDelayNanos(runtime, probeInterval, Duration.ZERO),
                 probeInterval,
                 () -> freshness.sendProbeIfDue(
                         services.metrics().queryCount.get() > 0, views.get().getNodeCount()));
     }
 
     /** Must be called on {@code eventLoop}, as must every method of the session. */
-    public WatchSession openSession(EventLoop eventLoop, MessageEncoder encoder, ClientStream stream) {
+    public WatchSession openSession(ScheduledExecutorService eventLoop, MessageEncoder encoder, ClientStream stream) {
         WatchLoop loop = getLoop(eventLoop);
-        MessageWriter writer =
-                new MessageWriter(encoder, stream, services.freshness()::isStale, System::nanoTime, loop::scheduleTask);
+        MessageWriter writer = new MessageWriter(
+                encoder, stream, services.freshness()::isStale, services::getMonotonicNs, loop::scheduleTask);
         WatchSession session = loop.openSession(writer);
         writer.setReadyHandler(session::onReady);
         return session;
@@ -94,7 +94,8 @@ public final class QueryService implements AutoCloseable {
 
     /** Cancelling the result closes the query. */
     public CompletableFuture<SkylineResponse> querySkyline(SkylineRequest request) {
-        EventLoop eventLoop = eventLoops.next();
+        ScheduledExecutorService eventLoop =
+                eventLoops.get(services.runtime().getRandom().nextInt(eventLoops.size()));
         return new OneShotQuery(request, services).execute(getLoop(eventLoop), eventLoop, workers);
     }
 
@@ -106,7 +107,8 @@ public final class QueryService implements AutoCloseable {
     public Status checkReadiness() {
         return isClosing
                 ? WatchLoop.SHUTDOWN_STATUS
-                : services.readiness().checkStatus(services.freshness().isEveryPartitionReachable(), System.nanoTime());
+                : services.readiness()
+                        .checkStatus(services.freshness().isEveryPartitionReachable(), services.getMonotonicNs());
     }
 
     /** Ends every stream with UNAVAILABLE, gradually. Until its turn, a stream keeps getting frames. */
@@ -116,12 +118,13 @@ public final class QueryService implements AutoCloseable {
         long durationNanos =
                 Math.min(MAX_DRAIN_NANOS, services.metrics().queryCount.get() * DRAIN_NANOS_PER_QUERY);
         loops.forEach((eventLoop, loop) -> eventLoop.execute(() -> loop.drainSessions(durationNanos)));
-        Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(durationNanos));
+        services.runtime().startTimer(Duration.ofNanos(durationNanos)).join();
         prober.cancel(false);
-        loops.forEach((eventLoop, loop) -> eventLoop.submit(loop::close).awaitUninterruptibly());
+        loops.forEach((eventLoop, loop) -> CompletableFuture.runAsync(() -> TaskGuard.runLogged(loop::close), eventLoop)
+                .join());
     }
 
-    private WatchLoop getLoop(EventLoop eventLoop) {
+    private WatchLoop getLoop(ScheduledExecutorService eventLoop) {
         return Objects.requireNonNull(loops.get(eventLoop), "eventLoop does not belong to this gateway");
     }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 
 /**
  * Runs tasks in order on an event loop, which reads its sockets between slices of about 1 ms. Netty itself runs tasks
@@ -17,11 +18,13 @@ final class SlicedExecutor implements Executor {
     private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final ScheduledExecutorService eventLoop;
+    private final LongSupplier nanoClock;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isScheduled = new AtomicBoolean();
 
-    SlicedExecutor(ScheduledExecutorService eventLoop) {
+    SlicedExecutor(ScheduledExecutorService eventLoop, LongSupplier nanoClock) {
         this.eventLoop = eventLoop;
+        this.nanoClock = nanoClock;
     }
 
     @Override
@@ -34,17 +37,17 @@ final class SlicedExecutor implements Executor {
 
     /** Netty takes due scheduled tasks only after it has polled the sockets, unlike those of {@code execute}. */
     private void scheduleSlice() {
-        long scheduledNanos = System.nanoTime();
+        long scheduledNanos = nanoClock.getAsLong();
         TaskGuard.scheduleTask(eventLoop, 0, () -> runSlice(scheduledNanos));
     }
 
     /** A slice lasts as long as it has waited, so a flood of requests leaves these tasks half of the thread. */
     private void runSlice(long scheduledNanos) {
-        long startNanos = System.nanoTime();
+        long startNanos = nanoClock.getAsLong();
         long endNanos = startNanos + Math.clamp(startNanos - scheduledNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             TaskGuard.runLogged(task);
-            if (System.nanoTime() - endNanos >= 0) {
+            if (nanoClock.getAsLong() - endNanos >= 0) {
                 break;
             }
         }

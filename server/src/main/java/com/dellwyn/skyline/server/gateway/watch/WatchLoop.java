@@ -53,22 +53,24 @@ final class WatchLoop {
     private boolean isClosed;
     private int flushSlotIndex;
     private int assignedSlotIndex;
-    private long lastTickNanos = System.nanoTime();
-    private long lastMaintenanceNanos = System.nanoTime();
+    private long lastTickNanos;
+    private long lastMaintenanceNanos;
 
     WatchLoop(ScheduledExecutorService eventLoop, WatchServices services) {
         this.eventLoop = eventLoop;
         this.services = services;
-        this.tasks = new SlicedExecutor(eventLoop);
-        this.speculativeWrites = new SlicedExecutor(eventLoop);
+        this.tasks = new SlicedExecutor(eventLoop, services::getMonotonicNs);
+        this.speculativeWrites = new SlicedExecutor(eventLoop, services::getMonotonicNs);
         this.router = new QueryRouter(services, tasks);
+        lastTickNanos = services.getMonotonicNs();
+        lastMaintenanceNanos = lastTickNanos;
         for (long slot = 0; slot < FLUSH_INTERVAL_MS / TICK_MS; slot++) {
             slots.add(new LinkedHashSet<>());
         }
     }
 
     WatchSession openSession(FrameSink sink) {
-        lastSessionNanos = System.nanoTime();
+        lastSessionNanos = services.getMonotonicNs();
         if (ticker == null && !isClosed) {
             ticker = TaskGuard.repeatAtFixedRate(eventLoop, TICK_NANOS, Duration.ofNanos(TICK_NANOS), this::onTick);
         }
@@ -133,7 +135,7 @@ final class WatchLoop {
     }
 
     private void onTick() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = services.getMonotonicNs();
         if (nowNanos - lastTickNanos < TICK_NANOS / 4) {
             // The scheduler is replaying ticks that a stall made it miss.
             return;
@@ -156,7 +158,7 @@ final class WatchLoop {
     /** Queues with the coordinators' messages, so neither a backlog nor a stall of this thread counts as their silence. */
     private void maintainLinks() {
         isMaintenanceScheduled = false;
-        long elapsedNanos = System.nanoTime() - lastMaintenanceNanos;
+        long elapsedNanos = services.getMonotonicNs() - lastMaintenanceNanos;
         lastMaintenanceNanos += elapsedNanos;
         if (!slots.stream().allMatch(Set::isEmpty)) {
             lastSessionNanos = lastMaintenanceNanos;

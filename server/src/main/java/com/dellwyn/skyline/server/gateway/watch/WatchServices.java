@@ -2,11 +2,13 @@ package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import java.util.function.Supplier;
 
 /** The thread-safe collaborators that all event loops of a gateway share. */
 record WatchServices(
+        NodeRuntime runtime,
         PeerChannels channels,
         Fleet fleet,
         Supplier<ClusterView> views,
@@ -15,4 +17,8 @@ record WatchServices(
         WatchMetrics metrics,
         EquipmentQuota equipmentQuota,
         StreamBudget streamBudget,
-        int maxQueriesPerStream) {}
+        int maxQueriesPerStream) {
+    long getMonotonicNs() {
+        return runtime.getMonotonicNs();
+    }
+}

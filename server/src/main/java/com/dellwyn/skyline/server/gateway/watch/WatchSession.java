@@ -5,6 +5,7 @@ import com.dellwyn.skyline.api.Move;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.server.model.Statuses;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.nio.charset.StandardCharsets;
@@ -50,7 +51,7 @@ public final class WatchSession {
     private final Queue<Error> errors = new ArrayDeque<>(1);
     private final ClientClock clientClock = new ClientClock();
 
-    private long writeNanos = System.nanoTime();
+    private long writeNanos;
     private int errorByteCount;
 
     /** The periodic flush visits the queries in a cycle, so each gets its turn even if the client cannot keep up. */
@@ -64,8 +65,13 @@ public final class WatchSession {
         this.services = services;
         this.router = router;
         this.sink = sink;
-        account = services.streamBudget().new Account(System.nanoTime());
+        writeNanos = services.getMonotonicNs();
+        account = services.streamBudget().new Account(writeNanos);
         services.metrics().streamCount.incrementAndGet();
+    }
+
+    NodeRuntime getRuntime() {
+        return services.runtime();
     }
 
     /** Returns the query id that {@code command} names, or the empty string. */
@@ -88,7 +94,8 @@ public final class WatchSession {
                 case SUBSCRIBE -> subscribe(command.getSubscribe());
                 case MOVE -> moveQuery(command.getMove());
                 case UNSUBSCRIBE -> removeQuery(getQuery(getQueryId(command)));
-                case SYNC_CLOCK -> clientClock.addSample(command.getSyncClock().getClientTimeMs(), System.nanoTime());
+                case SYNC_CLOCK ->
+                    clientClock.addSample(command.getSyncClock().getClientTimeMs(), services.getMonotonicNs());
                 case COMMAND_NOT_SET ->
                     throw Statuses.createInvalidArgument(
                             "a command must have one of the fields subscribe, move, unsubscribe and sync_clock");
@@ -135,7 +142,7 @@ public final class WatchSession {
             List.copyOf(queries).forEach(this::removeQuery);
             loop.removeSession(this);
             sink.close();
-            account.setUnsentBytes(0, System.nanoTime());
+            account.setUnsentBytes(0, services.getMonotonicNs());
             services.metrics().streamCount.decrementAndGet();
         }
     }
@@ -165,7 +172,7 @@ public final class WatchSession {
 
     /** Writes errors, first answers, and the rest of the periodic flush, up to the size of one batch. */
     void writeBatch() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = services.getMonotonicNs();
         if (isClosed || !checkSink(nowNanos)) {
             return;
         }
@@ -221,7 +228,7 @@ public final class WatchSession {
 
     /** Returns whether a first answer for {@code query} may be requested now, and counts it if so. */
     boolean tryStartOpening(Query query) {
-        return !isBacklogged() && account.tryStartOpening(query.needsDetailedReset(), System.nanoTime());
+        return !isBacklogged() && account.tryStartOpening(query.needsDetailedReset(), services.getMonotonicNs());
     }
 
     boolean isOverLimit() {
