@@ -91,6 +91,11 @@
         <version>8.5.18</version>
       </dependency>
       <dependency>
+        <groupId>org.openjdk.jol</groupId>
+        <artifactId>jol-core</artifactId>
+        <version>0.17</version>
+      </dependency>
+      <dependency>
         <groupId>io.microraft</groupId>
         <artifactId>microraft</artifactId>
         <version>0.9</version>

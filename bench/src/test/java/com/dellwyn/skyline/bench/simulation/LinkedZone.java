@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.simulation;
 
+import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
@@ -44,7 +45,7 @@ final class LinkedZone implements Upstream {
     private LinkedZone(Tile tile, List<List<SimulatedLogs.Entry>> logs, Parallelism parallelism) {
         this.tile = tile;
         this.logs = logs;
-        zone = new Zone(tile, logs.size(), ZoneAssembler.Settings.DEFAULT, this, parallelism);
+        zone = new Zone(tile, logs.size(), ZoneAssembler.Settings.DEFAULT, this, parallelism, MemoryBudget.UNLIMITED);
         replaceLeaders(1);
     }
 

@@ -37,6 +37,10 @@ public final class ZoneTable {
         return truckCount;
     }
 
+    public long countBytes() {
+        return trucks.countBytes() + (long) origins.elements().length * Long.BYTES;
+    }
+
     public void applyEntry(ZoneLogEntry entry) {
         trucks.reserveIfEmpty(entry.trucks(), expectedTruckCount);
         for (int index = 0; index < entry.slots().length; index++) {

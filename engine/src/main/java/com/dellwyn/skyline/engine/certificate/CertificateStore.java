@@ -20,6 +20,10 @@ public final class CertificateStore {
         signatures = LongArrays.ensureCapacity(signatures, SIGNATURE_WORD_COUNT * blocks.getSlotLimit());
     }
 
+    long countBytes() {
+        return blocks.countBytes(Float.BYTES) + (long) signatures.length * Long.BYTES;
+    }
+
     /** Must follow each change of the list of {@code slot}. Calls for different slots may be concurrent. */
     void updateSignature(int slot, Certificate certificate) {
         for (int word = 0; word < SIGNATURE_WORD_COUNT; word++) {

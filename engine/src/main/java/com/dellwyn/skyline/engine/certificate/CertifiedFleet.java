@@ -96,6 +96,7 @@ public final class CertifiedFleet {
 
     private final Scope scope;
     private final Parallelism parallelism;
+    private final Runnable waveListener;
     private final TruckIndex index = new TruckIndex();
     private final CertificateStore certificates = new CertificateStore();
     private final List<Recertifier> workers = new ArrayList<>();
@@ -113,6 +114,12 @@ public final class CertifiedFleet {
     private Plane certifiedPlane = index.getPlane();
 
     public CertifiedFleet(Scope scope, Parallelism parallelism) {
+        this(scope, parallelism, () -> {});
+    }
+
+    /** {@code waveListener} runs after each bounded share of a batch, while no worker runs. */
+    public CertifiedFleet(Scope scope, Parallelism parallelism, Runnable waveListener) {
+        this.waveListener = waveListener;
         this.scope = scope;
         this.parallelism = parallelism;
         workers.add(new Recertifier(this, scope, index, certificates));
@@ -125,6 +132,11 @@ public final class CertifiedFleet {
     /** Returns the certificates, which are valid between batches. */
     public CertificateStore getCertificates() {
         return certificates;
+    }
+
+    /** Returns the heap usage of the index and the certificates. */
+    public long countBytes() {
+        return index.countBytes() + certificates.countBytes();
     }
 
     /** Returns how many events have changed a certificate. */
@@ -366,6 +378,7 @@ public final class CertifiedFleet {
                 reserveCertificates((double) slots.size() / end);
             }
             flushWorkers();
+            waveListener.run();
         }
     }
 

@@ -20,7 +20,7 @@ final class KeyTable {
     /** A key that exceeds every bound. */
     static final long EMPTY = 0xFF_FFFF_FFFF_FFFFL;
 
-    private static final int COLUMN_COUNT = 7;
+    static final int COLUMN_COUNT = 7;
     private static final int BLOCK_BYTES = COLUMN_COUNT * WIDTH;
     private static final VectorSpecies<Byte> BYTES =
             ByteVector.SPECIES_PREFERRED.length() > WIDTH ? ByteVector.SPECIES_512 : ByteVector.SPECIES_PREFERRED;

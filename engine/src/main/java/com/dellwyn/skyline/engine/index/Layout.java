@@ -78,6 +78,10 @@ final class Layout {
                 || changeCount > (long) MAX_CHANGES_PER_TRUCK * capacity;
     }
 
+    long countBytes() {
+        return (2L * KeyTable.COLUMN_COUNT + Integer.BYTES) * slotsByItem.length + (long) Integer.BYTES * items.length;
+    }
+
     /** Returns -1 if the slot has no item. */
     int getItem(int slot) {
         return slot < items.length ? items[slot] - 1 : -1;

@@ -45,6 +45,10 @@ public final class TruckIndex {
         return trucks;
     }
 
+    public long countBytes() {
+        return trucks.countBytes() + layout.countBytes();
+    }
+
     /** Returns the plane of all boxes. When {@link #refresh} changes it, every influence must be set again. */
     public Plane getPlane() {
         return layout.encoder.plane;

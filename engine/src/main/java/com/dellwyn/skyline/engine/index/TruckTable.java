@@ -23,6 +23,10 @@ public final class TruckTable {
         return rows.length / ROW_SIZE;
     }
 
+    long countBytes() {
+        return (long) rows.length * Long.BYTES;
+    }
+
     public boolean contains(int slot) {
         return isPresent.get(slot);
     }

@@ -65,6 +65,11 @@ public final class BlockStore<A> {
         return end - freeCount;
     }
 
+    /** Returns the heap usage, if an element has {@code elementBytes} bytes. */
+    public long countBytes(int elementBytes) {
+        return (long) capacity * elementBytes + (long) blocks.length * Long.BYTES;
+    }
+
     /** Returns the number of elements that new blocks can take before the array grows. */
     public int getSpareCount() {
         return capacity - end;

@@ -16,6 +16,10 @@ public final class TruckStore {
         return blocks.getSlotLimit();
     }
 
+    public long countBytes() {
+        return blocks.countBytes(Byte.BYTES);
+    }
+
     public boolean contains(int slot) {
         return slot < blocks.getSlotLimit() && blocks.getLength(slot) > 0;
     }

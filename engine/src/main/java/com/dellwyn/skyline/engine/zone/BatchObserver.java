@@ -84,6 +84,10 @@ final class BatchObserver implements CertifiedFleet.Listener {
         return queries.getTree().countReachedPickups(0, certificate, scratch, limit);
     }
 
+    long countBytes() {
+        return changes.countBytes() + dirty.countBytes();
+    }
+
     /** Hands over the verdicts and the dirty pairs. Call it when no worker runs. */
     void flush() {
         verdictMap.applyRecords(verdictRecords);

@@ -15,6 +15,9 @@ final class ChangeLog {
     private static final int RETAINED_CAPACITY = 1 << 15;
     private static final int RANGE_SIZE = 3;
 
+    /** The index of a change, and its encoding with an id of ordinary length. */
+    private static final int BYTES_PER_CHANGE = 20;
+
     private final IntArrayList owners = new IntArrayList();
     private final Prefetcher prefetcher = new Prefetcher();
     private final DoubleArrayList values = new DoubleArrayList();
@@ -22,12 +25,30 @@ final class ChangeLog {
     /** Triples of an entry's index, its first query index and the end of its query indices. */
     private final IntArrayList ranges = new IntArrayList();
 
+    private long changeCount;
+
+    /** Returns the heap usage of the changes once they are encoded, with one truck per group. */
+    long countBytes() {
+        return changeCount * BYTES_PER_CHANGE + (long) ranges.elements().length * Integer.BYTES;
+    }
+
+    /** Returns what the other trucks of the groups add to {@link #countBytes}. */
+    long countGroupBytes(TruckOwners truckOwners) {
+        long count = 0;
+        for (int offset = 0; offset < ranges.size(); offset += RANGE_SIZE) {
+            int truckCount = truckOwners.getTruckCount(owners.getInt(ranges.getInt(offset)), false);
+            count += Math.max(0L, truckCount - 1L) * (ranges.getInt(offset + 2) - ranges.getInt(offset + 1));
+        }
+        return count * BYTES_PER_CHANGE;
+    }
+
     void addChange(int queryIndex, int owner, double value) {
         addChanges(queryIndex, queryIndex + 1, owner, value);
     }
 
     /** Adds one change to each query with an index in [firstQuery, endQuery). */
     void addChanges(int firstQuery, int endQuery, int owner, double value) {
+        changeCount += endQuery - firstQuery;
         if (owners.isEmpty() || owners.topInt() != owner || values.topDouble() != value) {
             owners.add(owner);
             values.add(value);
@@ -133,6 +154,7 @@ final class ChangeLog {
     }
 
     void clear() {
+        changeCount = 0;
         owners.clear();
         values.clear();
         ranges.clear();

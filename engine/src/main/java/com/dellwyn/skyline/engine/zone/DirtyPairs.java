@@ -52,6 +52,10 @@ final class DirtyPairs {
         return pairCount;
     }
 
+    long countBytes() {
+        return (long) ranges.elements().length * Long.BYTES;
+    }
+
     int getOwner(int position) {
         return TruckOwners.convertFromIndex((int) (ranges.getLong(position) >>> (FIRST_BITS + COUNT_BITS)));
     }

@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A standing query of a {@link Zone}. Most of its answer is not stored: it follows from the certificates. */
 public final class Query {
+    /** Means over the load factors of the hash tables. */
+    private static final int BYTES_PER_STORED_VALUE = 24;
+
+    private static final int BYTES_PER_WATCH = 48;
+
     final AnswerSink sink;
     /** The last sent probabilities of the members whose certificates are not sufficient, by owner. */
     final Int2DoubleOpenHashMap storedValues = new Int2DoubleOpenHashMap(0);
@@ -42,6 +47,11 @@ public final class Query {
         this.sink = sink;
         this.parameters = parameters;
         setParameters(parameters);
+    }
+
+    /** Returns the heap usage of the stored values and the watches. */
+    long countBytes() {
+        return (long) storedValues.size() * BYTES_PER_STORED_VALUE + (long) watchingParts.size() * BYTES_PER_WATCH;
     }
 
     boolean isOpen() {

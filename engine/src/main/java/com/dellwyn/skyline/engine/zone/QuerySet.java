@@ -17,6 +17,10 @@ final class QuerySet {
         return queries.size();
     }
 
+    long countBytes() {
+        return queries.stream().mapToLong(Query::countBytes).sum();
+    }
+
     /** Calls may be concurrent once one has followed the last change. */
     TileTree getTree() {
         if (!changedQueries.isEmpty()) {

@@ -21,6 +21,8 @@ final class StoredAnswers {
     /** Bounds what workers hold back until they are flushed. */
     private static final int MAX_WAVE_SIZE = 4_096;
 
+    private static final int MAX_WAVE_PAIR_COUNT = 1 << 20;
+
     private record Change(Query query, int owner, double value) {}
 
     final WatchTable watches;
@@ -54,16 +56,20 @@ final class StoredAnswers {
         pairs.moveTo(dirty);
     }
 
-    /** Evaluates the dirty pairs, after the fleet's batch. */
-    void updateValues(Query[] queries, ChangeLog log) {
+    /** Evaluates the dirty pairs, after the fleet's batch. {@code waveListener} runs between bounded shares of them. */
+    void updateValues(Query[] queries, ChangeLog log, Runnable waveListener) {
         int[] starts = dirty.groupByOwner();
         int share = parallelism.sharesSmallBatches() ? MIN_PAIRS_PER_WORKER / 8 : MIN_PAIRS_PER_WORKER;
         int workerCount = Math.clamp(dirty.getPairCount() / share, 1, evaluators.size());
         List<List<Change>> changes =
                 Stream.<List<Change>>generate(ArrayList::new).limit(workerCount).toList();
-        for (int waveStart = 0; waveStart < starts.length - 1; waveStart += MAX_WAVE_SIZE) {
+        int waveSize = Math.clamp(MAX_WAVE_PAIR_COUNT / (queries.length + 1), 1, MAX_WAVE_SIZE);
+        for (int waveStart = 0; waveStart < starts.length - 1; waveStart += waveSize) {
+            if (waveStart > 0) {
+                waveListener.run();
+            }
             int first = waveStart;
-            int end = Math.min(starts.length - 1, first + MAX_WAVE_SIZE);
+            int end = Math.min(starts.length - 1, first + waveSize);
             parallelism.runAll(workerCount, worker -> {
                 for (int turn = first + worker * OWNERS_PER_TURN; turn < end; turn += workerCount * OWNERS_PER_TURN) {
                     for (int rank = turn; rank < Math.min(end, turn + OWNERS_PER_TURN); rank++) {

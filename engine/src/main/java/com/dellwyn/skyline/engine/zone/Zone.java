@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
+import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
@@ -15,12 +16,15 @@ import org.jspecify.annotations.Nullable;
  * that keeps the answers exact at the cut of the last applied entry. Not thread-safe.
  */
 public final class Zone {
+    /** The assembler's tables of ids, origins and filters. MemoryUsageTest compares it with their arrays. */
+    private static final long ASSEMBLER_BYTES_PER_SLOT = 70;
+
     private final ZoneAssembler assembler;
     private final ZoneEvaluator evaluator;
     private boolean hasCut;
 
     public Zone(Tile tile, int partitionCount, ZoneAssembler.Settings settings, Upstream upstream) {
-        this(tile, partitionCount, settings, upstream, Parallelism.NONE);
+        this(tile, partitionCount, settings, upstream, Parallelism.NONE, MemoryBudget.UNLIMITED);
     }
 
     public Zone(
@@ -28,8 +32,9 @@ public final class Zone {
             int partitionCount,
             ZoneAssembler.Settings settings,
             Upstream upstream,
-            Parallelism parallelism) {
-        evaluator = new ZoneEvaluator(tile, parallelism);
+            Parallelism parallelism,
+            MemoryBudget budget) {
+        evaluator = new ZoneEvaluator(tile, parallelism, WorkLimits.DEFAULT, usage -> budget.checkUsage(addAssembler(usage)));
         assembler = new ZoneAssembler(new Area(tile), partitionCount, settings, evaluator.trucks.current, upstream);
     }
 
@@ -142,6 +147,11 @@ public final class Zone {
     /** Returns how many dominance-change events have changed a certificate. */
     public long countEvents() {
         return evaluator.countEvents();
+    }
+
+    private MemoryBudget.Usage addAssembler(MemoryBudget.Usage usage) {
+        long assemblerBytes = ASSEMBLER_BYTES_PER_SLOT * evaluator.trucks.current.getSlotLimit();
+        return new MemoryBudget.Usage(usage.truckBytes() + assemblerBytes, usage.queryBytes(), usage.batchBytes());
     }
 
     private void requireConsistent() {

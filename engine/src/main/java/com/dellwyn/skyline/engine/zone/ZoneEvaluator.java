@@ -26,6 +26,9 @@ public final class ZoneEvaluator {
     /** Later openings reuse the proofs of the rounds before. */
     private static final int OPENINGS_PER_ROUND = 64;
 
+    /** The columns and hash tables of owners, parts and verdicts. MemoryUsageTest compares it with their arrays. */
+    private static final int BYTES_PER_SLOT = 100;
+
     final ZoneTrucks trucks = new ZoneTrucks();
 
     private final TruckOwners owners = new TruckOwners(trucks);
@@ -41,6 +44,8 @@ public final class ZoneEvaluator {
     private final Certificate view = new Certificate();
     private final Parallelism parallelism;
     private final QueryCost queryCost;
+    private final MemoryBudget budget;
+    private long queryBytes;
     private boolean usesEvents = true;
 
     /** The queries opened since the last batch. */
@@ -51,9 +56,14 @@ public final class ZoneEvaluator {
     }
 
     public ZoneEvaluator(Tile tile, Parallelism parallelism, WorkLimits limits) {
-        this.parallelism = parallelism;
+        this(tile, parallelism, limits, MemoryBudget.UNLIMITED);
+    }
 
-        partFleet = new CertifiedFleet(new Scope.Inside(new Area(tile), limits), parallelism);
+    ZoneEvaluator(Tile tile, Parallelism parallelism, WorkLimits limits, MemoryBudget budget) {
+        this.parallelism = parallelism;
+        this.budget = budget;
+
+        partFleet = new CertifiedFleet(new Scope.Inside(new Area(tile), limits), parallelism, () -> checkMemory(0));
         parts = new PartTable(partFleet, owners, limits);
         queryCost = new QueryCost(owners, parts);
         verdictMap = new VerdictMap(tile, partFleet.getTrucks());
@@ -89,10 +99,11 @@ public final class ZoneEvaluator {
         dense.reassignTrucks(tree.queries);
         partFleet.recertify(observers, verdictMap.startBatch() || !usesEvents);
         observers.forEach(BatchObserver::flush);
-        stored.updateValues(tree.queries, logs.getFirst());
+        stored.updateValues(tree.queries, logs.getFirst(), () -> checkQueryMemory(0));
         dense.updateAnswers(tree.queries, logs);
         owners.arrivals.forEach(member -> reportMemberships(member, tree, false));
         resendDetails(tree);
+        checkQueryMemory(logs.stream().mapToLong(log -> log.countGroupBytes(owners)).sum());
         if (sendsChanges) {
             ChangeLog.sendChanges(logs, owners, tree.queries, writer);
         } else {
@@ -101,6 +112,21 @@ public final class ZoneEvaluator {
         parts.freeVacatedParts();
         owners.publishOwners();
         trucks.publishTrucks();
+        checkMemory(0);
+    }
+
+    /** Like {@link #checkMemory}, after the state of any query may have changed. */
+    private void checkQueryMemory(long groupBytes) {
+        queryBytes = queries.countBytes();
+        checkMemory(groupBytes);
+    }
+
+    private void checkMemory(long groupBytes) {
+        long slotLimit = Math.max(trucks.current.getSlotLimit(), partFleet.getTrucks().getSlotLimit());
+        budget.checkUsage(new MemoryBudget.Usage(
+                trucks.current.countBytes() + partFleet.countBytes() + slotLimit * BYTES_PER_SLOT,
+                queryBytes,
+                groupBytes + observers.stream().mapToLong(BatchObserver::countBytes).sum()));
     }
 
     void disableEvents() {
@@ -165,6 +191,7 @@ public final class ZoneEvaluator {
 
     /** Runs {@code scan} for each index of {@code scannedQueries}, whose parameters are new. */
     private void scanQueries(List<Query> scannedQueries, ObjIntConsumer<PickupScanner> scan) {
+        queryBytes -= scannedQueries.stream().mapToLong(Query::countBytes).sum();
         dense.evaluateQueries(scannedQueries);
         int workerCount = Math.min(Math.ceilDiv(scannedQueries.size(), OPENINGS_PER_WORKER), scanners.size());
         parallelism.runAll(workerCount, worker -> {
@@ -173,6 +200,8 @@ public final class ZoneEvaluator {
             }
         });
         stored.flushProofs();
+        queryBytes += scannedQueries.stream().mapToLong(Query::countBytes).sum();
+        checkMemory(0);
     }
 
     /** See {@link QueryCost#estimateExtraCores}. */
@@ -184,6 +213,8 @@ public final class ZoneEvaluator {
         queries.removeQuery(query);
         stored.watches.removeQuery(query);
         dense.closeQuery(query);
+        queryBytes -= query.countBytes();
+        checkMemory(0);
     }
 
     /** Returns how many trucks the dense evaluator has. */

@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.coordinator.log.StandbyRegistry;
 import com.dellwyn.skyline.server.proto.ZoneKey;
@@ -21,32 +24,50 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
     private static final long HEAP_BYTES_PER_LOADING_SNAPSHOT = 12 << 20;
 
     private static final long MIN_HEAP_BYTES_PER_LOADING_ZONE = 1L << 30;
-    private static final long BYTES_PER_CANDIDATE = 800;
-    private static final long BYTES_PER_FILTER = 100;
-    private static final double MAX_HEAP_SHARE = 0.55;
+
+    /** A zone that failed for lack of memory waits this long at most. Only a new attempt shows whether it has shrunk. */
+    private static final long RESTART_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
+
     private static final double MAX_STANDBY_HEAP_SHARE = 0.2;
     private static final Logger LOG = LoggerFactory.getLogger(MemoryAdmission.class);
+
+    private record Restart(long byteCount, long deadlineNs) {}
 
     private final ZoneServices services;
     private final long heapBytes = Runtime.getRuntime().maxMemory();
     private final long standbyLimitBytes;
-    private final Supplier<List<ZoneLoad>> loads;
+    private final ZoneMemory memory = new ZoneMemory(heapBytes);
+    private final Map<ZoneKey, Restart> restarts = new ConcurrentHashMap<>();
     private final Set<ZoneKey> loadingZones = new HashSet<>();
     private final RateLimiter warningLimiter = RateLimiter.create(0.1);
 
-    MemoryAdmission(ZoneServices services, long standbyLimitBytes, Supplier<List<ZoneLoad>> loads) {
+    MemoryAdmission(ZoneServices services, long standbyLimitBytes) {
         this.services = services;
         this.standbyLimitBytes = standbyLimitBytes;
-        this.loads = loads;
     }
 
     boolean isFull() {
-        return estimateZoneBytes() >= MAX_HEAP_SHARE * heapBytes;
+        return !memory.hasCapacity(0);
+    }
+
+    ZoneMemory.Account openAccount() {
+        return memory.openAccount();
+    }
+
+    void closeAccount(ZoneKey zone, ZoneMemory.Account account) {
+        if (account.getRestartBytes() > 0) {
+            long deadlineNs = services.runtime().getMonotonicNs() + RESTART_TIMEOUT_NS;
+            restarts.put(zone, new Restart(account.getRestartBytes(), deadlineNs));
+        }
+        account.close();
     }
 
     /** Returns whether {@code zone} may start. If it {@code isCold}, {@link #endLoading} must follow. */
     boolean tryAdmitZone(ZoneKey zone, boolean isCold) {
-        if (isFull()) {
+        long nowNs = services.runtime().getMonotonicNs();
+        restarts.values().removeIf(restart -> nowNs - restart.deadlineNs() > 0);
+        Restart restart = restarts.get(zone);
+        if (!memory.hasCapacity(restart == null ? 0 : restart.byteCount())) {
             logRefusal("Zone " + ZoneKeys.formatName(zone) + " waits for memory");
             return false;
         }
@@ -65,7 +86,7 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
             return !isFull();
         }
         boolean isAdmitted = standbyBytes < Math.min((double) standbyLimitBytes, MAX_STANDBY_HEAP_SHARE * heapBytes)
-                && standbyBytes + estimateZoneBytes() < MAX_HEAP_SHARE * heapBytes;
+                && memory.hasCapacity(standbyBytes);
         if (!isAdmitted && standbyLimitBytes > 0) {
             logRefusal("Zone %s gets no standby here, because standbys would take %d MB"
                     .formatted(ZoneKeys.formatName(zone), standbyBytes >> 20));
@@ -85,15 +106,8 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
             LOG.warn(
                     "{}: the loaded zones take about {} MB of {} MB",
                     message,
-                    estimateZoneBytes() >> 20,
+                    memory.getUsedBytes() >> 20,
                     heapBytes >> 20);
         }
-    }
-
-    private long estimateZoneBytes() {
-        return loads.get().stream()
-                .mapToLong(load ->
-                        load.getCandidateCount() * BYTES_PER_CANDIDATE + load.getFilterCount() * BYTES_PER_FILTER)
-                .sum();
     }
 }

@@ -9,18 +9,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the CPU time that a zone spends on queries with very low thresholds among overlapping clouds, so that they cannot
- * delay its other queries. Used on the zone's thread.
+ * delay its other queries, and applies the limit of its {@link ZoneMemory} to openings. Used on the zone's thread.
  */
 final class QueryBudget {
     static final double MAX_EXTRA_CORES = 1.5;
 
     private final ToDoubleFunction<QueryParameters> extraCores;
+    private final ZoneMemory.Account memory;
 
     /** Only the queries that cost more than an ordinary one. */
     private final Map<ServedQuery, Double> coresByQuery = new HashMap<>();
 
     /** {@code extraCores} estimates the cores that a query takes beyond an ordinary one. */
-    QueryBudget(ToDoubleFunction<QueryParameters> extraCores) {
+    QueryBudget(ToDoubleFunction<QueryParameters> extraCores, ZoneMemory.Account memory) {
+        this.memory = memory;
         this.extraCores = extraCores;
     }
 
@@ -30,6 +32,10 @@ final class QueryBudget {
      */
     @Nullable
     String findRefusal(QueryParameters parameters, @Nullable ServedQuery replaced) {
+        String memoryRefusal = replaced == null ? memory.findRefusal() : null;
+        if (memoryRefusal != null) {
+            return memoryRefusal;
+        }
         double cores = extraCores.applyAsDouble(parameters);
         if (cores == 0) {
             return null;

@@ -66,6 +66,7 @@ final class ZoneLifecycle {
     private final ZoneServices services;
     private final Threads threads;
     private final ZoneFeed feed;
+    private final ZoneMemory.Account memory;
     private final LogWriter log;
     private final Counter eventCounter;
     private final long creationNs;
@@ -87,9 +88,10 @@ final class ZoneLifecycle {
         services = shared.services();
         feed = new ZoneFeed(key, shared.links(), services.meters());
         int partitionCount = services.views().get().getPartitionCount();
-        zone = new Zone(ZoneKeys.getTile(key), partitionCount, SETTINGS, feed, threads.parallelism());
+        memory = shared.admission().openAccount();
+        zone = new Zone(ZoneKeys.getTile(key), partitionCount, SETTINGS, feed, threads.parallelism(), memory);
         log = new LogWriter(key, services.nodeId(), zone.getAssembler(), services.channels(), shared.pacer());
-        queries = new ZoneQueries(zone, threads.main(), services.runtime(), log::onSpecChanged);
+        queries = new ZoneQueries(zone, memory, threads.main(), services.runtime(), log::onSpecChanged);
         eventCounter = services.meters().counter("skyline.zone.events");
         creationNs = services.runtime().getMonotonicNs();
         stateStartNs = creationNs;
@@ -140,6 +142,7 @@ final class ZoneLifecycle {
 
     void stop(boolean hasFailed) {
         enterState(ZoneState.STOPPED);
+        shared.admission().closeAccount(key, memory);
         feed.unsubscribe();
         closeReader();
         endLoading();

@@ -44,12 +44,12 @@ final class ZoneQueries {
     private boolean isGroupQueued;
 
     /** {@code executor} queues a task behind the zone's other tasks. */
-    ZoneQueries(Zone zone, Executor executor, NodeRuntime runtime, AnswerHistory.SpecListener specListener) {
+    ZoneQueries(Zone zone, ZoneMemory.Account memory, Executor executor, NodeRuntime runtime, AnswerHistory.SpecListener specListener) {
         this.zone = zone;
         this.executor = executor;
         this.runtime = runtime;
         history = new AnswerHistory(zone::closeQuery, runtime::getMonotonicNs, specListener);
-        budget = new QueryBudget(zone::estimateExtraCores);
+        budget = new QueryBudget(zone::estimateExtraCores, memory);
         header = ZoneFrame.newBuilder()
                 .setZoneInstance(runtime.getRandom().nextLong(1, Long.MAX_VALUE))
                 .build();

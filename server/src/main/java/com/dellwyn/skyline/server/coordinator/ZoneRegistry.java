@@ -33,7 +33,7 @@ final class ZoneRegistry {
 
     ZoneRegistry(ZoneServices services, PartitionLinks links, long standbyLimitBytes) {
         this.services = services;
-        MemoryAdmission admission = new MemoryAdmission(services, standbyLimitBytes, this::getLoads);
+        MemoryAdmission admission = new MemoryAdmission(services, standbyLimitBytes);
         StandbyRegistry standbys = new StandbyRegistry(services.runtime(), admission);
         shared =
                 new ZoneLifecycle.Shared(services, links, standbys, admission, new CheckpointPacer(services.runtime()));

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.engine.assembly.Upstream;
@@ -36,7 +37,8 @@ class ZoneQueriesTest {
         public void resubscribe(StreamId stream) {}
     });
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private final ZoneQueries queries = new ZoneQueries(zone, tasks::add, SystemRuntime.INSTANCE, (_, _) -> {});
+    private final ZoneMemory.Account memory = new ZoneMemory(1 << 30).openAccount();
+    private final ZoneQueries queries = new ZoneQueries(zone, memory, tasks::add, SystemRuntime.INSTANCE, (_, _) -> {});
 
     private final WindowedCall<ZoneFrames> call = new WindowedCall<>();
     private final BoundedSender<ZoneFrames> sender = new BoundedSender<>(call, Long.MAX_VALUE);
@@ -78,6 +80,19 @@ class ZoneQueriesTest {
 
         assertThat(zone.getQueryCount()).isEqualTo(QUERY_COUNT);
         assertThat(tasks).isEmpty();
+    }
+
+    @Test
+    void refusesOpeningsPastTheMemoryLimit() {
+        call.extendWindow(Integer.MAX_VALUE);
+        memory.checkUsage(new MemoryBudget.Usage(0, 1 << 29, 0));
+        queries.publishCut(zone.advanceCut());
+        queries.runCommands(Long.MAX_VALUE);
+
+        assertThat(zone.getQueryCount()).isZero();
+        assertThat(call.messages.stream().flatMap(message -> message.getFrames(0).getDeltasList().stream()))
+                .hasSize(QUERY_COUNT)
+                .allMatch(delta -> delta.getRefusal().contains("512 MB"));
     }
 
     @Test

@@ -31,7 +31,7 @@ public final class Standby {
 
     static final long MAX_TAIL_BYTES = 32 << 20;
 
-    /** A candidate with five fixes, and the spare capacity of the table. */
+    /** Until the table is allocated: a candidate with five fixes, and the spare capacity of the table. */
     private static final long BYTES_PER_TRUCK = 280;
 
     private record TailRecord(long number, long timeNs, ZoneLogRecord content) {}
@@ -51,6 +51,7 @@ public final class Standby {
     private volatile long checkpointRecordCount = Long.MAX_VALUE;
 
     private volatile int truckCount;
+    private volatile long tableBytes;
     private volatile long lastCutNs;
     private volatile boolean hasClients;
     private volatile boolean hasEnded;
@@ -61,6 +62,7 @@ public final class Standby {
         ownerNodeId = header.getOwnerNodeId();
         truckCount = header.getTruckCount();
         table = new ZoneTable(truckCount);
+        tableBytes = truckCount * BYTES_PER_TRUCK;
         lastCutNs = nowNs;
     }
 
@@ -132,7 +134,7 @@ public final class Standby {
     }
 
     long estimateBytes() {
-        return truckCount * BYTES_PER_TRUCK + tailBytes.get();
+        return tableBytes + tailBytes.get();
     }
 
     void onStreamEnded() {
@@ -156,6 +158,7 @@ public final class Standby {
             ZoneLogRecord content = record.content();
             if (content.getCutCount() > 0) {
                 table.applyEntry(EntryCodec.decodeEntry(content));
+                tableBytes = table.countBytes();
             }
             tableSpecs.addAll(content.getAddedSpecsList());
             content.getRemovedSpecsList().forEach(tableSpecs::remove);

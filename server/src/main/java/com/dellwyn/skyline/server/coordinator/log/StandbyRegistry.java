@@ -33,6 +33,9 @@ public final class StandbyRegistry extends ZoneLogGrpc.ZoneLogImplBase {
     /** Reached only if {@link #trimTails} gets no CPU time. */
     private static final long MAX_UNAPPLIED_BYTES = 4 * Standby.MAX_TAIL_BYTES;
 
+    /** Admitted standbys may grow to this multiple of the admission limit. */
+    private static final double MAX_GROWTH_FACTOR = 1.25;
+
     private static final Logger LOG = LoggerFactory.getLogger(StandbyRegistry.class);
 
     private final NodeRuntime runtime;
@@ -101,6 +104,20 @@ public final class StandbyRegistry extends ZoneLogGrpc.ZoneLogImplBase {
                 standby.onStreamEnded();
             }
         }
+        evictLargestIfOversized();
+    }
+
+    /** A standby whose stream has ended is about to be taken over, so it stays. */
+    private void evictLargestIfOversized() {
+        long byteCount = standbys.stream().mapToLong(Standby::estimateBytes).sum();
+        standbys.stream()
+                .filter(standby -> !standby.hasEnded())
+                .max(Comparator.comparingLong(Standby::estimateBytes))
+                .filter(largest -> !admission.admitsStandby(largest.getKey(), (long) (byteCount / MAX_GROWTH_FACTOR)))
+                .ifPresent(largest -> {
+                    standbys.remove(largest);
+                    largest.onStreamEnded();
+                });
     }
 
     @Override

@@ -72,6 +72,17 @@ final class ZoneLogTest implements Upstream {
     }
 
     @Test
+    void standbyThatOutgrowsTheLimitIsDiscarded() {
+        runTicks(20);
+        assertThat(standbys.countReadyStandbys()).isEqualTo(1);
+
+        hasMemory = false;
+        standbys.trimTails();
+
+        assertThat(standbys.countTakeoverTrucks()).isZero();
+    }
+
+    @Test
     void brokenStreamLeavesItsStandbyUntilANewCheckpointIsComplete() {
         runTicks(20);
         long lastSequence = sequence;

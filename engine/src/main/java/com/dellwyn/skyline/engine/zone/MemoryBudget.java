@@ -1,0 +1,24 @@
+package com.dellwyn.skyline.engine.zone;
+
+/** Observes the heap usage of a zone, also during a batch, so that a zone that cannot fit fails before the process does. */
+public interface MemoryBudget {
+    MemoryBudget UNLIMITED = _ -> {};
+
+    /**
+     * The heap usage of a zone.
+     *
+     * @param truckBytes candidates, indices and certificates
+     * @param queryBytes stored values, watches and dense proofs
+     * @param batchBytes the pending changes of the current batch, with their encoded form
+     */
+    record Usage(long truckBytes, long queryBytes, long batchBytes) {
+        public static final Usage NONE = new Usage(0, 0, 0);
+
+        public long getTotalBytes() {
+            return truckBytes + queryBytes + batchBytes;
+        }
+    }
+
+    /** Called on the zone's thread after each bounded step of work. If it throws, the zone must be discarded. */
+    void checkUsage(Usage usage);
+}

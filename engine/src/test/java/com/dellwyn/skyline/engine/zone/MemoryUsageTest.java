@@ -1,0 +1,142 @@
+package com.dellwyn.skyline.engine.zone;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.dellwyn.skyline.engine.assembly.Upstream;
+import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.geometry.Point;
+import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openjdk.jol.info.GraphStats;
+
+/** Compares the usage that a zone reports with the size of its object graph. */
+class MemoryUsageTest {
+    private static final int LAT_E7 = 390_000_000;
+    private static final int LON_E7 = -960_000_000;
+    private static final long CRITERIA = Criteria.pack(2_000, 400, 800);
+
+    static {
+        // Lets JOL read the fields of records and lambdas.
+        System.setProperty("jol.magicFieldOffset", "true");
+        System.setProperty("jol.skipHotspotSAAttach", "true");
+        System.setProperty("jol.skipDynamicAttach", "true");
+    }
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Recorder recorder = new Recorder();
+    private final Zone zone = new Zone(
+            new Tile(0, -0.02, 0.02, -0.02, 0.02), 1, ZoneAssembler.Settings.DEFAULT, recorder, Parallelism.NONE, recorder);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 32})
+    void reportsTheBytesOfTrucks(int fixCount) {
+        long emptyBytes = measureBytes();
+        putTrucks(20_000, slot -> createTruck(slot, drawCriteria(), random.nextInt(10_000_000), fixCount));
+
+        assertThat(recorder.usage.getTotalBytes()).isCloseTo(measureBytes() - emptyBytes, withinPercentage(15));
+    }
+
+    @Test
+    void reportsTheBytesOfStoredValuesAndWatches() {
+        putTrucks(2_000, slot -> createTruck(slot, CRITERIA, 0, 2));
+        openQuery(0);
+        long firstBytes = measureBytes();
+        long firstReportedBytes = recorder.usage.queryBytes();
+        IntStream.range(1, 60).forEach(this::openQuery);
+
+        assertThat(recorder.usage.queryBytes() - firstReportedBytes)
+                .isCloseTo(measureBytes() - firstBytes, withinPercentage(20));
+    }
+
+    @Test
+    void failsBeforeItEncodesAnOversizedBatch() {
+        putTrucks(1, slot -> createTruck(slot, CRITERIA, 0, 1));
+        IntStream.range(0, 1_000).forEach(this::openQuery);
+        recorder.entryCount = 0;
+
+        assertThatThrownBy(() -> putTrucks(10_000, slot -> createTruck(slot, CRITERIA, 0, 1)))
+                .hasMessage("over the limit");
+        assertThat(recorder.entryCount).isZero();
+    }
+
+    private long measureBytes() {
+        return GraphStats.parseInstance(zone).totalSize();
+    }
+
+    private long drawCriteria() {
+        return Criteria.pack(random.nextInt(4_000), random.nextInt(500), random.nextInt(1_100));
+    }
+
+    /** The first fix is the northernmost. */
+    private byte[] createTruck(int slot, long criteria, int offsetE7, int fixCount) {
+        byte[] record = TruckRecord.allocate(("T" + slot).getBytes(UTF_8), new byte[0], criteria, 0, fixCount);
+        int lonE7 = LON_E7 + random.nextInt(offsetE7 + 1);
+        for (int fix = 0; fix < fixCount; fix++) {
+            TruckRecord.setFix(record, fix, LAT_E7 + offsetE7 - (fix == 0 ? 0 : random.nextInt(100, 30_000)), lonE7, 1);
+        }
+        return Candidate.fromRecord(record);
+    }
+
+    private void putTrucks(int count, IntFunction<byte[]> factory) {
+        zone.replayEntry(new ZoneLogEntry(
+                new long[] {count},
+                IntStream.range(0, count).toArray(),
+                IntStream.range(0, count).mapToObj(factory).toArray(byte[][]::new),
+                LongStream.range(0, count).toArray()));
+    }
+
+    private void openQuery(int index) {
+        Point pickup = Point.fromE7(LAT_E7 + 1_000_000 + 1_000 * index, LON_E7);
+        zone.openQuery(new QueryParameters(pickup, 0.4, Criteria.WORST, Long.MAX_VALUE, false), recorder);
+    }
+
+    private static final class Recorder implements MemoryBudget, AnswerSink, Upstream {
+        Usage usage = Usage.NONE;
+        long entryCount;
+
+        @Override
+        public void checkUsage(Usage newUsage) {
+            usage = newUsage;
+            if (usage.getTotalBytes() > 100 << 20) {
+                throw new IllegalStateException("over the limit");
+            }
+        }
+
+        @Override
+        public void onUpsert(byte[] truck, double probability) {
+            entryCount++;
+        }
+
+        @Override
+        public void onRemoval(byte[] truck) {
+            entryCount++;
+        }
+
+        @Override
+        public void onChangesComplete() {}
+
+        @Override
+        public void sendFilters(long subscription, byte[] difference) {}
+
+        @Override
+        public void sendInventory(StreamId stream, byte[] inventory) {}
+
+        @Override
+        public void resubscribe(StreamId stream) {}
+    }
+}

@@ -1,0 +1,52 @@
+package com.dellwyn.skyline.server.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dellwyn.skyline.engine.zone.MemoryBudget.Usage;
+import org.junit.jupiter.api.Test;
+
+class ZoneMemoryTest {
+    private static final long MB = 1 << 20;
+
+    private final ZoneMemory memory = new ZoneMemory(1_000 * MB);
+    private final ZoneMemory.Account large = memory.openAccount();
+    private final ZoneMemory.Account small = memory.openAccount();
+
+    @Test
+    void oneZoneRefusesQueriesBeforeItKeepsOtherZonesWaiting() {
+        small.checkUsage(new Usage(100 * MB, MB, 0));
+        large.checkUsage(new Usage(100 * MB, 299 * MB, 0));
+        assertThat(large.findRefusal()).isNull();
+
+        large.checkUsage(new Usage(100 * MB, 301 * MB, 0));
+
+        assertThat(large.findRefusal()).contains("301 MB", "300 MB");
+        assertThat(small.findRefusal()).isNull();
+        assertThat(memory.hasCapacity(0)).isTrue();
+    }
+
+    @Test
+    void aFullNodeRefusesQueriesOnlyWhereTheyTakeMemory() {
+        small.checkUsage(new Usage(200 * MB, 30 * MB, 0));
+        large.checkUsage(new Usage(400 * MB, MB, 0));
+
+        assertThat(memory.hasCapacity(0)).isFalse();
+        assertThat(small.findRefusal()).isNotNull();
+        assertThat(large.findRefusal()).isNull();
+    }
+
+    @Test
+    void onlyTheLargestZoneFails() {
+        large.checkUsage(new Usage(100 * MB, 0, 550 * MB));
+        small.checkUsage(new Usage(100 * MB, 0, 0));
+
+        assertThatThrownBy(() -> large.checkUsage(new Usage(100 * MB, 0, 550 * MB)))
+                .hasMessageContaining("750 MB");
+        assertThat(large.getRestartBytes()).isEqualTo(100 * MB);
+        assertThat(small.getRestartBytes()).isZero();
+
+        large.close();
+        assertThat(memory.getUsedBytes()).isEqualTo(100 * MB);
+    }
+}
