@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.bench.simulation;
 
-import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
 import java.util.List;

@@ -54,6 +54,8 @@ public final class Certificate {
     private static final int COLUMN_COUNT = 4;
     private static final int CAPACITY_STEP = BlockStore.UNIT / COLUMN_COUNT;
 
+    private static final float[] NO_DATA = {};
+
     final Frame frame = new Frame();
     private final float[] exits = new float[Sectors.BOUNDS_SIZE];
     private final float[] negatedEntries = new float[Sectors.BOUNDS_SIZE];
@@ -81,6 +83,11 @@ public final class Certificate {
         capacity = computeCapacity(size);
         trailer = offset + size - TRAILER_SIZE;
         readHeader();
+    }
+
+    /** Ends a view, which would otherwise retain the store's array after the store has replaced it. */
+    public void releaseView() {
+        data = NO_DATA;
     }
 
     private void readHeader() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #flush}.
  */
 final class Recertifier {
-    private static final int RETAINED_ELEMENT_COUNT = 1 << 15;
+    private static final int RETAINED_ELEMENT_COUNT = 1 << 13;
 
     /** One changed certificate in this many is tested for a list that no pickup needs, as after a build without queries. */
     private static final int REVIEW_INTERVAL = 8;
@@ -116,6 +116,9 @@ final class Recertifier {
 
     /** Releases what a large batch has left. */
     void trimBuffers() {
+        before.releaseView();
+        influences.trim(RETAINED_ELEMENT_COUNT);
+        resizedSlots.trim(RETAINED_ELEMENT_COUNT);
         listedSlots.trim(RETAINED_ELEMENT_COUNT);
         resizedData.trim(RETAINED_ELEMENT_COUNT);
     }

@@ -24,6 +24,8 @@ public final class TruckIndex {
     /** Rows are read in groups of at least this size, so that their cache misses overlap. */
     private static final int MIN_GROUP_SIZE = 40;
 
+    private static final int RETAINED_SLOT_COUNT = 1 << 12;
+
     /** Receives the trucks that a search finds, in groups. */
     public interface GroupVisitor {
         /** Visits {@code slots[0, count)}, and returns whether the search should go on. */
@@ -89,6 +91,7 @@ public final class TruckIndex {
             unindexedSlots.forEach(layout::updateSlot);
         }
         unindexedSlots.clear();
+        unindexedSlots.trim(RETAINED_SLOT_COUNT);
         isUnindexed.clear();
     }
 

@@ -92,6 +92,7 @@ final class BatchObserver implements CertifiedFleet.Listener {
     void flush() {
         verdictMap.applyRecords(verdictRecords);
         verdictRecords.clear();
+        verdictRecords.trim(ZoneTrucks.MAX_RETAINED_COUNT);
         unwatchedParts.forEach(stored.watches::removePart);
         unwatchedParts.clear();
         stored.takePairs(dirty);

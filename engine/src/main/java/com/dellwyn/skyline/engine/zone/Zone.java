@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.engine.zone;
 
-import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Zone {
     /** The assembler's tables of ids, origins and filters. MemoryUsageTest compares it with their arrays. */
     private static final long ASSEMBLER_BYTES_PER_SLOT = 70;
+
+    /** The buffers and tables whose sizes do not follow the number of slots. */
+    private static final long FIXED_BYTES = 2 << 20;
 
     private final ZoneAssembler assembler;
     private final ZoneEvaluator evaluator;
@@ -34,7 +37,8 @@ public final class Zone {
             Upstream upstream,
             Parallelism parallelism,
             MemoryBudget budget) {
-        evaluator = new ZoneEvaluator(tile, parallelism, WorkLimits.DEFAULT, usage -> budget.checkUsage(addAssembler(usage)));
+        evaluator = new ZoneEvaluator(
+                tile, parallelism, WorkLimits.DEFAULT, usage -> budget.checkUsage(addAssembler(usage)));
         assembler = new ZoneAssembler(new Area(tile), partitionCount, settings, evaluator.trucks.current, upstream);
     }
 
@@ -150,7 +154,7 @@ public final class Zone {
     }
 
     private MemoryBudget.Usage addAssembler(MemoryBudget.Usage usage) {
-        long assemblerBytes = ASSEMBLER_BYTES_PER_SLOT * evaluator.trucks.current.getSlotLimit();
+        long assemblerBytes = FIXED_BYTES + ASSEMBLER_BYTES_PER_SLOT * evaluator.trucks.current.getSlotLimit();
         return new MemoryBudget.Usage(usage.truckBytes() + assemblerBytes, usage.queryBytes(), usage.batchBytes());
     }
 

@@ -103,12 +103,14 @@ public final class ZoneEvaluator {
         dense.updateAnswers(tree.queries, logs);
         owners.arrivals.forEach(member -> reportMemberships(member, tree, false));
         resendDetails(tree);
-        checkQueryMemory(logs.stream().mapToLong(log -> log.countGroupBytes(owners)).sum());
+        checkQueryMemory(
+                logs.stream().mapToLong(log -> log.countGroupBytes(owners)).sum());
         if (sendsChanges) {
             ChangeLog.sendChanges(logs, owners, tree.queries, writer);
         } else {
             logs.forEach(ChangeLog::clear);
         }
+        view.releaseView();
         parts.freeVacatedParts();
         owners.publishOwners();
         trucks.publishTrucks();
@@ -122,11 +124,15 @@ public final class ZoneEvaluator {
     }
 
     private void checkMemory(long groupBytes) {
-        long slotLimit = Math.max(trucks.current.getSlotLimit(), partFleet.getTrucks().getSlotLimit());
+        long slotLimit =
+                Math.max(trucks.current.getSlotLimit(), partFleet.getTrucks().getSlotLimit());
         budget.checkUsage(new MemoryBudget.Usage(
                 trucks.current.countBytes() + partFleet.countBytes() + slotLimit * BYTES_PER_SLOT,
                 queryBytes,
-                groupBytes + observers.stream().mapToLong(BatchObserver::countBytes).sum()));
+                groupBytes
+                        + observers.stream()
+                                .mapToLong(BatchObserver::countBytes)
+                                .sum()));
     }
 
     void disableEvents() {

@@ -40,7 +40,12 @@ class MemoryUsageTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final Recorder recorder = new Recorder();
     private final Zone zone = new Zone(
-            new Tile(0, -0.02, 0.02, -0.02, 0.02), 1, ZoneAssembler.Settings.DEFAULT, recorder, Parallelism.NONE, recorder);
+            new Tile(0, -0.02, 0.02, -0.02, 0.02),
+            1,
+            ZoneAssembler.Settings.DEFAULT,
+            recorder,
+            Parallelism.NONE,
+            recorder);
 
     @ParameterizedTest
     @ValueSource(ints = {1, 32})

@@ -1,17 +1,14 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.coordinator.log.StandbyRegistry;
 import com.dellwyn.skyline.server.proto.ZoneKey;
-import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.google.common.util.concurrent.RateLimiter;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

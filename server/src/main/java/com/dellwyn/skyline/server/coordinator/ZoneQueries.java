@@ -44,7 +44,12 @@ final class ZoneQueries {
     private boolean isGroupQueued;
 
     /** {@code executor} queues a task behind the zone's other tasks. */
-    ZoneQueries(Zone zone, ZoneMemory.Account memory, Executor executor, NodeRuntime runtime, AnswerHistory.SpecListener specListener) {
+    ZoneQueries(
+            Zone zone,
+            ZoneMemory.Account memory,
+            Executor executor,
+            NodeRuntime runtime,
+            AnswerHistory.SpecListener specListener) {
         this.zone = zone;
         this.executor = executor;
         this.runtime = runtime;

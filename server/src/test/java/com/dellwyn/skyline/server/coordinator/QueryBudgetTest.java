@@ -11,8 +11,10 @@ class QueryBudgetTest {
     private static final QueryParameters COSTLY = createParameters(1e-3);
     private static final QueryParameters OVERSIZED = createParameters(1e-6);
 
-    private final QueryBudget budget = new QueryBudget(parameters ->
-            QueryBudget.MAX_EXTRA_CORES * (parameters.equals(ORDINARY) ? 0 : parameters.equals(COSTLY) ? 0.4 : 2), new ZoneMemory(Long.MAX_VALUE).openAccount());
+    private final QueryBudget budget = new QueryBudget(
+            parameters -> QueryBudget.MAX_EXTRA_CORES
+                    * (parameters.equals(ORDINARY) ? 0 : parameters.equals(COSTLY) ? 0.4 : 2),
+            new ZoneMemory(Long.MAX_VALUE).openAccount());
     private final ServedQuery first = createQuery();
     private final ServedQuery second = createQuery();
 

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.engine.assembly.Upstream;
@@ -10,6 +9,7 @@ import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.PartitionSummary;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QuerySpec;
