@@ -28,6 +28,24 @@ while it starts, and only if most other seeds share another id. An empty node jo
 **Wrong guess:** that a node needs its id only once it is a member. A sole voter waits for a Raft answer from its seeds, and an unbound
 seed could not give it, so a cluster of one could not grow. A node now binds as soon as it sees an acceptable state.
 
+## A restored cluster of one
+
+A machine image from before the growth has the right cluster id, and a configuration that names no peer. Cut off, it
+[acknowledged 3,684 updates](independent-check.md#a-restored-configuration-makes-two-clusters), and both sides went on after they met.
+
+| option | verdict |
+| --- | --- |
+| Exit at any peer call | A drained node with an old view would end a cluster that has shrunk to one. |
+| Compare state versions or Raft terms | Both sides raise their own. |
+| Exit at a client's `min_cut` that the partition has not reached | Any reader could end a cluster with a wrong number. Updates carry no sequence. The call gets `OUT_OF_RANGE`. |
+| Count *growths*, the admissions of a second member, in the state | Chosen. A process that is configured alone cannot raise the count. |
+
+The members send their growths to a former sole member, ten times a second in all. A restarted cluster of one listens for 1.5 s before it opens
+its replicas, and refuses every peer call but control's, so no leader overwrites its log. Members ignore a state with fewer growths.
+
+An operator may correct `seeds` before the sides meet. Diverged entries would then match the cluster's by term and index. So each sole run stores a random id,
+a growth records those ids, and a directory whose last id is missing there is refused. One that has not run since its copy rejoins as before.
+
 ## Foreign cursors
 
 | option | protects | cost |

@@ -15,12 +15,19 @@ import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +56,7 @@ public final class ControlAgent implements AutoCloseable {
     private final ControlClient client;
     private final LocalReplicas replicas;
     private final SeedSurvey seeds;
+    private final GrowthExchange growths;
     private final ThrottledLog failureLog;
     private final ThrottledLog joinLog;
     private final long processId;
@@ -71,7 +79,8 @@ public final class ControlAgent implements AutoCloseable {
         this.options = options;
         this.views = views;
         this.roles = roles;
-        this.service = new ControlService(options, views, runtime);
+        this.growths = new GrowthExchange(options, views, channels, runtime, failure);
+        this.service = new ControlService(options, views, growths, runtime);
         this.client = new ControlClient(options.seedIds(), channels, views, runtime);
         this.replicas = new LocalReplicas(options.getNodeId(), roles, service);
         this.seeds = SeedSurvey.create(options, channels, runtime);
@@ -85,7 +94,30 @@ public final class ControlAgent implements AutoCloseable {
         return client;
     }
 
+    /**
+     * Returns {@code dataService} as other nodes may call it. A cluster of one refuses them: a caller belongs to another
+     * membership, whose logs and streams must not mix with this node's.
+     */
+    public BindableService guardService(BindableService dataService) {
+        ServerInterceptor refusal = new ServerInterceptor() {
+            @Override
+            public <Q, R> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                String cause = "Node %d is configured as a cluster of one".formatted(options.getNodeId());
+                call.close(Status.UNAVAILABLE.withDescription(cause), new Metadata());
+                return new ServerCall.Listener<>() {};
+            }
+        };
+        return growths.isServingAlone() ? () -> ServerInterceptors.intercept(dataService, refusal) : dataService;
+    }
+
+    /** Stops waiting for the seeds among {@code lostNodeIds}. It must precede {@link #start}. */
+    public void forceRecovery(Set<Integer> lostNodeIds) {
+        growths.ignoreSeeds(lostNodeIds);
+    }
+
     public void start() {
+        growths.startListening();
         if (!views.getClusterId().isEmpty()) {
             seeds.startVerifying(views.getClusterId(), () -> stopping || client.hasRejoined(), failure);
         }
@@ -139,6 +171,10 @@ public final class ControlAgent implements AutoCloseable {
     private void pollLeader() {
         try {
             if (views.get().getVersion() > 0) {
+                if (!growths.tryVerifyDirectory()) {
+                    return;
+                }
+                growths.sendNoticesIfDue();
                 replicas.openAssignedReplicas(views.get());
                 joined.complete(null);
                 if (replicas.haveRejoined(views.get())) {
@@ -243,7 +279,11 @@ public final class ControlAgent implements AutoCloseable {
 
     private void applyState(ClusterState state) {
         ClusterState current = views.get().getState();
-        if (state.getVersion() <= current.getVersion() || !canBindTo(state.getClusterId())) {
+        // A restored cluster of one counts versions of its own, and its state would delete every other replica.
+        if (state.getVersion() <= current.getVersion()
+                || SoleMemberFence.listGrowths(state).size()
+                        < SoleMemberFence.listGrowths(current).size()
+                || !canBindTo(state.getClusterId())) {
             return;
         }
         // Before the node is a member: a sole voter, which may be control's, first needs Raft's answer from its seeds.

@@ -26,6 +26,7 @@ final class ControlLeader {
     private final Replica<Boolean> replica;
     private final long term;
     private final Planner planner;
+    private final SoleMemberFence fence;
     private final ClusterBootstrap bootstrap;
     private volatile ReportTable reports;
     private final LoadAssessor assessor = new LoadAssessor();
@@ -35,7 +36,7 @@ final class ControlLeader {
 
     ControlLeader(
             ControlOptions options,
-            int partitionCount,
+            ViewStore views,
             ControlStateMachine stateMachine,
             Replica<Boolean> replica,
             long term,
@@ -46,7 +47,8 @@ final class ControlLeader {
         lastRoundMs = runtime.getMonotonicMs();
 
         this.options = options;
-        this.bootstrap = new ClusterBootstrap(options, partitionCount, runtime);
+        this.bootstrap = new ClusterBootstrap(options, views.get().getPartitionCount(), runtime);
+        this.fence = views.getFence();
         this.stateMachine = stateMachine;
         this.replica = replica;
         this.term = term;
@@ -68,8 +70,7 @@ final class ControlLeader {
                     .asRuntimeException();
         }
         int senderId = report.getMember().getNodeId();
-        if (options.seedIds().size() == 1 && options.initialNodeCount() == 1 && senderId != options.getNodeId()) {
-            // With such settings, this node would found a second cluster after the loss of its disk.
+        if (options.isConfiguredAlone() && senderId != options.getNodeId()) {
             throw Status.FAILED_PRECONDITION
                     .withDescription(
                             "Node %d is configured as a cluster of one. Add node %d to its seeds and restart it"
@@ -127,7 +128,7 @@ final class ControlLeader {
     }
 
     private void commitChange(ClusterState before, ClusterState after) {
-        commitState(after);
+        commitState(fence.recordGrowth(before, after));
         List<String> changes = StateChanges.describeChanges(before, after);
         if (!changes.isEmpty()) {
             LOG.info("State version {}: {}", after.getVersion(), String.join("; ", changes));

@@ -17,6 +17,11 @@ public record ControlOptions(Member member, List<Integer> seedIds, int initialNo
         return member.getNodeId();
     }
 
+    /** Returns whether this node admits no other, because it would found a second cluster after the loss of its disk. */
+    boolean isConfiguredAlone() {
+        return seedIds.equals(List.of(getNodeId())) && initialNodeCount == 1;
+    }
+
     /** Returns the members with which a new cluster creates its control group. */
     List<Integer> getFounderIds() {
         return seedIds.subList(0, Math.min(seedIds.size(), MAX_FOUNDER_COUNT));

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.ControlGrpc;
+import com.dellwyn.skyline.server.proto.GrowthNotice;
 import com.dellwyn.skyline.server.proto.LocalStateRequest;
 import com.dellwyn.skyline.server.proto.LocalStateResponse;
 import com.dellwyn.skyline.server.proto.NodeReport;
@@ -36,11 +37,13 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private final NodeRuntime runtime;
     private final ControlOptions options;
     private final ViewStore views;
+    private final GrowthExchange growths;
     private final ScheduledExecutorService leaderThread;
     private volatile @Nullable LocalReplica localReplica;
     private volatile @Nullable ControlLeader leader;
 
-    ControlService(ControlOptions options, ViewStore views, NodeRuntime runtime) {
+    ControlService(ControlOptions options, ViewStore views, GrowthExchange growths, NodeRuntime runtime) {
+        this.growths = growths;
         this.runtime = runtime;
         leaderThread = runtime.createScheduler("control-leader");
 
@@ -80,6 +83,11 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
                         .setState(views.get().getState())
                         .addAllFounderNodeIds(options.getFounderIds())
                         .build());
+    }
+
+    @Override
+    public void exchangeGrowths(GrowthNotice notice, StreamObserver<GrowthNotice> observer) {
+        respond(observer, () -> growths.acceptNotice(notice));
     }
 
     @Override
@@ -131,8 +139,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
             leader = null;
             if (term != ControlStateMachine.NOT_LEADER) {
                 LOG.info("This node leads the control group in term {}", term);
-                leader = new ControlLeader(
-                        options, views.get().getPartitionCount(), local.stateMachine(), local.replica(), term, runtime);
+                leader = new ControlLeader(options, views, local.stateMachine(), local.replica(), term, runtime);
             }
         }
         try {

@@ -32,6 +32,7 @@ public final class ViewStore implements Supplier<ClusterView> {
 
     private final int nodeId;
     private final ClusterBinding binding;
+    private final SoleMemberFence fence;
     private final Map<Integer, String> addressHints = new ConcurrentHashMap<>();
     private volatile StateView view;
 
@@ -39,6 +40,7 @@ public final class ViewStore implements Supplier<ClusterView> {
     public ViewStore(Path dataDirectory, int nodeId, int partitionCount) {
         this.file = dataDirectory.resolve("cluster-state.gz");
         this.nodeId = nodeId;
+        this.fence = new SoleMemberFence(dataDirectory);
         this.view = StateView.createEmpty(partitionCount);
         Optional<StoredState> stored = readFile();
         if (stored.isPresent() && stored.get().getNodeId() != nodeId) {
@@ -65,6 +67,10 @@ public final class ViewStore implements Supplier<ClusterView> {
         return view.findMember(peerId)
                 .map(Member::getPeerAddress)
                 .or(() -> Optional.ofNullable(addressHints.get(peerId)));
+    }
+
+    SoleMemberFence getFence() {
+        return fence;
     }
 
     /** Records the address of a node that the view may not list. */

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,9 +86,13 @@ final class Node implements AutoCloseable {
         resources.addResource(gatewayResources);
         ControlAgent agent = resources.addResource(
                 new ControlAgent(config.toControlOptions(), views, network, roles, SystemRuntime.INSTANCE));
+        lostNodeIds.ifPresent(agent::forceRecovery);
         List<BindableService> services = new ArrayList<>(roles.getServices());
         services.addAll(agent.getServices());
-        network.startServer(HostPort.parse(settings.getPeerAddress()).toSocketAddress(), services);
+        network.startServer(
+                HostPort.parse(settings.getPeerAddress()).toSocketAddress(),
+                Stream.concat(roles.getServices().stream().map(agent::guardService), agent.getServices().stream())
+                        .toList());
         network.serveLocally(services);
         agent.start();
         LOG.info(

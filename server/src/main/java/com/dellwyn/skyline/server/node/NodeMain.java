@@ -64,7 +64,12 @@ public final class NodeMain {
 
     private static void exitWithError(Throwable error) {
         switch (error) {
-            case ConfigException _, ClusterMismatchException _ -> {
+            case ClusterMismatchException _ -> {
+                System.err.println(error.getMessage());
+                // A clean shutdown would acknowledge further updates while it moves the clients away.
+                Runtime.getRuntime().halt(ConfigException.EXIT_CODE);
+            }
+            case ConfigException _ -> {
                 System.err.println(error.getMessage());
                 System.exit(ConfigException.EXIT_CODE);
             }
