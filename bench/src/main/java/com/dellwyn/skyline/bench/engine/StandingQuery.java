@@ -7,8 +7,10 @@ import com.dellwyn.skyline.bench.simulation.SimulatedQuery;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.zone.AnswerSink;
 import com.dellwyn.skyline.engine.zone.Query;
+import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,21 +27,31 @@ final class StandingQuery implements AnswerSink {
     private Query query;
     private long entryCount;
 
-    /** Opens the query in its zone, which must be consistent. Several threads may do that at once. */
+    /** {@link #openQueries} must follow. */
     StandingQuery(EngineCluster cluster, Subscribe request, boolean isSampled) {
         this.cluster = cluster;
         this.request = request;
         this.isSampled = isSampled;
         QueryParameters parameters = SimulatedQuery.toParameters(request);
         zone = cluster.findZone(parameters.pickup());
-        Zone firstZone = zone;
-        synchronized (firstZone) {
-            query = zone.openQuery(parameters, this);
-        }
+        query = new Query(parameters, this);
     }
 
-    /** Returns false, with no change, if the zone of {@code pickup} is not consistent. */
-    boolean tryMove(Pickup pickup) {
+    /** Opens new {@code queries} in their zones, which must be consistent. */
+    static void openQueries(List<StandingQuery> queries, EngineCluster cluster, CpuTimer timer) {
+        timer.timeTasks(cluster.getZones().size(), index -> {
+            Zone zone = cluster.getZones().get(index);
+            zone.openQueries(queries.stream()
+                    .filter(standing -> standing.zone.equals(zone))
+                    .map(standing -> standing.query)
+                    .toList());
+        });
+    }
+
+    /** Returns false, with no change, if the zone of {@code pickup} is not consistent. A move within a zone is only
+     * added to {@code moves}, because a coordinator runs those of one tick together.
+     */
+    boolean tryMove(Pickup pickup, Map<Zone, List<QueryMove>> moves) {
         Subscribe newRequest = request.toBuilder().setPickup(pickup).build();
         QueryParameters parameters = SimulatedQuery.toParameters(newRequest);
         Zone newZone = cluster.findZone(parameters.pickup());
@@ -47,8 +59,10 @@ final class StandingQuery implements AnswerSink {
             return false;
         }
         request = newRequest;
+        List<QueryMove> zoneMoves = moves.computeIfAbsent(zone, _ -> new ArrayList<>());
+        zoneMoves.removeIf(move -> move.query().equals(query));
         if (newZone.equals(zone)) {
-            zone.moveQuery(query, parameters);
+            zoneMoves.add(new QueryMove(query, parameters));
         } else {
             zone.closeQuery(query);
             members.clear();

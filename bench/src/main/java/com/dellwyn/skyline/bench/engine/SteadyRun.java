@@ -3,15 +3,18 @@ package com.dellwyn.skyline.bench.engine;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.bench.workload.QueryGenerator;
 import com.dellwyn.skyline.bench.workload.Workload;
+import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Runs the updates, queries and moves of a workload through an {@link EngineCluster}, and verifies sampled answers. */
 final class SteadyRun {
@@ -82,11 +85,10 @@ final class SteadyRun {
         List<Subscribe> requests = queryGenerator.getQueries().stream()
                 .map(query -> query.toBuilder().clearEquipment().build())
                 .toList();
-        StandingQuery[] opened = new StandingQuery[requests.size()];
-        loadTimer.timeTasks(
-                opened.length,
-                index -> opened[index] = new StandingQuery(cluster, requests.get(index), index < SAMPLED_QUERY_COUNT));
-        queries = List.of(opened);
+        queries = IntStream.range(0, requests.size())
+                .mapToObj(index -> new StandingQuery(cluster, requests.get(index), index < SAMPLED_QUERY_COUNT))
+                .toList();
+        StandingQuery.openQueries(queries, cluster, loadTimer);
         loadSeconds = loadTimer.drainSeconds();
         queries.stream().limit(SAMPLED_QUERY_COUNT).forEach(sampledQueries::add);
     }
@@ -184,8 +186,12 @@ final class SteadyRun {
         for (; moveCount < workload.getMovesPerSecond() * timeMs / 1e3; moveCount++) {
             pendingMoves.add(queryGenerator.createNextMove());
         }
-        moveTimer.timeTask(() -> pendingMoves.removeIf(
-                move -> queries.get(move.queryIndex()).tryMove(move.move().getPickup())));
+        moveTimer.timeTask(() -> {
+            Map<Zone, List<QueryMove>> moves = new LinkedHashMap<>();
+            pendingMoves.removeIf(
+                    move -> queries.get(move.queryIndex()).tryMove(move.move().getPickup(), moves));
+            moves.forEach(Zone::moveQueries);
+        });
     }
 
     /** Returns the longest time for which one of the inconsistent zones has held its cut. */

@@ -14,10 +14,10 @@ final class WorkCounters {
     static SortedMap<String, Long> readCounts(EngineCluster cluster) {
         DenseWork dense = cluster.getZones().stream().map(Zone::getDenseWork).reduce(DenseWork.NONE, DenseWork::add);
         return new TreeMap<>(Map.of(
-                "dense_plans",
-                dense.planCount(),
-                "dense_proofs",
-                dense.cellProofCount() + dense.pairProofCount(),
+                "dense_rebuilds",
+                dense.rebuildCount(),
+                "dense_pairs",
+                dense.newPairCount() + dense.pairUpdateCount(),
                 "dense_factors",
                 dense.factorCount(),
                 "shipped",

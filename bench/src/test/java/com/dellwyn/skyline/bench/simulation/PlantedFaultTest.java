@@ -67,22 +67,22 @@ class PlantedFaultTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = ';', textBlock = """
-        cell without a radius ; dense/BoundProver ; startLevels(x, y, z, 2 * radius) ; startLevels(x, y, z, 0)
-        distant cell without a radius ; dense/BoundProver ; startDistantBall(x, y, z, radius, ; startDistantBall(x, y, z, 0,
-        overstated mass ; dense/Sketch ; return 2 * weight ; return 3 * weight
-        witness by its centre ; dense/Sketch ; floatToRawIntBits(cloud.radius) ; floatToRawIntBits(cloud.radius / 2)
-        sketch without its rounding error ; dense/Sketch ; step * Math.sqrt(squaredError) ; -step
-        bound without a margin ; dense/BoundProver ; - Lengths.getMargin(centreDistance + distance) ; + Lengths.getMargin(centreDistance + distance)
-        undercharged event ; dense/RivalEvents ; weight.neg() ; weight.mul(-0.25f)
-        arrival credited beyond the core ; dense/BoundProver ; radii[bestFirst] * radii[bestFirst] ; 4 * proof.squaredReach
-        equal rivals counted once ; dense/ExactProduct ; pow(factors[fix], count) ; pow(factors[fix], 1)
+        tile without a radius ; dense/TilePickups ; computeShift(2 * offset) ; computeShift(0)
+        pickup without its offset ; dense/TilePickups ; computeShift(offset) ; computeShift(0)
+        ring rounded outward ; dense/TilePickups ; tile.ringWidth + 0.5 ; tile.ringWidth - 0.5
+        overstated term ; dense/RingTiles ; 0.9999 * TERM_SCALE ; 1.5 * TERM_SCALE
+        departure that stays in the sums ; dense/RingSums ; arrives ? 1 : -1 ; arrives ? 1 : 0
+        sums that outlive their list ; dense/DenseTruck ; sums.clear() ; sums.hashCode()
+        equal rivals counted once ; dense/ExactProduct ; count > 1 && ; false &&
+        event beyond the prefix ; dense/RivalEvents ; position < prefix ; position <= prefix
+        ignored end of the prefix ; dense/TruckWorker ; pairs.getPrefix(row) - 1 ; pairs.getPrefix(row) - 2
+        witness by its centre ; dense/RivalSearch ; + rival.radius < gap ; < gap
+        witness counted twice ; dense/PairProver ; truck.pairs.getSearchedFixes(row) != 0 ; false
         ignored arrival ; dense/RivalEvents ; if (after != null) { ; if (after != null && before != null) {
         ignored change to equal criteria ; dense/RivalEvents ; (before.criteria == own.criteria) == (after.criteria == own.criteria) ; true
-        unwatched rivals outside the list ; dense/DenseTruck ; proof.extent > watchedRadius ; false
+        unwatched rivals outside the list ; dense/PairProver ; + searchedReach ; * 0
         sample taken for a complete list ; dense/PairProver ; truck.rivals.isComplete && ; true &&
-        ceiling rounded down ; dense/Cell ; 1 << CODE_SHIFT) - CODE_BASE ; 1 << CODE_SHIFT) - CODE_BASE - 32
-        ceiling that outlives its proof ; dense/DenseTruck ; cell.setCeiling(index, Float.POSITIVE_INFINITY) ; cell.hashCode()
-        truncation that is not checked again ; dense/ExactProduct ; !isTruncated || survivals ; true || survivals
+        upper bound taken for a survival ; dense/PairProver ; && product.isAccurate() ; && true
         large suppressed change ; dense/DenseEvaluator ; SUPPRESSED_CHANGE = 2e-10 ; SUPPRESSED_CHANGE = 2e-8
         delegated truck that is not listed ; certificate/Recertifier ; (after.isClosed() && !fleet.isDelegated.get(slot)) ; after.isClosed()
         """)

@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -36,7 +35,6 @@ final class ChangeSet {
     private static final int BLOCK_SIZE = RADIUS + MAX_FLOAT_COUNT;
 
     final List<Change> changes = new ArrayList<>();
-    private final BitSet isChanged = new BitSet();
     private final float[] blocks;
 
     /** Also brings {@code clouds} up to date. */
@@ -51,10 +49,6 @@ final class ChangeSet {
         for (int index = 0; index < changes.size(); index++) {
             writeChange(getOffset(index), changes.get(index));
         }
-    }
-
-    boolean contains(int slot) {
-        return isChanged.get(slot);
     }
 
     /** Adds the indices of the changes that may concern a truck no worse than {@code own} within {@code radius} of it. */
@@ -88,7 +82,6 @@ final class ChangeSet {
                 : hasSameFixes && before.criteria == after.criteria;
         if (!isSame) {
             changes.add(new Change(slot, before, after, hasSameFixes));
-            isChanged.set(slot);
         }
     }
 

@@ -11,17 +11,17 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the answers exact for the <em>dense</em> trucks of a zone: those whose clouds overlap so many rivals' that a
  * certificate would be too costly. All trucks of the zone count as their rivals. Not thread-safe.
  *
- * <p>A dense truck proves that it is below the thresholds for a whole ball of pickups at once where it can, and otherwise
- * for one query at a time. Each proof has headroom, so most changes of rivals cost one subtraction, and only members need
- * exact products. See {@link ProofTable} and journal/dense-overlap.md.
+ * <p>A dense truck's {@link RingSums} bound its probability for all pickups at once. Each query that they do not exclude has
+ * a partial product in its {@link PairTable}. A changed rival replaces its terms in the former and its factors in the
+ * latter. See journal/dense-overlap.md.
  *
  * <p>{@link #applyChanges} and {@link #evaluateNewRequests} each leave results, which the caller must take with
  * {@link #drainResults} for every query, or for every new or moved one, before any other call.
@@ -33,6 +33,7 @@ public final class DenseEvaluator {
     /** The rival lists outlast the last query by this many batches, so that one-shot queries find them. */
     private static final int MAX_IDLE_BATCH_COUNT = 300;
 
+    private static final int BYTE_SAMPLE_SIZE = 1_024;
     private static final int MAX_WORKER_COUNT = 12;
     private static final int TRUCKS_PER_GROUP = 256;
     private static final int MIN_GROUPS_PER_WORKER = 2;
@@ -49,11 +50,12 @@ public final class DenseEvaluator {
     private final CloudCache clouds;
     private final QueryTable queries = new QueryTable();
     private final List<TruckWorker> workers = new ArrayList<>();
-    private final PickupTree tree = new PickupTree(queries);
+    private final SiteSet sites = new SiteSet();
     private final DenseFleet fleet = new DenseFleet();
     private final IntArrayList newHandles = new IntArrayList();
     private final BitSet isRecordChanged = new BitSet();
     private ResultLog.Sorted results = ResultLog.Sorted.EMPTY;
+    private long byteCount;
     private int idleBatchCount = MAX_IDLE_BATCH_COUNT;
 
     /** {@code index} must be current for the trucks of {@code store} whenever answers are computed. */
@@ -71,6 +73,20 @@ public final class DenseEvaluator {
         return workers.stream().map(TruckWorker::getWork).reduce(DenseWork.NONE, DenseWork::add);
     }
 
+    /** Returns the heap size of all dense state, extrapolated from a sample of the trucks. */
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    private long countBytes() {
+        int step = 1 + fleet.order.size() / BYTE_SAMPLE_SIZE;
+        long sum = 0;
+        for (int position = 0; position < fleet.order.size(); position += step) {
+            sum += fleet.order.get(position).countBytes();
+        }
+        return step * sum;
+    }
+
     /** Evaluates the truck in {@code slot} from the next {@link #applyChanges} on. */
     public void adoptTruck(int slot) {
         fleet.addTruck(slot);
@@ -86,7 +102,10 @@ public final class DenseEvaluator {
      * before it, or null.
      */
     public int applyChanges(IntList changedSlots, IntFunction<byte @Nullable []> previousTrucks) {
-        fleet.removeReleasedTrucks(workers.getFirst()::endMemberships);
+        fleet.removeReleasedTrucks(truck -> {
+            workers.getFirst().endMemberships(truck);
+            sites.removeTruck(truck);
+        });
         isRecordChanged.clear();
         idleBatchCount = queries.getQueryCount() > 0 ? 0 : Math.min(idleBatchCount + 1, MAX_IDLE_BATCH_COUNT);
         if (fleet.order.isEmpty() || idleBatchCount == MAX_IDLE_BATCH_COUNT) {
@@ -94,16 +113,10 @@ public final class DenseEvaluator {
         } else {
             clouds.reserveSlots();
             changedSlots.forEach(isRecordChanged::set);
-            changedSlots.forEach(fleet::markChanged);
             ChangeSet changes = new ChangeSet(changedSlots, previousTrucks, clouds);
-            // Each truck would meet a large share of its rivals as events, which costs more than new proofs.
-            boolean plansAll = 3 * changes.changes.size() > index.getTrucks().getTruckCount() + 64;
+            changes.changes.forEach(change -> fleet.markChanged(change.slot()));
             prepareTrucks();
-            shareTrucks((worker, truckIndex) -> {
-                DenseTruck truck = fleet.getTruck(truckIndex);
-                truck.isPlanned &= !plansAll;
-                worker.applyChanges(truck, changes, isRecordChanged.get(truck.slot));
-            });
+            shareTrucks((worker, truck) -> worker.applyChanges(truck, changes, isRecordChanged.get(truck.slot)));
         }
         collectResults();
         return results.slots().length;
@@ -133,17 +146,15 @@ public final class DenseEvaluator {
     public void evaluateNewRequests() {
         newHandles.removeIf(handle -> !queries.contains(handle));
         boolean releasesHandles = queries.getRetiredCount() > queries.getQueryCount() / 2 + 64;
-        if (!fleet.order.isEmpty()) {
+        if (!fleet.order.isEmpty() && (releasesHandles || !newHandles.isEmpty())) {
             idleBatchCount = 0;
             clouds.reserveSlots();
             prepareTrucks();
-            long[][] exclusions =
-                    newHandles.intStream().mapToObj(tree::findExcludedTrucks).toArray(long[][]::new);
-            shareTrucks((worker, truckIndex) -> {
+            shareTrucks((worker, truck) -> {
                 if (releasesHandles) {
-                    fleet.getTruck(truckIndex).removeRetiredPairs(queries);
+                    truck.removeRetiredPairs(queries);
                 }
-                addQueries(worker, truckIndex, exclusions);
+                worker.addQueries(truck);
             });
         }
         if (releasesHandles) {
@@ -200,44 +211,33 @@ public final class DenseEvaluator {
         newHandles.add(query.handle);
     }
 
-    /** {@code exclusions} has the excluded trucks of each new handle. A truck that is not planned has no ceilings. */
-    private void addQueries(TruckWorker worker, int truckIndex, long[][] exclusions) {
-        worker.uncoveredHandles.clear();
-        for (int position = 0; position < exclusions.length; position++) {
-            if ((exclusions[position][truckIndex / Long.SIZE] & 1L << truckIndex) == 0) {
-                worker.uncoveredHandles.add(newHandles.getInt(position));
-            }
-        }
-        if (!worker.uncoveredHandles.isEmpty()) {
-            worker.addQueries(fleet.getTruck(truckIndex));
-        }
-    }
-
     private void addWorker() {
-        workers.add(new TruckWorker(new RivalSearch(index, rowSlots, clouds, maxListSize), clouds, queries, tree));
+        workers.add(new TruckWorker(new RivalSearch(index, rowSlots, clouds, maxListSize), clouds, queries));
     }
 
     private void prepareTrucks() {
+        fleet.drainChangedTrucks(truck -> sites.assignTruck(truck, clouds.getCloud(truck.slot)));
         fleet.sortIfDegraded(clouds);
-        tree.reserveTrucks(fleet.getIndexLimit());
+        sites.assignQueries(queries, newHandles, fleet.order, clouds);
     }
 
-    /** Frees the lists, proofs and clouds. No query has a dense member. */
+    /** Frees the lists, sums, pairs and clouds. No query has a dense member. */
     private void dropState() {
         if (clouds.getSlotLimit() > 0) {
             clouds.clear();
-            tree.clear();
+            sites.clear();
             fleet.resetTrucks();
         }
     }
 
     private void collectResults() {
+        byteCount = countBytes();
         results = ResultLog.drainLogs(
                 workers.stream().map(worker -> worker.results).toList(), queries.getHandleLimit());
     }
 
-    /** Runs {@code step} for the index of each truck, and then the plans that became due. Workers take groups in turns, since costly trucks cluster. */
-    private void shareTrucks(ObjIntConsumer<TruckWorker> step) {
+    /** Runs {@code step} for each truck. Workers take groups in turns, since costly trucks cluster. */
+    private void shareTrucks(BiConsumer<TruckWorker, DenseTruck> step) {
         int groupCount = Math.ceilDiv(fleet.order.size(), TRUCKS_PER_GROUP);
         int workerCount = Math.clamp(groupCount / MIN_GROUPS_PER_WORKER, 1, MAX_WORKER_COUNT);
         while (workers.size() < workerCount) {
@@ -247,13 +247,9 @@ public final class DenseEvaluator {
             for (int group = task; group < groupCount; group += workerCount) {
                 int end = Math.min(fleet.order.size(), (group + 1) * TRUCKS_PER_GROUP);
                 for (int position = group * TRUCKS_PER_GROUP; position < end; position++) {
-                    step.accept(workers.get(task), fleet.order.getInt(position));
+                    step.accept(workers.get(task), fleet.order.get(position));
                 }
             }
         });
-        if (workers.stream().anyMatch(TruckWorker::hasPlansDue)) {
-            tree.refreshNodes();
-            parallelism.runAll(workerCount, task -> workers.get(task).planTrucks());
-        }
     }
 }

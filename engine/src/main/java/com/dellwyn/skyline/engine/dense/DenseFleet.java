@@ -4,49 +4,37 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** The dense trucks of a zone by slot and by index, and the order in which to visit them. */
+/** The dense trucks of a zone by slot, and the order in which to visit them. */
 final class DenseFleet {
     private static final int BITS_PER_COST = 10;
 
     /** Every third bit of a 30-bit number. */
     private static final int COST_BITS = 0x0924_9249;
 
-    /** The indices of all trucks. Neighbours have similar criteria, so they find their rivals' clouds in the cache. */
-    final IntArrayList order = new IntArrayList();
+    /** All trucks. Neighbours have similar criteria, so they find their rivals' clouds in the cache. */
+    final List<DenseTruck> order = new ArrayList<>();
 
     private final Int2ObjectOpenHashMap<DenseTruck> trucksBySlot = new Int2ObjectOpenHashMap<>();
-    private final ObjectArrayList<@Nullable DenseTruck> trucksByIndex = new ObjectArrayList<>();
-    private final IntArrayList freeIndices = new IntArrayList();
     private final List<DenseTruck> releasedTrucks = new ArrayList<>();
+
+    /** The slots that were added or changed since the last call of {@link #drainChangedTrucks}. */
+    private final IntArrayList changedSlots = new IntArrayList();
 
     /** The trucks that were added or changed since the last sort. */
     private int unsortedCount;
 
-    int getIndexLimit() {
-        return trucksByIndex.size();
-    }
-
-    DenseTruck getTruck(int index) {
-        return Objects.requireNonNull(trucksByIndex.get(index));
-    }
-
     void addTruck(int slot) {
         DenseTruck truck = trucksBySlot.get(slot);
         if (truck == null) {
-            truck = new DenseTruck(slot, freeIndices.isEmpty() ? trucksByIndex.size() : freeIndices.popInt());
-            trucksByIndex.size(Math.max(trucksByIndex.size(), truck.index + 1));
-            putTruck(truck);
-            order.add(truck.index);
-            unsortedCount++;
+            order.add(createTruck(slot));
+        } else {
+            truck.isReleased = false;
         }
-        truck.isReleased = false;
     }
 
     /** The truck stays until {@link #removeReleasedTrucks}, and keeps its state if it is added again before. */
@@ -62,25 +50,38 @@ final class DenseFleet {
         for (DenseTruck truck : releasedTrucks) {
             if (truck.isReleased && trucksBySlot.remove(truck.slot) != null) {
                 onRemoved.accept(truck);
-                truck.removeCells();
-                trucksByIndex.set(truck.index, null);
-                freeIndices.add(truck.index);
             }
         }
         if (!releasedTrucks.isEmpty()) {
-            order.removeIf(index -> trucksByIndex.get(index) == null);
+            order.removeIf(truck -> truck.isReleased);
             releasedTrucks.clear();
         }
     }
 
-    /** Frees the lists and proofs of all trucks. */
+    /** Frees the lists, sums and pairs of all trucks. */
     void resetTrucks() {
-        order.forEach(index -> putTruck(new DenseTruck(getTruck(index).slot, index)));
+        changedSlots.clear();
+        order.replaceAll(truck -> createTruck(truck.slot));
     }
 
-    /** Counts a changed slot toward the next sort. */
+    /** Invalidates the truck in {@code slot}, if it is dense. */
     void markChanged(int slot) {
-        unsortedCount += trucksBySlot.containsKey(slot) ? 1 : 0;
+        DenseTruck truck = trucksBySlot.get(slot);
+        if (truck != null) {
+            truck.isValid = false;
+            changedSlots.add(slot);
+        }
+    }
+
+    /** Visits the trucks that were added or changed since the last call. */
+    void drainChangedTrucks(Consumer<DenseTruck> visitor) {
+        unsortedCount += changedSlots.size();
+        changedSlots
+                .intStream()
+                .mapToObj(trucksBySlot::get)
+                .filter(Objects::nonNull)
+                .forEach(visitor);
+        changedSlots.clear();
     }
 
     /** Sorts {@link #order} along a Z-order curve of the criteria, if many trucks are new or changed. */
@@ -93,7 +94,7 @@ final class DenseFleet {
         long best = Criteria.WORST;
         long worst = 0;
         for (int position = 0; position < criteria.length; position++) {
-            criteria[position] = clouds.getCloud(getTruck(order.getInt(position)).slot).criteria;
+            criteria[position] = clouds.getCloud(order.get(position).slot).criteria;
             best = Criteria.selectBest(best, criteria[position]);
             worst = Criteria.selectWorst(worst, criteria[position]);
         }
@@ -106,15 +107,18 @@ final class DenseFleet {
                         / (Criteria.getCost(worst, axis) - min + 1);
                 code |= Integer.expand(rank, COST_BITS << axis);
             }
-            keys.add(code << Integer.SIZE | order.getInt(position));
+            keys.add(code << Integer.SIZE | position);
         }
         keys.unstableSort(null);
+        List<DenseTruck> unsorted = List.copyOf(order);
         order.clear();
-        keys.forEach(key -> order.add((int) key));
+        keys.forEach(key -> order.add(unsorted.get((int) key)));
     }
 
-    private void putTruck(DenseTruck truck) {
-        trucksBySlot.put(truck.slot, truck);
-        trucksByIndex.set(truck.index, truck);
+    private DenseTruck createTruck(int slot) {
+        DenseTruck truck = new DenseTruck(slot);
+        trucksBySlot.put(slot, truck);
+        changedSlots.add(slot);
+        return truck;
     }
 }

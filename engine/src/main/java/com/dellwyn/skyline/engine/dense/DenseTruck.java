@@ -1,78 +1,85 @@
 package com.dellwyn.skyline.engine.dense;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one dense truck. While it is planned, each query has a pair proof, lies in a cell whose ceiling is at most
- * its cutoff, or excludes the truck by its limits on the criteria.
+ * The state of one dense truck. While it is valid, each query has a pair, is excluded by the ring sums, or excludes the
+ * truck by its limits on the criteria.
  */
 final class DenseTruck {
+    /** Of the truck's objects, its cloud, and its terms as a rival, apart from what grows with the number of tiles. */
+    private static final int FIXED_BYTE_COUNT = 320;
+
+    private static final int BYTES_PER_FIX = 40;
+
     final int slot;
-
-    /** The truck's row in the ceilings of each {@link Cell}. */
-    final int index;
-
     final RivalList rivals = new RivalList();
-    final ProofTable pairs = new ProofTable(ProofTable.PAIR_COLUMN_COUNT);
-    final ProofTable cellProofs = new ProofTable(ProofTable.CELL_COLUMN_COUNT);
+    final PairTable pairs = new PairTable();
+    final RingSums sums = new RingSums();
 
-    /** By row of {@link #cellProofs}. */
-    final List<Cell> cells = new ArrayList<>();
-
-    /** False if the list and the proofs are invalid. The pairs then only name the queries that hold it as a member. */
-    boolean isPlanned;
+    /** False if the truck must be rebuilt. The pairs then only name the queries that hold it as a member. */
+    boolean isValid;
 
     boolean isReleased;
 
-    /** With more pairs than this, new cells probably replace many of them. */
-    int maxPairCount;
+    /** False only if no pair has searched fixes. */
+    boolean hasSearchedPairs;
 
-    /** At least the prefix of every proof. */
-    int maxPrefix;
+    /** The events since the last rebuild. */
+    int eventCount;
 
-    /** Every listed rival, and every fix that a proof depends on, comes within this distance of the local origin. */
+    /** Every listed rival, and every fix that a pair depends on, comes within this distance of the cloud's centre. */
     double watchedRadius;
+
+    /** See {@link RingScreen#convertFixes}. */
+    float[] localFixes = {};
+
+    int fixCount;
+
+    @Nullable
+    Site site;
 
     private @Nullable Cloud cloud;
 
-    DenseTruck(int slot, int index) {
+    DenseTruck(int slot) {
         this.slot = slot;
-        this.index = index;
     }
 
-    /** Returns the cloud for which the truck was last planned. */
+    /** Returns the cloud for which the truck was last rebuilt. */
     Cloud getCloud() {
         return Objects.requireNonNull(cloud);
     }
 
-    /** Starts a plan from scratch. */
+    Site getSite() {
+        return Objects.requireNonNull(site);
+    }
+
+    /** Starts a rebuild. */
     void setCloud(Cloud newCloud) {
         cloud = newCloud;
-        maxPrefix = 0;
-    }
-
-    void storeProof(ProofTable table, int row, Proof proof) {
-        table.setProof(row, proof);
-        maxPrefix = Math.max(maxPrefix, proof.prefix);
-        if (proof.prefix >= ProofTable.UNLISTED_PREFIX && proof.extent > watchedRadius) {
-            watchedRadius = proof.extent;
-        }
-    }
-
-    void removeCells() {
-        cells.forEach(cell -> cell.setCeiling(index, Float.POSITIVE_INFINITY));
-        cells.clear();
-        cellProofs.size = 0;
+        fixCount = newCloud.fixCount;
+        localFixes = RingScreen.convertFixes(newCloud, getSite().origin);
+        eventCount = 0;
+        hasSearchedPairs = false;
+        sums.clear();
+        pairs.clear();
     }
 
     void removeRetiredPairs(QueryTable queries) {
         for (int row = pairs.size - 1; row >= 0; row--) {
             if (!queries.contains(pairs.getHandle(row))) {
-                pairs.removeRow(row);
+                pairs.removePair(row);
             }
         }
+    }
+
+    long countBytes() {
+        // Its terms are half as large as its sums.
+        return FIXED_BYTE_COUNT
+                + (long) BYTES_PER_FIX * fixCount
+                + (long) Integer.BYTES * rivals.slots.length
+                + pairs.countBytes()
+                + sums.countBytes() * 3 / 2;
     }
 }

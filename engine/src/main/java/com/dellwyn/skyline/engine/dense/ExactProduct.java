@@ -2,232 +2,219 @@ package com.dellwyn.skyline.engine.dense;
 
 import static com.dellwyn.skyline.engine.geometry.Species.DOUBLES;
 import static com.dellwyn.skyline.engine.geometry.Species.LONGS;
+import static com.dellwyn.skyline.engine.model.TruckRecord.MAX_FIX_COUNT;
 
 import com.dellwyn.skyline.engine.geometry.Point;
-import com.dellwyn.skyline.engine.model.TruckRecord;
-import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
-import org.jspecify.annotations.Nullable;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * Accumulates one truck's probability for one pickup with exact comparisons, one rival at a time. Mutable and reused.
  *
- * <p>A fix's <em>survival</em> is the chance that no rival dominates it. The product is <em>truncated</em> at the nearest
- * fix with a negligible survival: that fix takes the weight of all farther ones, and its survival is only an upper bound.
- * The result then exceeds the exact one by at most {@link #MAX_TRUNCATION_ERROR}. Each factor is exact, so the error from
- * rounding is about 1e-16 per rival.
+ * <p>A fix's <em>survival</em> is the chance that none of those rivals dominates it. A survival that is only an upper bound
+ * has a negative sign. Each factor is exact, so the error from rounding is about 1e-16 per rival.
  */
 final class ExactProduct {
-    static final double MAX_TRUNCATION_ERROR = 2e-11;
+    /** A product is accurate while no upper bound exceeds this. */
+    static final double MAX_BOUNDED_SURVIVAL = 1e-11;
 
-    /** Far below the allowed error, so that a stored product outlasts the departure of several rivals. */
-    private static final double NEGLIGIBLE_SURVIVAL = 1e-14;
+    /** Far below that, so that a stored product outlasts the departure of several rivals. */
+    private static final double NEGLIGIBLE_SURVIVAL = 1e-15;
 
-    /** Keeps products from becoming subnormal numbers, which are slow. */
-    private static final double MIN_PRODUCT = 1e-100;
+    /** Replaces a factor of 0, which could not be divided out. Adding it changes no other factor by more than 1e-18. */
+    private static final double MIN_FACTOR = 0x1p-60;
 
-    /** Bounds the drift of a stored product to 2e-11. */
-    private static final int MAX_FACTOR_COUNT = 100_000;
+    /** Prevents underflow, which a division could not undo. */
+    private static final double MIN_SURVIVAL = 1e-100;
+
+    /** The squared chord of an own fix that no rival affects. */
+    private static final long IGNORED = -1;
 
     private static final long ONE_BITS = Double.doubleToRawLongBits(1);
 
-    // The layout of a stored product.
-    private static final int FACTOR_COUNT = 0;
-    private static final int TRUNCATION_CHORD = 1;
-    private static final int SURVIVALS = 2;
+    // By own fix. The elements up to the end of the last vector have a weight of 0.
+    private final double[] weights = new double[MAX_FIX_COUNT];
+    private final long[] squaredChords = new long[MAX_FIX_COUNT];
+    private final long[] searchedChords = new long[MAX_FIX_COUNT];
+    private final long[] harmlessWeights = new long[MAX_FIX_COUNT];
+    private final double[] survivals = new double[MAX_FIX_COUNT];
 
-    // By tracked own fix.
-    private final long[] squaredChords = new long[TruckRecord.MAX_FIX_COUNT];
-    private final double[] weights = new double[TruckRecord.MAX_FIX_COUNT];
-    private final double[] survivals = new double[TruckRecord.MAX_FIX_COUNT];
-    private final double[] divisors = new double[TruckRecord.MAX_FIX_COUNT];
-
-    private final double[] factors = new double[TruckRecord.MAX_FIX_COUNT];
-    private final long[] rivalChords = new long[TruckRecord.MAX_FIX_COUNT];
+    private final long[] rivalChords = new long[MAX_FIX_COUNT];
     private Point pickup = new Point(0, 0, 0);
     private long criteria;
     private int fixCount;
-    private int farthestFix;
-    private double reach;
-    private boolean isTruncated;
-    private boolean mayTruncate;
 
-    /** The factors since the product was loaded first. */
-    private int storedFactorCount;
-
-    /** The rivals multiplied so far. */
+    /** The rivals multiplied or divided so far. */
     long factorCount;
 
-    /** Starts with no rivals. Fixes beyond {@code maxSquaredChord} add nothing. */
-    void reset(Cloud own, Point newPickup, long maxSquaredChord, boolean newMayTruncate) {
-        pickup = newPickup;
+    void startTruck(Cloud own) {
         criteria = own.criteria;
-        mayTruncate = newMayTruncate;
-        isTruncated = false;
-        storedFactorCount = 0;
-        int count = 0;
-        for (int fix = 0; fix < own.fixCount; fix++) {
-            long chord = pickup.computeSquaredChord(own.getX(fix), own.getY(fix), own.getZ(fix));
-            squaredChords[count] = chord;
-            weights[count] = own.getWeight(fix);
-            survivals[count] = 1;
-            count += (int) ((maxSquaredChord - chord) >>> 63) ^ 1;
+        fixCount = own.fixCount;
+        for (int fix = 0; fix < MAX_FIX_COUNT; fix++) {
+            weights[fix] = fix < fixCount ? own.getWeight(fix) : 0;
+            survivals[fix] = 0;
         }
-        fixCount = count;
-        long farthest = 0;
-        for (int fix = 0; fix < count; fix++) {
-            farthest = Math.max(farthest, squaredChords[fix]);
-        }
-        for (farthestFix = 0; farthestFix < count && squaredChords[farthestFix] < farthest; farthestFix++) {}
-        reach = Math.sqrt((double) farthest);
     }
 
-    /** After {@link #reset} with the same arguments as before, continues a product from {@link #store}. */
-    void load(double[] stored) {
-        long truncationChord = Double.doubleToRawLongBits(stored[TRUNCATION_CHORD]);
-        if (truncationChord >= 0) {
-            truncateAt(truncationChord, 0);
+    /** Starts a product without rivals. Fixes beyond {@code maxSquaredChord} add nothing. */
+    void startPickup(Cloud own, Point newPickup, long maxSquaredChord) {
+        pickup = newPickup;
+        own.computeSquaredChords(newPickup, 0, squaredChords);
+        for (int fix = 0; fix < fixCount; fix += LONGS.length()) {
+            LongVector chords = LongVector.fromArray(LONGS, squaredChords, fix);
+            VectorMask<Long> isBeyond = chords.compare(VectorOperators.GT, maxSquaredChord);
+            chords.blend(IGNORED, isBeyond).intoArray(squaredChords, fix);
+            LongVector.broadcast(LONGS, ONE_BITS)
+                    .blend(0, isBeyond)
+                    .reinterpretAsDoubles()
+                    .intoArray(survivals, fix);
         }
-        storedFactorCount = (int) stored[FACTOR_COUNT];
-        System.arraycopy(stored, SURVIVALS, survivals, 0, fixCount);
-        Arrays.fill(divisors, 1);
-    }
-
-    /** Returns the product in an array, which is {@code reusable} if that is long enough. */
-    double[] store(double @Nullable [] reusable) {
-        double[] stored = reusable != null && reusable.length >= SURVIVALS + fixCount
-                ? reusable
-                : new double[SURVIVALS + fixCount];
-        stored[FACTOR_COUNT] = storedFactorCount;
-        stored[TRUNCATION_CHORD] = isTruncated ? Double.longBitsToDouble(squaredChords[farthestFix]) : -1;
-        System.arraycopy(survivals, 0, stored, SURVIVALS, fixCount);
-        return stored;
     }
 
     /** Returns the distance from the pickup beyond which rival fixes do not matter. */
-    double getReach() {
-        return reach;
+    float measureReach() {
+        return measureReach(squaredChords);
     }
 
-    /** Accounts for {@code count} other trucks that are equal, and no worse on the static criteria. */
-    void addRivals(Cloud rival, int count) {
-        if (count == 1) {
-            multiplyFactors(rival, survivals);
-            return;
-        }
-        Arrays.fill(factors, 1);
-        multiplyFactors(rival, factors);
-        for (int fix = 0; fix < fixCount; fix++) {
-            survivals[fix] = survivals[fix] * StrictMath.pow(factors[fix], count) + MIN_PRODUCT;
-        }
+    /** After {@link #startPickup} with the same arguments as before, continues a product from {@link #storeSurvivals}. */
+    void loadSurvivals(double[] source, int offset) {
+        System.arraycopy(source, offset, survivals, 0, fixCount);
     }
 
-    /** Takes a rival out of a loaded product, at {@link #finishUpdate}. */
-    void removeRival(Cloud rival) {
-        multiplyFactors(rival, divisors);
+    void storeSurvivals(double[] target, int offset) {
+        System.arraycopy(survivals, 0, target, offset, fixCount);
     }
 
-    /** Ends the changes of a loaded product. Returns false if it is no longer accurate and must be computed again. */
-    boolean finishUpdate(int changeCount) {
-        storedFactorCount += changeCount + 1;
-        for (int fix = 0; fix < fixCount; fix += DOUBLES.length()) {
-            DoubleVector.fromArray(DOUBLES, survivals, fix)
-                    .div(DoubleVector.fromArray(DOUBLES, divisors, fix))
-                    .intoArray(survivals, fix);
-        }
-        // Only the fix of a truncation can have had a factor of 0. Dividing by MIN_PRODUCT then makes its survival
-        // large.
-        return storedFactorCount <= MAX_FACTOR_COUNT
-                && (!isTruncated || survivals[farthestFix] <= MAX_TRUNCATION_ERROR);
+    /** Adds a truck that is no worse on the static criteria, or with {@code divides} takes it out. */
+    void applyRival(Cloud rival, boolean divides) {
+        sumHarmlessWeights(rival, squaredChords);
+        applyFactors(divides);
     }
 
-    /** Returns the probability over the rivals so far, and stops tracking negligible fixes. */
-    double computeProbability() {
-        if (mayTruncate && fixCount > 0 && survivals[farthestFix] <= NEGLIGIBLE_SURVIVAL) {
-            truncateBelow(NEGLIGIBLE_SURVIVAL);
+    /** The same for only the fixes of {@link #selectSearchedFixes}. */
+    void applySearchedRival(Cloud rival, boolean divides) {
+        sumHarmlessWeights(rival, searchedChords);
+        applyFactors(divides);
+    }
+
+    /** Adds {@code count} equal rivals for those fixes. */
+    void addSearchedRivals(Cloud rival, int count) {
+        sumHarmlessWeights(rival, searchedChords);
+        for (int fix = 0; count > 1 && fix < fixCount; fix++) {
+            survivals[fix] *=
+                    StrictMath.pow((double) harmlessWeights[fix] / Cloud.WEIGHT_SCALE + MIN_FACTOR, count - 1);
         }
-        double probability = 0;
-        for (int fix = 0; fix < fixCount; fix++) {
-            probability += weights[fix] * survivals[fix];
-        }
-        return probability;
+        applyFactors(false);
     }
 
     /**
-     * Truncates at the nearest fix whose survival is at most {@code maxSurvival}, if there is one. That shortens the
-     * reach, and raises the probability by at most {@code maxSurvival}.
+     * Takes all rivals out for the fixes whose survival is not negligible, and returns a bit for each of those. The others
+     * keep their survivals as upper bounds.
      */
-    void truncateBelow(double maxSurvival) {
-        long nearest = Long.MAX_VALUE;
-        double survival = 0;
+    int restartSignificantFixes() {
+        int fixMask = 0;
         for (int fix = 0; fix < fixCount; fix++) {
-            if (survivals[fix] <= maxSurvival && squaredChords[fix] < nearest) {
-                nearest = squaredChords[fix];
-                survival = survivals[fix];
+            boolean isSignificant = Math.abs(survivals[fix]) > NEGLIGIBLE_SURVIVAL;
+            survivals[fix] = isSignificant ? 1 : -Math.abs(survivals[fix]);
+            fixMask |= isSignificant ? 1 << fix : 0;
+        }
+        return fixMask;
+    }
+
+    /** Returns the reach of the fixes in {@code fixMask}. */
+    float selectSearchedFixes(int fixMask) {
+        for (int fix = 0; fix < MAX_FIX_COUNT; fix++) {
+            searchedChords[fix] = (fixMask >>> fix & 1) != 0 ? squaredChords[fix] : IGNORED;
+        }
+        return measureReach(searchedChords);
+    }
+
+    /** Returns the probability over the rivals so far, or an upper bound on it unless {@link #isAccurate}. */
+    double computeProbability() {
+        // Scalar, because the order of a vector reduction is unspecified, and a seed must replay bit for bit.
+        double first = 0;
+        double second = 0;
+        double third = 0;
+        double fourth = 0;
+        for (int fix = 0; fix < fixCount; fix += 4) {
+            first += weights[fix] * Math.abs(survivals[fix]);
+            second += weights[fix + 1] * Math.abs(survivals[fix + 1]);
+            third += weights[fix + 2] * Math.abs(survivals[fix + 2]);
+            fourth += weights[fix + 3] * Math.abs(survivals[fix + 3]);
+        }
+        return (first + second) + (third + fourth);
+    }
+
+    boolean isAccurate() {
+        for (int fix = 0; fix < fixCount; fix += DOUBLES.length()) {
+            if (DoubleVector.fromArray(DOUBLES, survivals, fix)
+                    .lt(-MAX_BOUNDED_SURVIVAL)
+                    .anyTrue()) {
+                return false;
             }
         }
-        if (nearest < Long.MAX_VALUE && !(isTruncated && nearest == squaredChords[farthestFix])) {
-            truncateAt(nearest, survival);
-        }
+        return true;
     }
 
-    private void truncateAt(long squaredChord, double survival) {
-        double mergedWeight = 0;
-        int keptCount = 0;
-        for (int fix = 0; fix < fixCount; fix++) {
-            int isKept = (int) ((squaredChords[fix] - squaredChord) >>> 63);
-            mergedWeight += (1 - isKept) * weights[fix];
-            squaredChords[keptCount] = squaredChords[fix];
-            weights[keptCount] = weights[fix];
-            survivals[keptCount] = survivals[fix];
-            keptCount += isKept;
+    private float measureReach(long[] chords) {
+        LongVector farthest = LongVector.broadcast(LONGS, 0);
+        for (int fix = 0; fix < fixCount; fix += LONGS.length()) {
+            farthest = farthest.max(LongVector.fromArray(LONGS, chords, fix));
         }
-        squaredChords[keptCount] = squaredChord;
-        weights[keptCount] = mergedWeight;
-        survivals[keptCount] = survival;
-        farthestFix = keptCount;
-        fixCount = keptCount + 1;
-        reach = Math.sqrt((double) squaredChord);
-        isTruncated = true;
+        return Math.nextUp((float) Math.sqrt((double) farthest.reduceLanes(VectorOperators.MAX)));
     }
 
-    private void multiplyFactors(Cloud rival, double[] products) {
-        if (!rival.mayLieWithin(reach, pickup.x(), pickup.y(), pickup.z())) {
-            return;
-        }
+    private void sumHarmlessWeights(Cloud rival, long[] ownChords) {
         factorCount++;
         // With equal static criteria, only a strictly nearer fix dominates.
-        long tieBreak = rival.criteria == criteria ? 0 : -1;
-        for (int fix = 0; fix < rival.fixCount; fix++) {
-            rivalChords[fix] = pickup.computeSquaredChord(rival.getX(fix), rival.getY(fix), rival.getZ(fix)) + tieBreak;
+        rival.computeSquaredChords(pickup, rival.criteria == criteria ? 0 : -1, rivalChords);
+        for (int fix = 0; fix < fixCount; fix += 4 * LONGS.length()) {
+            sumFourVectors(rival, ownChords, fix);
         }
-        multiplyByHarmlessWeights(rival.scaledWeights, products);
     }
 
-    /** Two vectors at a time, which share the broadcasts. The arrays have room for both. */
-    private void multiplyByHarmlessWeights(long[] rivalWeights, double[] products) {
-        for (int first = 0; first < fixCount; first += 2 * LONGS.length()) {
-            int second = first + LONGS.length();
-            LongVector firstChords = LongVector.fromArray(LONGS, squaredChords, first);
-            LongVector secondChords = LongVector.fromArray(LONGS, squaredChords, second);
-            LongVector firstWeights = LongVector.broadcast(LONGS, Cloud.WEIGHT_SCALE);
-            LongVector secondWeights = firstWeights;
-            for (int rivalFix = 0; rivalFix < rivalWeights.length; rivalFix++) {
-                LongVector chord = LongVector.broadcast(LONGS, rivalChords[rivalFix]);
-                LongVector weight = LongVector.broadcast(LONGS, rivalWeights[rivalFix]);
-                firstWeights = firstWeights.sub(weight, chord.lt(firstChords));
-                secondWeights = secondWeights.sub(weight, chord.lt(secondChords));
-            }
+    /** The vectors share the broadcasts, and their subtractions overlap. */
+    private void sumFourVectors(Cloud rival, long[] ownChords, int fix) {
+        int step = LONGS.length();
+        LongVector chords0 = LongVector.fromArray(LONGS, ownChords, fix);
+        LongVector chords1 = LongVector.fromArray(LONGS, ownChords, fix + step);
+        LongVector chords2 = LongVector.fromArray(LONGS, ownChords, fix + 2 * step);
+        LongVector chords3 = LongVector.fromArray(LONGS, ownChords, fix + 3 * step);
+        LongVector sums0 = LongVector.broadcast(LONGS, Cloud.WEIGHT_SCALE);
+        LongVector sums1 = sums0;
+        LongVector sums2 = sums0;
+        LongVector sums3 = sums0;
+        for (int rivalFix = 0; rivalFix < rival.fixCount; rivalFix++) {
+            LongVector chord = LongVector.broadcast(LONGS, rivalChords[rivalFix]);
+            LongVector weight = LongVector.broadcast(LONGS, rival.getScaledWeight(rivalFix));
+            sums0 = sums0.sub(weight, chord.lt(chords0));
+            sums1 = sums1.sub(weight, chord.lt(chords1));
+            sums2 = sums2.sub(weight, chord.lt(chords2));
+            sums3 = sums3.sub(weight, chord.lt(chords3));
+        }
+        sums0.intoArray(harmlessWeights, fix);
+        sums1.intoArray(harmlessWeights, fix + step);
+        sums2.intoArray(harmlessWeights, fix + 2 * step);
+        sums3.intoArray(harmlessWeights, fix + 3 * step);
+    }
+
+    private void applyFactors(boolean divides) {
+        for (int fix = 0; fix < fixCount; fix += DOUBLES.length()) {
             // An integer up to 2^52 that is added to the bits of 1.0 gives 1 plus its share of 2^52.
-            DoubleVector.fromArray(DOUBLES, products, first)
-                    .mul(firstWeights.add(ONE_BITS).reinterpretAsDoubles().sub(1))
-                    .add(MIN_PRODUCT)
-                    .intoArray(products, first);
-            DoubleVector.fromArray(DOUBLES, products, second)
-                    .mul(secondWeights.add(ONE_BITS).reinterpretAsDoubles().sub(1))
-                    .add(MIN_PRODUCT)
-                    .intoArray(products, second);
+            DoubleVector factors = LongVector.fromArray(LONGS, harmlessWeights, fix)
+                    .add(ONE_BITS)
+                    .reinterpretAsDoubles()
+                    .sub(1)
+                    .add(MIN_FACTOR);
+            DoubleVector values = DoubleVector.fromArray(DOUBLES, survivals, fix);
+            if (divides) {
+                values.div(factors).intoArray(survivals, fix);
+            } else {
+                DoubleVector products = values.mul(factors);
+                products.blend(-MIN_SURVIVAL, products.abs().lt(MIN_SURVIVAL)).intoArray(survivals, fix);
+            }
         }
     }
 }

@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.engine.dense;
 
 /**
- * Lengths in centimetres. Bounds use float coordinates relative to the centre of the evaluated truck's cloud, the
- * <em>local frame</em>, so their rounding errors are proportional to the distance from that truck.
+ * Lengths in centimetres. Bounds use float coordinates relative to the origin of a {@link Site}, so their rounding errors are
+ * proportional to the distance from it.
  */
 final class Lengths {
     private static final double RELATIVE_MARGIN = 2e-6;
@@ -18,7 +18,7 @@ final class Lengths {
         return Math.sqrt(computeSquaredLength(x, y, z));
     }
 
-    /** Bounds the error of a float distance between two points that are within {@code extent} of the local origin. */
+    /** Bounds the error of a float distance between two points that are within {@code extent} of the origin. */
     static double getMargin(double extent) {
         return RELATIVE_MARGIN * extent + MIN_MARGIN;
     }

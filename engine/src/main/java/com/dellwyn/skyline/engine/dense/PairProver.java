@@ -2,144 +2,163 @@ package com.dellwyn.skyline.engine.dense;
 
 import com.dellwyn.skyline.engine.dense.DenseQuery.Request;
 import com.dellwyn.skyline.engine.geometry.Point;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Decides one truck for one query, with a bound if that suffices and otherwise with the exact product. Each method sets a
- * proof, and returns the probability of a member or else 0. The {@link BoundProver} must have started the truck.
+ * Decides one pair at a time. Its product covers only as many listed rivals as keep it below the cutoff. That of a member
+ * covers all rivals, which takes a search of the index if the list may lack some. Mutable and reused.
  */
 final class PairProver {
-    /** Up to this many rivals, the exact product costs no more than a bound. */
-    private static final int MAX_DIRECT_RIVAL_COUNT = 2;
-
     /** A product of fewer factors is computed again after each change, which saves its memory. */
-    private static final int MIN_STORED_FACTOR_COUNT = 8;
+    private static final int MIN_STORED_FACTOR_COUNT = 4;
 
-    /** The exact product stops below this share of the cutoff. */
-    private static final double STOP_SHARE = 0.25;
+    /** An extension stops below this share of the cutoff, so that the next event does not need another. */
+    private static final double STOP_SHARE = 0.85;
 
-    /** A product above this share of the cutoff is stored, since a proof with so little headroom would soon expire. */
-    private static final double STORED_SHARE = 0.5;
+    /** This near the cutoff or 1, a product is computed again, so that membership and certainty do not depend on history. */
+    private static final double DECISIVE_DISTANCE = 8 * ExactProduct.MAX_BOUNDED_SURVIVAL;
 
-    /** The same after a search of the index: each of its many rivals would consume the headroom of a proof. */
-    private static final double SEARCHED_STORED_SHARE = 1e-6;
-
-    /** A stored product that needed no search is dropped below this share of the cutoff. */
-    private static final double DROPPED_SHARE = 0.3;
-
-    /** This near the cutoff the product is neither truncated nor stored, so that membership does not depend on history. */
-    private static final double DECISIVE_DISTANCE = 4 * ExactProduct.MAX_TRUNCATION_ERROR;
-
-    private static final int RIVALS_PER_CHECK = 4;
-
+    final ExactProduct product = new ExactProduct();
     private final CloudCache clouds;
     private final RivalSearch search;
-    private final BoundProver bounds;
-    final ExactProduct product = new ExactProduct();
 
-    PairProver(CloudCache clouds, RivalSearch search, BoundProver bounds) {
+    /** The searches of the index so far. */
+    long searchCount;
+
+    // The pair in progress.
+    private int prefix;
+    private int searchedFixes;
+    private float reach;
+
+    PairProver(CloudCache clouds, RivalSearch search) {
         this.clouds = clouds;
         this.search = search;
-        this.bounds = bounds;
     }
 
-    /** Decides from all rivals. With {@code isLikelyMember} it tries no bound. */
-    double provePair(DenseTruck truck, Request request, boolean isLikelyMember, Proof proof) {
-        Cloud own = truck.getCloud();
+    /**
+     * Decides the pair in {@code row} from scratch, and returns the probability of a member or else 0. The product must have
+     * started {@code truck}.
+     */
+    double computePair(DenseTruck truck, int row, Request request) {
+        long firstFactorCount = product.factorCount;
+        product.startPickup(truck.getCloud(), request.pickup(), request.maxSquaredChord());
+        prefix = 0;
+        searchedFixes = 0;
+        reach = product.measureReach();
+        double probability = completeProduct(truck, request);
+        boolean isStored = searchedFixes != 0 || product.factorCount - firstFactorCount >= MIN_STORED_FACTOR_COUNT;
+        return writePair(truck, row, request, probability, isStored);
+    }
+
+    /** The same for a pair that was valid before {@code events}. */
+    double updatePair(DenseTruck truck, int row, Request request, RivalEvents events) {
+        PairTable pairs = truck.pairs;
+        if (pairs.getOffset(row) == PairTable.NOT_STORED) {
+            return computePair(truck, row, request);
+        }
+        product.startPickup(truck.getCloud(), request.pickup(), request.maxSquaredChord());
+        product.loadSurvivals(pairs.survivals, pairs.getOffset(row));
+        prefix = pairs.getPrefix(row);
+        searchedFixes = pairs.getSearchedFixes(row);
+        reach = pairs.getReach(row);
+        events.applyListedEvents(product, prefix, request.pickup(), reach);
+        if (searchedFixes != 0) {
+            events.applyUnlistedEvents(product, request.pickup(), product.selectSearchedFixes(searchedFixes));
+        }
+        double probability = completeProduct(truck, request);
+        boolean isReliable = probability < request.cutoff() - DECISIVE_DISTANCE
+                || (probability > request.cutoff() + DECISIVE_DISTANCE
+                        && probability < 1 - DECISIVE_DISTANCE
+                        && product.isAccurate());
+        return isReliable ? writePair(truck, row, request, probability, true) : computePair(truck, row, request);
+    }
+
+    /** Adds rivals until the probability is below the cutoff or none is left, and returns it. */
+    private double completeProduct(DenseTruck truck, Request request) {
+        double probability = product.computeProbability();
+        if (probability >= request.cutoff() && prefix < truck.rivals.size) {
+            probability = extendPrefix(truck.rivals, request);
+        }
+        // An accurate product at the cutoff has no listed witness, so a search cannot list one twice.
+        if (probability < request.cutoff()
+                || searchedFixes != 0
+                || listsAllRivals(truck, request.pickup())
+                || !product.isAccurate()) {
+            return probability;
+        }
+        searchCount++;
+        return tryListWitness(truck, request.pickup())
+                ? extendPrefix(truck.rivals, request)
+                : addUnlistedRivals(truck, request.pickup());
+    }
+
+    private double extendPrefix(RivalList list, Request request) {
         Point pickup = request.pickup();
-        if (!isLikelyMember && truck.rivals.size > MAX_DIRECT_RIVAL_COUNT) {
-            bounds.startPickup(pickup.x() - own.centreX, pickup.y() - own.centreY, pickup.z() - own.centreZ);
-            if (bounds.proveBelow(request.cutoff(), proof)) {
-                return 0;
+        while (prefix < list.size) {
+            int slot = list.slots[prefix++];
+            Cloud rival = slot == RivalList.GAP ? null : clouds.getCloud(slot);
+            if (rival != null && rival.mayLieWithin(reach, pickup.x(), pickup.y(), pickup.z())) {
+                product.applyRival(rival, false);
+                if (product.factorCount % 2 == 0 && product.computeProbability() < STOP_SHARE * request.cutoff()) {
+                    break;
+                }
             }
         }
-        return computeProduct(truck, request, true, proof);
+        return product.computeProbability();
     }
 
-    /** Decides from a stored product and the rivals that have changed since. */
-    double updatePair(DenseTruck truck, Request request, double[] stored, RivalEvents events, Proof proof) {
-        product.reset(truck.getCloud(), request.pickup(), request.maxSquaredChord(), true);
-        product.load(stored);
-        if (!product.finishUpdate(events.applyEvents(product))) {
-            return computeProduct(truck, request, true, proof);
-        }
-        double probability = product.computeProbability();
-        if (probability < DROPPED_SHARE * request.cutoff() && listsAllRivals(truck, request.pickup())) {
-            return provePair(truck, request, false, proof);
-        }
-        return Math.abs(probability - request.cutoff()) < DECISIVE_DISTANCE
-                ? computeProduct(truck, request, false, proof)
-                : setExactProof(truck, request, probability, product.store(stored), proof);
-    }
-
-    private double computeProduct(DenseTruck truck, Request request, boolean mayTruncate, Proof proof) {
-        Cloud own = truck.getCloud();
-        Point pickup = request.pickup();
-        double cutoff = request.cutoff();
-        RivalList list = truck.rivals;
-        double distance = own.measureDistance(pickup.x(), pickup.y(), pickup.z());
-        long firstFactorCount = product.factorCount;
-        product.reset(own, pickup, request.maxSquaredChord(), mayTruncate);
-        int prefix = addRivals(list.slots, null, list.size, STOP_SHARE * cutoff);
-        double probability = product.computeProbability();
-        double storedShare = STORED_SHARE;
-        if (probability >= STORED_SHARE * cutoff && !listsAllRivals(truck, pickup)) {
-            storedShare = SEARCHED_STORED_SHARE;
-            search.findRivals(truck, pickup, product.getReach());
-            product.reset(own, pickup, request.maxSquaredChord(), mayTruncate);
-            addRivals(
-                    search.foundSlots.elements(),
-                    search.foundCounts.elements(),
-                    search.foundSlots.size(),
-                    storedShare * cutoff);
-            prefix = ProofTable.UNLISTED_PREFIX;
-            probability = product.computeProbability();
-        }
-        if (mayTruncate && Math.abs(probability - cutoff) < DECISIVE_DISTANCE) {
-            return computeProduct(truck, request, false, proof);
-        }
-        boolean isStored = mayTruncate
-                && probability >= storedShare * cutoff
-                && product.factorCount - firstFactorCount >= MIN_STORED_FACTOR_COUNT;
-        if (isStored || probability >= cutoff) {
-            return setExactProof(truck, request, probability, isStored ? product.store(null) : null, proof);
-        }
-        product.truncateBelow((cutoff - probability) / 8);
-        proof.setValues(distance, product.getReach(), cutoff / product.computeProbability(), prefix);
-        return 0;
-    }
-
-    /** Returns whether the list has every rival with a fix within the reach of the product. */
     private boolean listsAllRivals(DenseTruck truck, Point pickup) {
         double distance = truck.getCloud().measureDistance(pickup.x(), pickup.y(), pickup.z());
-        return truck.rivals.isComplete && distance + product.getReach() < truck.rivals.radius;
+        return truck.rivals.isComplete && distance + reach < truck.rivals.radius;
     }
 
-    private double setExactProof(
-            DenseTruck truck, Request request, double probability, double @Nullable [] stored, Proof proof) {
-        Point pickup = request.pickup();
-        boolean isMember = probability >= request.cutoff();
-        proof.setValues(
-                truck.getCloud().measureDistance(pickup.x(), pickup.y(), pickup.z()),
-                product.getReach(),
-                1,
-                isMember ? ProofTable.MEMBER_PREFIX : ProofTable.PRODUCT_PREFIX);
-        proof.product = stored;
-        return isMember ? Math.min(1, probability) : 0;
-    }
-
-    /** Returns how many of the {@code count} slots it read before the probability fell below {@code stopProbability}. Each stands for
-     * as many equal trucks as {@code truckCounts} says, or for one.
-     */
-    private int addRivals(int[] slots, int @Nullable [] truckCounts, int count, double stopProbability) {
-        for (int position = 0; position < count; position++) {
-            if (slots[position] != RivalList.GAP) {
-                product.addRivals(clouds.getCloud(slots[position]), truckCounts == null ? 1 : truckCounts[position]);
-            }
-            if (position % RIVALS_PER_CHECK == RIVALS_PER_CHECK - 1 && product.computeProbability() < stopProbability) {
-                return position + 1;
+    /** One witness replaces the thousands of rivals that can lie between a truck and a distant pickup. */
+    private boolean tryListWitness(DenseTruck truck, Point pickup) {
+        int slot = search.findWitness(truck, pickup);
+        if (slot == RivalList.GAP) {
+            return false;
+        }
+        Cloud witness = clouds.getCloud(slot);
+        if (truck.rivals.size < RingSums.SUMMED_COUNT) {
+            truck.sums.applyRival(witness, true);
+        }
+        truck.rivals.addRival(slot);
+        truck.watchedRadius = Math.max(
+                truck.watchedRadius,
+                2 * truck.getCloud().measureDistance(witness.centreX, witness.centreY, witness.centreZ));
+        // These products have the witness as an unlisted rival.
+        for (int row = 0; truck.hasSearchedPairs && row < truck.pairs.size; row++) {
+            if (truck.pairs.getSearchedFixes(row) != 0) {
+                truck.pairs.freeProduct(row);
             }
         }
-        return count;
+        return true;
+    }
+
+    private double addUnlistedRivals(DenseTruck truck, Point pickup) {
+        searchedFixes = product.restartSignificantFixes();
+        float searchedReach = product.selectSearchedFixes(searchedFixes);
+        search.findRivals(truck, pickup, searchedReach);
+        for (int position = 0; position < search.foundSlots.size(); position++) {
+            Cloud rival = clouds.getCloud(search.foundSlots.getInt(position));
+            if (rival.mayLieWithin(searchedReach, pickup.x(), pickup.y(), pickup.z())) {
+                product.addSearchedRivals(rival, search.foundCounts.getInt(position));
+            }
+        }
+        truck.hasSearchedPairs = true;
+        truck.watchedRadius = Math.max(
+                truck.watchedRadius,
+                truck.getCloud().measureDistance(pickup.x(), pickup.y(), pickup.z()) + searchedReach);
+        return product.computeProbability();
+    }
+
+    private double writePair(DenseTruck truck, int row, Request request, double probability, boolean isStored) {
+        boolean isMember = probability >= request.cutoff();
+        truck.pairs.setPair(row, prefix, isMember, searchedFixes, reach);
+        if (isStored) {
+            truck.pairs.storeProduct(row, product, truck.fixCount);
+        } else {
+            truck.pairs.freeProduct(row);
+        }
+        return isMember ? Math.min(1, probability) : 0;
     }
 }

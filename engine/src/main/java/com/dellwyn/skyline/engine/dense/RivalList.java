@@ -6,7 +6,7 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 
 /**
- * The slots of trucks that are near one truck and no worse on the static criteria, at first in order of distance. Proofs
+ * The slots of trucks that are near one truck and no worse on the static criteria, at first in order of distance. Pairs
  * refer to positions, so a removal leaves a gap.
  */
 final class RivalList {
@@ -17,14 +17,11 @@ final class RivalList {
 
     int size;
 
-    /** Every listed cloud may come within this distance of the local origin. */
+    /** Every listed cloud, except the witnesses that pairs have added, may come within this distance of the truck's centre. */
     double radius;
 
     /** Whether every such truck with a fix within {@link #radius} is listed. Otherwise the list is a sample. */
     boolean isComplete;
-
-    /** A typical distance of the listed rivals from the local origin. */
-    double spread;
 
     private int initialSize;
     private int gapCount;

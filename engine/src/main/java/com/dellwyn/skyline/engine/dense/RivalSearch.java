@@ -22,6 +22,9 @@ final class RivalSearch implements TruckIndex.GroupVisitor {
 
     private static final double SAMPLE_SHARE = 0.8;
 
+    private static final double WITNESS_RADIUS_GROWTH = 4;
+    private static final int WITNESS_SAMPLE_SIZE = 256;
+
     /** More equal trucks add little to a bound. */
     private static final int MAX_LISTED_EQUAL_COUNT = 8;
 
@@ -86,6 +89,33 @@ final class RivalSearch implements TruckIndex.GroupVisitor {
         collectSlots(truck, 1);
     }
 
+    /** Returns the slot of a witness against {@code truck} for {@code pickup}, or {@link RivalList#GAP}. It may miss one. */
+    int findWitness(DenseTruck truck, Point pickup) {
+        Cloud own = truck.getCloud();
+        double distance = own.measureDistance(pickup.x(), pickup.y(), pickup.z());
+        double gap = distance - own.radius - 1;
+        // The balls grow from the cloud toward the pickup, because a near witness serves more pickups.
+        for (double radius = 0; radius < gap; ) {
+            radius = Math.min(gap, Math.max(WITNESS_RADIUS_GROWTH * radius, Math.max(own.radius, gap / 64)));
+            double share = (own.radius + radius) / distance;
+            searchBall(
+                    own.criteria,
+                    (int) (own.centreX + share * (pickup.x() - own.centreX)),
+                    (int) (own.centreY + share * (pickup.y() - own.centreY)),
+                    (int) (own.centreZ + share * (pickup.z() - own.centreZ)),
+                    radius);
+            frontier.sampleResult(WITNESS_SAMPLE_SIZE);
+            collectSlots(truck, 1);
+            for (int position = 0; position < foundSlots.size(); position++) {
+                Cloud rival = clouds.getCloud(foundSlots.getInt(position));
+                if (rival.measureDistance(pickup.x(), pickup.y(), pickup.z()) + rival.radius < gap) {
+                    return foundSlots.getInt(position);
+                }
+            }
+        }
+        return RivalList.GAP;
+    }
+
     @Override
     public boolean visitDominators(int[] rows, int count) {
         for (int position = 0; position < count; position++) {
@@ -120,7 +150,6 @@ final class RivalSearch implements TruckIndex.GroupVisitor {
         for (int position = 0; position < count; position++) {
             list.addRival((int) sortKeys[position]);
         }
-        list.spread = count == 0 ? 0 : (double) (sortKeys[count / 2] >> Integer.SIZE);
     }
 
     /** Visits the result of the last search. */

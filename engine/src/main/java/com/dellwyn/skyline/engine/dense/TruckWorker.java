@@ -2,224 +2,200 @@ package com.dellwyn.skyline.engine.dense;
 
 import com.dellwyn.skyline.engine.dense.DenseQuery.Request;
 import com.dellwyn.skyline.engine.model.Criteria;
+import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
-/** Keeps the proofs of one dense truck at a time valid. Several may work on different trucks at once. */
+/** Keeps the pairs of one dense truck at a time valid. Several may work on different trucks at once. */
 final class TruckWorker {
-    final ResultLog results = new ResultLog();
+    /** Bounds the drift of a stored product to 1e-11. */
+    private static final int MAX_EVENT_COUNT = 50_000;
 
-    /** For {@link #addQueries}: the new handles that no cell of the truck covers. */
-    final IntArrayList uncoveredHandles = new IntArrayList();
+    final ResultLog results = new ResultLog();
 
     private final CloudCache clouds;
     private final QueryTable queries;
     private final RivalSearch search;
     private final RivalEvents events = new RivalEvents();
-    private final RivalColumns columns;
-    private final BoundProver bounds;
-    private final TruckPlanner planner;
-    private final PairProver pairProver;
-    private final List<DenseTruck> trucksToPlan = new ArrayList<>();
-    private final Proof proof = new Proof();
-    private final ProofTable newPairs = new ProofTable(ProofTable.PAIR_COLUMN_COUNT);
+    private final RingScreen screen = new RingScreen();
+    private final PairProver prover;
+    private final IntArrayList screenedHandles = new IntArrayList();
+    private final IntArrayList formerMemberships = new IntArrayList();
 
-    /** By handle, the row of the truck's previous pair proof until the plan in progress has handled it, or -1. */
-    private int[] previousRows = {};
+    /** By handle. All elements are false between calls. */
+    private boolean[] isMarked = {};
 
-    private long pairProofCount;
-    private long productUpdateCount;
+    private long rebuildCount;
+    private long newPairCount;
+    private long pairUpdateCount;
 
-    TruckWorker(RivalSearch search, CloudCache clouds, QueryTable queries, PickupTree tree) {
+    TruckWorker(RivalSearch search, CloudCache clouds, QueryTable queries) {
         this.clouds = clouds;
         this.queries = queries;
         this.search = search;
-        columns = new RivalColumns(clouds);
-        bounds = new BoundProver(columns);
-        planner = new TruckPlanner(tree, bounds);
-        pairProver = new PairProver(clouds, search, bounds);
+        prover = new PairProver(clouds, search);
     }
 
     DenseWork getWork() {
         return new DenseWork(
                 events.eventCount,
-                planner.planCount,
-                planner.proofCount,
-                pairProofCount,
-                productUpdateCount,
-                columns.loadedRivalCount,
-                columns.visitedFixCount,
-                pairProver.product.factorCount);
+                rebuildCount,
+                newPairCount,
+                pairUpdateCount,
+                prover.searchCount,
+                prover.product.factorCount);
     }
 
     /** Logs the probabilities of {@code truck} that a batch may have changed, each at most once. */
     void applyChanges(DenseTruck truck, ChangeSet changes, boolean isRecordChanged) {
-        truck.isPlanned &= !changes.contains(truck.slot);
-        boolean hasEvents = truck.isPlanned && events.collectEvents(truck, changes);
-        truck.isPlanned &= !truck.rivals.isDegraded();
-        if (!truck.isPlanned) {
-            trucksToPlan.add(truck);
-        } else if (hasEvents || isRecordChanged) {
-            if (isRecordChanged) {
-                expireDetailedMembers(truck.pairs);
-            }
-            renewProofs(truck);
-        }
-    }
-
-    /** Logs the memberships of {@code truck} for {@link #uncoveredHandles}, and nothing for older queries. */
-    void addQueries(DenseTruck truck) {
-        ProofTable pairs = truck.pairs;
-        if (truck.isPlanned && pairs.size + uncoveredHandles.size() > truck.maxPairCount) {
-            truck.removeRetiredPairs(queries);
-            if (pairs.size + uncoveredHandles.size() > truck.maxPairCount * 7 / 8) {
-                trucksToPlan.add(truck);
-                return;
-            }
-        }
-        if (!truck.isPlanned) {
-            trucksToPlan.add(truck);
+        if (!truck.isValid || truck.rivals.isDegraded() || truck.eventCount > MAX_EVENT_COUNT) {
+            rebuildTruck(truck);
             return;
         }
-        bounds.startTruck(truck.getCloud(), truck.rivals);
-        for (int index = 0; index < uncoveredHandles.size(); index++) {
-            int handle = uncoveredHandles.getInt(index);
-            if (isWithinLimits(truck, handle)) {
-                provePair(truck, pairs, pairs.addPair(handle), false);
-            }
+        if (!truck.sums.coversTiles(truck.getSite().tiles)) {
+            truck.sums.clear();
+        }
+        if (events.collectEvents(truck, changes) || isRecordChanged) {
+            updatePairs(truck, isRecordChanged);
         }
     }
 
-    boolean hasPlansDue() {
-        return !trucksToPlan.isEmpty();
-    }
-
-    /** Must follow the other calls for a batch or for new queries, with current nodes in the {@link PickupTree}. */
-    void planTrucks() {
-        trucksToPlan.forEach(this::planTruck);
-        trucksToPlan.clear();
+    /** Logs the memberships of {@code truck} for the new queries, and nothing for older ones. */
+    void addQueries(DenseTruck truck) {
+        if (!truck.isValid) {
+            rebuildTruck(truck);
+            return;
+        }
+        screenQueries(truck, truck.getSite().newPickups);
+        if (!screenedHandles.isEmpty()) {
+            prover.product.startTruck(truck.getCloud());
+        }
+        for (int index = 0; index < screenedHandles.size(); index++) {
+            addPair(truck, screenedHandles.getInt(index));
+        }
     }
 
     /** Logs a probability of 0 for each query that has {@code truck} as a member. */
     void endMemberships(DenseTruck truck) {
-        for (int row = 0; row < truck.pairs.size; row++) {
-            if (truck.pairs.isMember(row) && queries.contains(truck.pairs.getHandle(row))) {
-                results.addResult(truck.pairs.getHandle(row), truck.slot, 0);
-            }
-        }
+        collectMemberships(truck.pairs);
+        formerMemberships.forEach(handle -> results.addResult(handle, truck.slot, 0));
     }
 
-    private void renewProofs(DenseTruck truck) {
-        bounds.startTruck(truck.getCloud(), truck.rivals);
-        ProofTable pairs = truck.pairs;
-        IntArrayList rows = events.expirePairs(pairs, truck.getCloud(), queries);
-        for (int index = 0; index < rows.size(); index++) {
-            int row = rows.getInt(index);
-            double[] stored = pairs.getProduct(row);
-            if (stored == null) {
-                provePair(truck, pairs, row, pairs.isMember(row));
-            } else {
-                productUpdateCount++;
-                Request request = queries.getRequest(pairs.getHandle(row));
-                double probability = pairProver.updatePair(truck, request, stored, events, proof);
-                storePair(truck, pairs, row, pairs.isMember(row), probability);
-            }
-        }
-        rows = events.expireCells(truck.cellProofs);
-        for (int index = 0; index < rows.size(); index++) {
-            if (!planner.tryRenewCell(truck, rows.getInt(index))) {
-                trucksToPlan.add(truck);
-                return;
-            }
-        }
-    }
-
-    /** Queries with details get a member again whenever its record changes, even if only in a time. */
-    private void expireDetailedMembers(ProofTable pairs) {
+    private void collectMemberships(PairTable pairs) {
+        formerMemberships.clear();
         for (int row = 0; row < pairs.size; row++) {
-            int handle = pairs.getHandle(row);
-            if (pairs.isMember(row)
-                    && queries.contains(handle)
-                    && queries.getRequest(handle).includesDetails()) {
-                pairs.setValue(row, ProofTable.HEADROOM, 0);
+            if (pairs.isMember(row) && queries.contains(pairs.getHandle(row))) {
+                formerMemberships.add(pairs.getHandle(row));
             }
         }
     }
 
-    /** Selects new cells for all queries. A planned truck keeps its list, and the pair proofs that it still needs. */
-    private void planTruck(DenseTruck truck) {
-        if (queries.getQueryCount() == 0) {
-            truck.isPlanned = false;
-            truck.removeCells();
+    private void rebuildTruck(DenseTruck truck) {
+        truck.isValid = queries.getQueryCount() > 0;
+        if (!truck.isValid) {
             return;
         }
-        if (!truck.isPlanned) {
-            truck.setCloud(clouds.getCloud(truck.slot));
-            search.listRivals(truck);
+        rebuildCount++;
+        collectMemberships(truck.pairs);
+        markHandles(formerMemberships);
+        truck.setCloud(clouds.getCloud(truck.slot));
+        search.listRivals(truck);
+        prover.product.startTruck(truck.getCloud());
+        screenQueries(truck, truck.getSite().allPickups);
+        for (int index = 0; index < screenedHandles.size(); index++) {
+            int handle = screenedHandles.getInt(index);
+            isMarked[handle] &= addPair(truck, handle) == 0;
         }
-        bounds.startTruck(truck.getCloud(), truck.rivals);
-        replacePairs(truck, planner.planCells(truck));
-        truck.isPlanned = true;
-        // The slot varies the limit, so that a growing set of queries does not plan all trucks again at once.
-        truck.maxPairCount = (truck.pairs.size + truck.cells.size() + 16) * (12 + truck.slot % 8) / 8;
-    }
-
-    private void replacePairs(DenseTruck truck, IntArrayList handles) {
-        ProofTable pairs = truck.pairs;
-        if (previousRows.length < queries.getHandleLimit()) {
-            previousRows = new int[2 * queries.getHandleLimit()];
-            Arrays.fill(previousRows, -1);
-        }
-        for (int row = 0; row < pairs.size; row++) {
-            previousRows[pairs.getHandle(row)] = row;
-        }
-        newPairs.size = 0;
-        for (int index = 0; index < handles.size(); index++) {
-            int handle = handles.getInt(index);
-            if (isWithinLimits(truck, handle)) {
-                int previousRow = previousRows[handle];
-                previousRows[handle] = -1;
-                if (previousRow >= 0 && truck.isPlanned) {
-                    newPairs.copyRow(newPairs.addRow(), pairs, previousRow);
-                } else {
-                    provePair(
-                            truck, newPairs, newPairs.addPair(handle), previousRow >= 0 && pairs.isMember(previousRow));
-                }
+        for (int index = 0; index < formerMemberships.size(); index++) {
+            if (unmarkHandle(formerMemberships.getInt(index))) {
+                results.addResult(formerMemberships.getInt(index), truck.slot, 0);
             }
         }
-        for (int row = 0; row < pairs.size; row++) {
+        truck.pairs.trimArrays();
+    }
+
+    private void screenQueries(DenseTruck truck, List<TilePickups> pickups) {
+        truck.sums.extendSums(truck.getSite().tiles, truck.rivals, clouds);
+        screen.screenQueries(truck, pickups, screenedHandles);
+    }
+
+    /** A pair that the sums now exclude stays until an event affects it. */
+    private void updatePairs(DenseTruck truck, boolean isRecordChanged) {
+        PairTable pairs = truck.pairs;
+        int firstPosition = events.getFirstPosition();
+        boolean hasNewSums = firstPosition < RingSums.SUMMED_COUNT;
+        screenQueries(truck, hasNewSums ? truck.getSite().allPickups : List.of());
+        markHandles(screenedHandles);
+        prover.product.startTruck(truck.getCloud());
+        for (int row = pairs.size - 1; row >= 0; row--) {
             int handle = pairs.getHandle(row);
-            if (previousRows[handle] >= 0 && pairs.isMember(row) && queries.contains(handle)) {
-                results.addResult(handle, truck.slot, 0);
+            boolean isExcluded = !unmarkHandle(handle) && hasNewSums;
+            if (!queries.contains(handle)) {
+                pairs.removePair(row);
+                continue;
             }
-            previousRows[handle] = -1;
+            boolean wasMember = pairs.isMember(row);
+            int lastPosition =
+                    wasMember || pairs.getSearchedFixes(row) != 0 ? Integer.MAX_VALUE : pairs.getPrefix(row) - 1;
+            if (lastPosition < firstPosition) {
+                continue;
+            }
+            Request request = queries.getRequest(handle);
+            // Queries with details get a member again whenever its record changes, even if only in a time.
+            if (events.hasEventWithin(lastPosition, request.pickup(), pairs.getReach(row))
+                    || (isRecordChanged && wasMember && request.includesDetails())) {
+                updatePair(truck, row, request, isExcluded);
+            }
         }
-        pairs.copyRows(newPairs);
+        for (int index = 0; index < screenedHandles.size(); index++) {
+            if (unmarkHandle(screenedHandles.getInt(index))) {
+                addPair(truck, screenedHandles.getInt(index));
+            }
+        }
     }
 
-    private boolean isWithinLimits(DenseTruck truck, int handle) {
-        return Criteria.isNoWorse(
-                truck.getCloud().criteria, queries.getRequest(handle).worstCriteria());
-    }
-
-    private void provePair(DenseTruck truck, ProofTable pairs, int row, boolean wasMember) {
-        pairProofCount++;
-        Request request = queries.getRequest(pairs.getHandle(row));
-        // The memberships of a truck that has itself changed say little about the new ones.
-        storePair(
-                truck,
-                pairs,
-                row,
-                wasMember,
-                pairProver.provePair(truck, request, wasMember && truck.isPlanned, proof));
-    }
-
-    private void storePair(DenseTruck truck, ProofTable pairs, int row, boolean wasMember, double probability) {
-        truck.storeProof(pairs, row, proof);
+    private void updatePair(DenseTruck truck, int row, Request request, boolean isExcluded) {
+        int handle = truck.pairs.getHandle(row);
+        boolean wasMember = truck.pairs.isMember(row);
+        double probability = 0;
+        if (isExcluded) {
+            truck.pairs.removePair(row);
+        } else {
+            pairUpdateCount++;
+            probability = prover.updatePair(truck, row, request, events);
+        }
         if (wasMember || probability > 0) {
-            results.addResult(pairs.getHandle(row), truck.slot, probability);
+            results.addResult(handle, truck.slot, probability);
         }
+    }
+
+    /** Returns the probability of a member, or else 0. */
+    private double addPair(DenseTruck truck, int handle) {
+        Request request = queries.getRequest(handle);
+        if (!Criteria.isNoWorse(truck.getCloud().criteria, request.worstCriteria())) {
+            return 0;
+        }
+        newPairCount++;
+        double probability = prover.computePair(truck, truck.pairs.addPair(handle), request);
+        if (probability > 0) {
+            results.addResult(handle, truck.slot, probability);
+        }
+        return probability;
+    }
+
+    private void markHandles(IntArrayList handles) {
+        if (isMarked.length < queries.getHandleLimit()) {
+            isMarked = BooleanArrays.grow(isMarked, queries.getHandleLimit());
+        }
+        for (int index = 0; index < handles.size(); index++) {
+            isMarked[handles.getInt(index)] = true;
+        }
+    }
+
+    /** Returns whether {@code handle} was marked. */
+    private boolean unmarkHandle(int handle) {
+        boolean wasMarked = isMarked[handle];
+        isMarked[handle] = false;
+        return wasMarked;
     }
 }

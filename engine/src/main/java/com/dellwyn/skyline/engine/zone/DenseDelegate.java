@@ -13,15 +13,18 @@ import com.dellwyn.skyline.engine.index.Frontier;
 import com.dellwyn.skyline.engine.index.TruckIndex;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Passes trucks between their certificates and the {@link DenseEvaluator}, so that exactly one of them evaluates each.
- * A truck is delegated once its certificate has recently cost about as much as the dense proofs would. It returns when an
+ * A truck is delegated if the {@link OverlapDetector} selects it, or once its certificate has recently cost too much. It returns when an
  * update leaves it with few pickups or a far smaller cloud. One side removes its entries, the other upserts them, and the
  * {@link AnswerWriter} cancels the removals.
  */
@@ -30,13 +33,19 @@ final class DenseDelegate {
     private static final int MAX_DELEGATIONS_PER_BATCH = 6_000;
 
     /** A delegated truck returns if fewer pickups are within the reach that its certificate had. */
-    private static final int MIN_PICKUP_COUNT = 8;
+    private static final int MIN_PICKUP_COUNT = 2;
+
+    /** The trucks of an overlap are delegated if it has this many different pickups. */
+    private static final int MIN_OVERLAP_PICKUP_COUNT = 4;
 
     /** A truck with few fixes is not delegated if more rivals overlap it for each pickup near its cloud. */
     private static final int MAX_RIVALS_PER_PICKUP = 2;
 
     /** It also returns if its cloud shrinks to this share. */
     private static final float MIN_RADIUS_SHARE = 1 / 8f;
+
+    /** A prime, so that consecutive inspections are far apart and reach all queries. */
+    private static final int INSPECTION_STRIDE = 1_000_003;
 
     private static final int RESULTS_PER_WORKER = 8_192;
 
@@ -49,12 +58,18 @@ final class DenseDelegate {
     private final ZoneTrucks trucks;
     private final PartTable parts;
     private final WorkMeter meter;
+    private final OverlapDetector detector;
+
+    /** The reach of each slot that the detector has selected for the next batch. */
+    private final Int2DoubleOpenHashMap detectedSlots = new Int2DoubleOpenHashMap();
+
     private final int minCloudPickupCount;
     private final Parallelism parallelism;
     private final Int2ObjectOpenHashMap<Delegation> delegations = new Int2ObjectOpenHashMap<>();
     private final Certificate view = new Certificate();
     private final Frontier frontier = new Frontier();
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
+    private int inspectedIndex;
 
     DenseDelegate(
             CertifiedFleet fleet,
@@ -67,6 +82,7 @@ final class DenseDelegate {
         this.owners = owners;
         this.parts = parts;
         this.meter = meter;
+        detector = new OverlapDetector(fleet, owners, parts);
         minCloudPickupCount = limits.minCloudPickupCount();
         this.parallelism = parallelism;
         trucks = owners.trucks;
@@ -80,6 +96,38 @@ final class DenseDelegate {
     /** Returns whether the next batch may delegate trucks. */
     boolean hasCostlyTrucks() {
         return meter.hasCostlyTrucks();
+    }
+
+    /** Between batches, selects the trucks that overlap at any of {@code pickups} for the next. Returns whether there are any. */
+    boolean detectOverlaps(List<Query> pickups, Supplier<Query[]> openQueries) {
+        for (Query query : pickups) {
+            OverlapDetector.Overlap overlap = detector.findOverlap(query);
+            if (overlap != null
+                    && countPickupsWithin(overlap.area(), openQueries.get())
+                                    + countPickupsWithin(
+                                            overlap.area(),
+                                            pickups.stream()
+                                                    .filter(other -> !other.isOpen())
+                                                    .toArray(Query[]::new))
+                            >= MIN_OVERLAP_PICKUP_COUNT) {
+                IntStream.of(detector.findSlots(overlap))
+                        .forEach(slot -> detectedSlots.put(slot, overlap.area().radius()));
+                break;
+            }
+        }
+        return !detectedSlots.isEmpty();
+    }
+
+    /** The same for the next of all {@code queries} in turn, since trucks may gather around standing pickups. */
+    void detectNextOverlap(Query[] queries) {
+        if (queries.length > 0) {
+            inspectedIndex = (inspectedIndex + INSPECTION_STRIDE) % queries.length;
+            detectOverlaps(List.of(queries[inspectedIndex]), () -> queries);
+        }
+    }
+
+    long getByteCount() {
+        return evaluator.getByteCount();
     }
 
     DenseWork getWork() {
@@ -105,11 +153,24 @@ final class DenseDelegate {
         for (int position = 0; position < costlySlots.size(); position++) {
             int slot = costlySlots.getInt(position);
             if (owners.exists(slot) && !delegations.containsKey(slot) && coversManyPickups(slot, queries)) {
-                delegations.put(slot, new Delegation(getBall(slot).radius(), measureReach(slot)));
-                setDelegated(slot, true);
-                evaluator.adoptTruck(slot);
+                delegateTruck(slot, measureReach(slot));
             }
         }
+        if (!detectedSlots.isEmpty()) {
+            detectedSlots
+                    .keySet()
+                    .intStream()
+                    .filter(slot -> owners.exists(slot) && !delegations.containsKey(slot))
+                    .forEach(slot -> delegateTruck(slot, (float) detectedSlots.get(slot)));
+            detectedSlots.clear();
+            detectedSlots.trim();
+        }
+    }
+
+    private void delegateTruck(int slot, float reach) {
+        delegations.put(slot, new Delegation(getBall(slot).radius(), reach));
+        setDelegated(slot, true);
+        evaluator.adoptTruck(slot);
     }
 
     /** Must follow the batch's certificates, and precede the publication of the trucks. */

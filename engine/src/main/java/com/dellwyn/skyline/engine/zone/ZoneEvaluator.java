@@ -114,6 +114,7 @@ public final class ZoneEvaluator {
         parts.freeVacatedParts();
         owners.publishOwners();
         trucks.publishTrucks();
+        dense.detectNextOverlap(tree.queries);
         checkMemory(0);
     }
 
@@ -128,7 +129,7 @@ public final class ZoneEvaluator {
                 Math.max(trucks.current.getSlotLimit(), partFleet.getTrucks().getSlotLimit());
         budget.checkUsage(new MemoryBudget.Usage(
                 trucks.current.countBytes() + partFleet.countBytes() + slotLimit * BYTES_PER_SLOT,
-                queryBytes,
+                queryBytes + dense.getByteCount(),
                 groupBytes
                         + observers.stream()
                                 .mapToLong(BatchObserver::countBytes)
@@ -170,6 +171,9 @@ public final class ZoneEvaluator {
                 runBatch(false);
             }
             List<Query> round = newQueries.subList(first, Math.min(newQueries.size(), first + OPENINGS_PER_ROUND));
+            if (dense.detectOverlaps(round, () -> queries.getTree().queries)) {
+                runBatch(false);
+            }
             openingCount += round.size();
             round.forEach(queries::addQuery);
             scanQueries(round, (scanner, index) -> firstAnswer.accept(scanner, round.get(index)));

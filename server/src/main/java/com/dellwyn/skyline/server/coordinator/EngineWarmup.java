@@ -119,6 +119,9 @@ public final class EngineWarmup implements Upstream {
                 openOrMoveQuery();
             }
         }
+        if (size == Size.FULL) {
+            new DenseWarmup(TILE, LAT_E7, LON_E7).runRounds(this::createQuery);
+        }
         return deltaCount;
     }
 
@@ -159,7 +162,7 @@ public final class EngineWarmup implements Upstream {
         zone.getAssembler().advanceStreams();
         zone.applyEntry(checkpoint);
         for (int index = 0; index < queries.size(); index++) {
-            queries.set(index, createQuery(index));
+            queries.set(index, createQuery(drawParameters(index)));
         }
         zone.resumeQueries(queries);
         subscription++;
@@ -192,15 +195,14 @@ public final class EngineWarmup implements Upstream {
         deltaLog.discardBefore(deltaLog.getEndAddress());
         int index = queries.size() < QUERY_COUNT ? queries.size() : random.nextInt(QUERY_COUNT);
         if (index == queries.size()) {
-            queries.add(createQuery(index));
+            queries.add(createQuery(drawParameters(index)));
             zone.openQueries(List.of(queries.getLast()));
         } else {
             zone.moveQuery(queries.get(index), drawParameters(index));
         }
     }
 
-    private Query createQuery(int index) {
-        QueryParameters parameters = drawParameters(index);
+    private Query createQuery(QueryParameters parameters) {
         DeltaBuffer buffer = new DeltaBuffer(parameters, deltaLog);
         buffer.attachOutput(_ -> deltaCount++, OpenQuery.getDefaultInstance(), null);
         return new Query(parameters, buffer);

@@ -17,6 +17,12 @@ record Samples(List<Sample> samples) {
     /** About 1 km. Narrower tiles would each hold nearly the same candidates. */
     private static final double MIN_TILE_SIDE = 1 / 6371.0;
 
+    private static final double CLUSTER_RADIUS = 4 * MIN_TILE_SIDE;
+    private static final int MAX_SHIFT_COUNT = 10;
+
+    /** Keeps sampling noise from moving a divider. */
+    private static final double MIN_CLUSTER_SHARE = 0.05;
+
     private static final double MIN_SIDE_SHARE = 0.2;
     private static final double SPREAD_QUANTILE = 0.05;
 
@@ -75,6 +81,33 @@ record Samples(List<Sample> samples) {
         boolean isUseful = Math.min(lowShare, 1 - lowShare) >= MIN_SIDE_SHARE
                 && sortAlong(divider.axis()).measureSpread(divider.axis()) >= 2 * MIN_TILE_SIDE;
         return isUseful ? Optional.of(divider) : Optional.empty();
+    }
+
+    /**
+     * Returns {@code divider}, or a nearby parallel line if it crosses a compact cluster of samples with a weight of up to
+     * {@code maxClusterWeight}. Each zone that has pickups in such a cluster repeats the work for all its trucks.
+     */
+    Divider avoidCluster(Divider divider, Tile tile, double maxClusterWeight) {
+        double weight = sumStripWeights(divider);
+        double min = getMin(tile, divider.axis());
+        return weight > maxClusterWeight
+                ? divider
+                : IntStream.rangeClosed(2, 2 * MAX_SHIFT_COUNT + 1)
+                        .mapToDouble(step -> divider.boundary() + (step % 2 == 0 ? 1 : -1) * (step / 2) * MIN_TILE_SIDE)
+                        .filter(position -> position > min + MIN_TILE_SIDE
+                                && position < min + getSide(tile, divider.axis()) - MIN_TILE_SIDE)
+                        .mapToObj(position -> new Divider(divider.axis(), position))
+                        .filter(shifted -> sumStripWeights(shifted) < weight / 2 - MIN_CLUSTER_SHARE * maxClusterWeight)
+                        .filter(shifted -> Math.abs(selectLow(shifted).sumWeights() / sumWeights() - 0.5)
+                                <= 0.5 - MIN_SIDE_SHARE / 2)
+                        .min(Comparator.comparingDouble(this::sumStripWeights))
+                        .orElse(divider);
+    }
+
+    private double sumStripWeights(Divider divider) {
+        return filter(point ->
+                        Math.abs(Divider.getCoordinate(divider.axis(), point) - divider.boundary()) < CLUSTER_RADIUS)
+                .sumWeights();
     }
 
     private Samples sortAlong(Axis axis) {

@@ -166,10 +166,15 @@ final class ZoneResizer {
         return (int) Math.ceil(trucks.sumWeights() / (NEW_ZONE_SHARE_OF_LIMIT * policy.getZoneTruckLimit()));
     }
 
-    private static Node divideZone(Tile tile, Leaf predecessor, Samples trucks, int zoneCount) {
+    private Node divideZone(Tile tile, Leaf predecessor, Samples trucks, int zoneCount) {
         List<Integer> ownerIds =
                 Collections.nCopies(zoneCount, predecessor.values().getFirst());
-        return EvenDivision.divideTile(tile, trucks, ownerIds, Samples::findUsefulDivider);
+        return EvenDivision.divideTile(
+                tile,
+                trucks,
+                ownerIds,
+                (inside, part, lowShare) -> inside.findUsefulDivider(part, lowShare)
+                        .map(divider -> inside.avoidCluster(divider, part, 2.0 * policy.getZoneTruckLimit())));
     }
 
     /** Each part repeats the zone's per-truck work, so division stops once it no longer lowers the utilization. */
