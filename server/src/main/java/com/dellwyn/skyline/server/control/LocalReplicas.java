@@ -43,10 +43,11 @@ final class LocalReplicas {
         return replicas.containsKey(ReplicaHost.CONTROL_GROUP_ID);
     }
 
-    /** Returns whether each replica has caught up and is a voter, unless it is leaving its group. */
+    /** Returns whether each replica has caught up, has copied its history, and is a voter, unless it is leaving its group. */
     boolean haveRejoined(StateView view) {
         return replicas.entrySet().stream()
                 .allMatch(entry -> entry.getValue().isCaughtUp()
+                        && !entry.getValue().getHistoryStatus().isCopying()
                         && (entry.getValue().getMemberNodeIds().contains(nodeId)
                                 || view.getPlacement(entry.getKey())
                                         .getLeavingNodeIdsList()

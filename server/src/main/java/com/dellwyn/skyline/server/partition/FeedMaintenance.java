@@ -3,17 +3,28 @@ package com.dellwyn.skyline.server.partition;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.feed.FeedRepair;
 import com.dellwyn.skyline.server.partition.routing.Peers;
+import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.partition.state.PartitionState;
+import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.proto.partition.FeedRequest;
+import com.dellwyn.skyline.server.replication.HistoryStatus;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,8 +33,12 @@ import org.slf4j.LoggerFactory;
 final class FeedMaintenance implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FeedMaintenance.class);
     private static final Duration FLUSH_INTERVAL = Duration.ofMillis(200);
-    private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration REPAIR_INTERVAL = Duration.ofMillis(200);
+    private static final long RETRY_DELAY_MS = 1_000;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
+    /** The last repair of a feed. It holds while {@code gapCount} and {@code sourceIds} are unchanged. */
+    private record RepairResult(int gapCount, List<Integer> sourceIds, List<Integer> unreachableIds, long endTimeMs) {}
 
     private final NodeRuntime runtime;
     private final int nodeId;
@@ -34,8 +49,7 @@ final class FeedMaintenance implements AutoCloseable {
     private final ScheduledExecutorService writer;
     private final ScheduledExecutorService repairer;
 
-    /** The sequence up to which each feed needs no repair. Only the repair thread uses it. */
-    private final Map<HostedPartition, Long> checkedSequences = new HashMap<>();
+    private final Map<HostedPartition, RepairResult> results = new ConcurrentHashMap<>();
 
     /** {@code partitions} is a live, thread-safe view. */
     FeedMaintenance(int nodeId, Collection<HostedPartition> partitions, Peers peers, Supplier<ClusterView> views) {
@@ -63,36 +77,102 @@ final class FeedMaintenance implements AutoCloseable {
         repairer.shutdown();
     }
 
-    private void repairFeeds() {
-        checkedSequences.keySet().retainAll(partitions);
-        for (HostedPartition hosted : partitions) {
-            long checkedSequence = checkedSequences.getOrDefault(hosted, 0L);
-            long appliedSequence = hosted.getAppliedSequence();
-            if (checkedSequence >= appliedSequence) {
-                continue;
-            }
+    /** Does not block. */
+    HistoryStatus getStatus(HostedPartition hosted) {
+        RepairResult result = results.get(hosted);
+        return result != null && isCurrent(result, hosted)
+                ? new HistoryStatus(false, result.unreachableIds())
+                : HistoryStatus.COPYING;
+    }
+
+    /** Copies the changes of the unapplied entries through {@code lastIndex}, without waiting for other repairs. */
+    CompletableFuture<?> copyUnappliedChanges(HostedPartition hosted, long lastIndex) {
+        long after = hosted.getAppliedSequence();
+        return Tasks.startBlocking(runtime, () -> {
+            List<FeedRepair.Source> sources = createSources(hosted, listSourceIds(hosted), new TreeSet<>(), _ -> {});
             try {
-                checkedSequences.put(
-                        hosted,
-                        repair.fillGaps(
-                                hosted.getFeed(),
-                                checkedSequence,
-                                appliedSequence,
-                                listSources(hosted.getPartition())));
+                if (!repair.copyThroughIndex(hosted.getFeed(), after, lastIndex, sources)) {
+                    throw Tasks.createUnavailable("no replica answers for the changes after sequence " + after);
+                }
+                return true;
             } catch (IOException exception) {
-                LOG.debug("Cannot repair the feed of partition {}", hosted.getPartition(), exception);
+                throw new UncheckedIOException(exception);
+            }
+        });
+    }
+
+    private boolean isCurrent(RepairResult result, HostedPartition hosted) {
+        return result.gapCount() == hosted.getFeed().getGapCount()
+                && result.sourceIds().equals(listSourceIds(hosted));
+    }
+
+    private void repairFeeds() {
+        results.keySet().retainAll(partitions);
+        // A silent node costs one READ_TIMEOUT per round, not one per page and partition.
+        Set<Integer> failedIds = new TreeSet<>();
+        for (HostedPartition hosted : partitions) {
+            RepairResult result = results.get(hosted);
+            if (result == null
+                    || !isCurrent(result, hosted)
+                    || (!result.unreachableIds().isEmpty()
+                            && runtime.getMonotonicMs() - result.endTimeMs() >= RETRY_DELAY_MS)) {
+                try {
+                    results.put(hosted, repairFeed(hosted, failedIds));
+                } catch (IOException exception) {
+                    LOG.debug("Cannot repair the feed of partition {}", hosted.getPartition(), exception);
+                }
             }
         }
     }
 
-    private List<FeedRepair.Source> listSources(int partition) {
-        return views.get().getReplicaNodeIds(partition).stream()
+    private RepairResult repairFeed(HostedPartition hosted, Set<Integer> failedIds) throws IOException {
+        int gapCount = hosted.getFeed().getGapCount();
+        // The group's thread counts a gap and advances the sequence in one task, so limit covers every counted gap.
+        long limit = hosted.readState(PartitionState::getSequence);
+        List<Integer> sourceIds = listSourceIds(hosted);
+        Set<Integer> unansweredIds = new TreeSet<>();
+        boolean isResolved = repair.fillGaps(
+                        hosted.getFeed(), 0, limit, createSources(hosted, sourceIds, failedIds, unansweredIds::add))
+                == limit;
+        hosted.getFeed().syncEntries();
+        List<Integer> unreachableIds = isResolved ? List.of() : List.copyOf(unansweredIds);
+        return new RepairResult(gapCount, sourceIds, unreachableIds, runtime.getMonotonicMs());
+    }
+
+    private List<Integer> listSourceIds(HostedPartition hosted) {
+        return views.get().getReplicaNodeIds(hosted.getPartition()).stream()
                 .filter(peerId -> peerId != nodeId)
-                .<FeedRepair.Source>map(peerId -> after -> peers.createBlockingStub(peerId, Lane.BULK, READ_TIMEOUT)
-                        .readFeed(FeedRequest.newBuilder()
-                                .setPartition(partition)
-                                .setAfter(after)
-                                .build()))
+                .sorted()
                 .toList();
+    }
+
+    private List<FeedRepair.Source> createSources(
+            HostedPartition hosted, List<Integer> sourceIds, Set<Integer> failedIds, IntConsumer failureListener) {
+        return sourceIds.stream()
+                .<FeedRepair.Source>map(
+                        peerId -> after -> readPage(peerId, hosted.getPartition(), after, failedIds, failureListener))
+                .toList();
+    }
+
+    /** Fails at once if {@code peerId} is in {@code failedIds}, and adds it after any failure but a missing replica. */
+    private FeedPage readPage(
+            int peerId, int partition, long after, Set<Integer> failedIds, IntConsumer failureListener) {
+        try {
+            if (failedIds.contains(peerId)) {
+                throw Tasks.createUnavailable("node " + peerId + " failed an earlier read");
+            }
+            return peers.createBlockingStub(peerId, Lane.BULK, READ_TIMEOUT)
+                    .readFeed(FeedRequest.newBuilder()
+                            .setPartition(partition)
+                            .setAfter(after)
+                            .setRepair(true)
+                            .build());
+        } catch (StatusRuntimeException exception) {
+            failureListener.accept(peerId);
+            if (exception.getStatus().getCode() != Status.Code.FAILED_PRECONDITION) {
+                failedIds.add(peerId);
+            }
+            throw exception;
+        }
     }
 }

@@ -15,6 +15,7 @@ import com.dellwyn.skyline.server.partition.state.Snapshots;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.replication.HistoryStatus;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.StateMachine;
@@ -38,6 +39,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     record Environment(
             PartitionObserver observer,
             RemotePartitions remotes,
+            FeedMaintenance feeds,
             Supplier<ClusterView> views,
             Duration positionTtl,
             MeterRegistry registry,
@@ -200,6 +202,17 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     public void installSnapshot(List<byte[]> chunks) {
         state = Snapshots.restoreState(partition, chunks);
         appliedSequence = state.getSequence();
+        feed.recordGap();
+    }
+
+    @Override
+    public CompletableFuture<?> preserveHistory(long lastIndex) {
+        return environment.feeds().copyUnappliedChanges(this, lastIndex);
+    }
+
+    @Override
+    public HistoryStatus getHistoryStatus() {
+        return environment.feeds().getStatus(this);
     }
 
     @Override

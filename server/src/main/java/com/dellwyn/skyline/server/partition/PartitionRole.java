@@ -57,9 +57,9 @@ public final class PartitionRole implements AutoCloseable {
         this.host = host;
         Peers peers = new Peers(channels, runtime);
         RemoteLeaders remotes = new RemoteLeaders(new Leaders(peers, views));
-        environment = new HostedPartition.Environment(observer, remotes, views, positionTtl, registry, runtime);
-        proposalExecutor = runtime.createScheduler("proposal-batcher");
         feeds = new FeedMaintenance(nodeId, partitions.values(), peers, views);
+        environment = new HostedPartition.Environment(observer, remotes, feeds, views, positionTtl, registry, runtime);
+        proposalExecutor = runtime.createScheduler("proposal-batcher");
         ExportCaptures exports = new ExportCaptures(runtime);
         service = new PartitionService(partitions, exports, proposalExecutor, host.getExecutor(), runtime);
         TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeIdleExports);

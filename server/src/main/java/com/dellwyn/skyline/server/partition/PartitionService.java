@@ -143,6 +143,9 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     public void readFeed(FeedRequest request, StreamObserver<FeedPage> observer) {
         respondBlocking(observer, () -> {
             HostedPartition hosted = getPartition(request.getPartition());
+            if (request.getRepair()) {
+                return hosted.getFeed().readPage(request.getAfter(), Long.MAX_VALUE);
+            }
             long sequence = hosted.getAppliedSequence();
             if (sequence <= request.getAfter()) {
                 // An empty page says that the reader has every change, which only a confirmed leader knows.

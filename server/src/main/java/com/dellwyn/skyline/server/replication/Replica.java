@@ -29,6 +29,9 @@ public interface Replica<R> {
     /** Returns whether this replica has caught up since its start, and so votes. */
     boolean isCaughtUp();
 
+    /** A replica votes without its history, but counts as a copy only with it. */
+    HistoryStatus getHistoryStatus();
+
     /** Returns the nodes that this replica must hear from before it takes part in its group. Usually empty. */
     List<Integer> getAwaitedNodeIds();
 

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.replication;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -17,6 +18,19 @@ public interface StateMachine<R> {
      * most about 1 MB.
      */
     Supplier<List<byte[]>> captureSnapshot();
+
+    /**
+     * Stores the history of the unapplied log entries through {@code lastIndex}, which a leader's snapshot is about to
+     * replace. The snapshot is stored only after the future has succeeded.
+     */
+    default CompletableFuture<?> preserveHistory(long lastIndex) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Unlike the other methods, this one is called from any thread. */
+    default HistoryStatus getHistoryStatus() {
+        return HistoryStatus.COMPLETE;
+    }
 
     /** Replaces the state with that of a snapshot. */
     void installSnapshot(List<byte[]> chunks);

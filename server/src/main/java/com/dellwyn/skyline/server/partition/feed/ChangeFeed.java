@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The recent changes of one replica, on disk. Thread-safe. Only {@link #addEntry} is free of I/O.
+ * The recent changes of one replica, on disk. Thread-safe. {@link #addEntry} is free of I/O.
  *
  * <p>The feed has gaps where the replica installed a snapshot or could not write. A segment never spans a gap, so a
  * read inside one is reported as missing, and the gateway asks another replica until {@link FeedRepair} has filled it.
@@ -45,6 +45,7 @@ public final class ChangeFeed {
     private final LongSupplier nanoClock;
     private final Queue<Entry> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queuedRowCount = new AtomicInteger();
+    private final AtomicInteger gapCount = new AtomicInteger();
     private final NavigableMap<Long, FeedSegment> segments = new TreeMap<>();
     private @Nullable FeedSegment activeSegment;
     private @Nullable FeedSegment copiedSegment;
@@ -71,7 +72,19 @@ public final class ChangeFeed {
         if (queuedRowCount.get() < MAX_QUEUED_ROW_COUNT) {
             queuedRowCount.addAndGet(entry.rows().size() + 1);
             queue.add(entry);
+        } else {
+            recordGap();
         }
+    }
+
+    /** Records that entries were skipped. Free of I/O. */
+    public void recordGap() {
+        gapCount.incrementAndGet();
+    }
+
+    /** Returns how often entries were skipped since this feed was opened. Free of I/O. */
+    public int getGapCount() {
+        return gapCount.get();
     }
 
     /** Writes the queued entries, and deletes the segments that are past retention. */
@@ -99,6 +112,7 @@ public final class ChangeFeed {
                 LOG.warn("Cannot write to {}; other replicas must serve these changes", directory, exception);
             }
             isFailing = true;
+            recordGap();
             activeSegment = null;
         }
     }
@@ -180,6 +194,10 @@ public final class ChangeFeed {
                         .orElse(null))) {
             copiedSegment = FeedSegment.createSegment(directory, after, nanoClock.getAsLong());
             segments.put(after, copiedSegment);
+            if (segments.lastKey() == after) {
+                // The copy would hide later blocks of the active segment.
+                activeSegment = null;
+            }
         }
         copiedSegment.appendBlocks(FeedBlocks.wrapBlocks(page), nanoClock.getAsLong());
     }

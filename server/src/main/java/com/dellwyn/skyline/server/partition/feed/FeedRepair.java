@@ -1,11 +1,14 @@
 package com.dellwyn.skyline.server.partition.feed;
 
+import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies the changes that a replica lacks from the other replicas, so that retention survives one replacement after
@@ -17,6 +20,7 @@ public final class FeedRepair {
         FeedPage readPage(long after);
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(FeedRepair.class);
     private static final long MAX_BYTES_PER_SECOND = 32 << 20;
 
     private final NodeRuntime runtime;
@@ -57,5 +61,30 @@ public final class FeedRepair {
             gap = feed.findGap(next, limit);
         }
         return firstUnresolved;
+    }
+
+    /**
+     * Copies the changes that follow the sequence {@code after}, through the log index {@code lastIndex}. Blocks.
+     *
+     * @return false if some are still missing and no source has answered
+     */
+    public boolean copyThroughIndex(ChangeFeed feed, long after, long lastIndex, List<Source> sources)
+            throws IOException {
+        for (Source source : sources) {
+            try {
+                // A replica that has applied nothing learns the base of the sequences from this page.
+                FeedPage page = source.readPage(after);
+                long knownSequence = Math.max(after, Math.max(page.getThrough(), page.getResumeAfter()));
+                long limit = Sequences.computeNext(knownSequence, 0, lastIndex);
+                long gap = fillGaps(feed, after, limit, sources);
+                if (gap == limit || source.readPage(gap).getBlocks().isEmpty()) {
+                    feed.syncEntries();
+                    return true;
+                }
+            } catch (StatusRuntimeException exception) {
+                LOG.debug("A replica did not answer for the changes after sequence {}", after, exception);
+            }
+        }
+        return false;
     }
 }

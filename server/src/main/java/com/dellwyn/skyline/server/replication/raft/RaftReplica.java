@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import com.dellwyn.skyline.server.replication.HistoryStatus;
 import com.dellwyn.skyline.server.replication.RejoinGate;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.StateMachine;
@@ -117,6 +118,11 @@ public final class RaftReplica<R> implements Replica<R> {
     @Override
     public boolean isCaughtUp() {
         return caughtUp && !closed;
+    }
+
+    @Override
+    public HistoryStatus getHistoryStatus() {
+        return stateMachine.getHistoryStatus();
     }
 
     @Override

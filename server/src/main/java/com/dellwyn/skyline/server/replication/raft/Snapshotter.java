@@ -105,7 +105,8 @@ final class Snapshotter {
         }
         downloadNodeId = leaderNodeId;
         download = host.peers().downloadSnapshot(leaderNodeId, group.getId());
-        var unused = download.thenCompose(snapshot -> isInstallable(snapshot)
+        var unused = download.thenCompose(this::preserveHistory)
+                .thenCompose(snapshot -> isInstallable(snapshot)
                         ? host.snapshots().writeSnapshot(() -> snapshot)
                         : CompletableFuture.failedFuture(new IllegalStateException("it is outdated")))
                 .whenComplete((snapshot, error) -> {
@@ -135,6 +136,19 @@ final class Snapshotter {
         snapshotBytes = snapshot.getSizeBytes();
         truncatedIndex = snapshot.header().getPosition().getIndex();
         stateMachine.installSnapshot(snapshot.chunks());
+    }
+
+    /** This log may be one of only two copies of an entry that it has acknowledged but not applied. */
+    private CompletableFuture<Snapshot> preserveHistory(Snapshot snapshot) {
+        long lastIndex = Math.min(
+                group.getState().log().lastLogOrSnapshotIndex(),
+                snapshot.header().getPosition().getIndex());
+        return lastIndex <= group.getState().lastApplied()
+                ? CompletableFuture.completedFuture(snapshot)
+                : stateMachine
+                        .preserveHistory(lastIndex)
+                        .thenApply(_ -> snapshot)
+                        .whenCompleteAsync((_, _) -> {}, host.loop()::tryExecute);
     }
 
     private boolean isInstallable(Snapshot snapshot) {
