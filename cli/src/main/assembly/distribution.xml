@@ -33,6 +33,12 @@
   </fileSets>
   <files>
     <file>
+      <source>${project.basedir}/../README.md</source>
+    </file>
+    <file>
+      <source>${project.basedir}/../CHANGELOG.md</source>
+    </file>
+    <file>
       <source>${project.build.directory}/${project.build.finalName}.jar</source>
       <outputDirectory>lib</outputDirectory>
       <destName>skyline-cli.jar</destName>
