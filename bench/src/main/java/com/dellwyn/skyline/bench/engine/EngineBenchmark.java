@@ -43,13 +43,15 @@ public final class EngineBenchmark {
         STEADY,
         NAIVE,
         SINGLE,
-        SWEEP
+        SWEEP,
+        SIZE
     }
 
     @Option(
             names = "--mode",
             description =
-                    "steady (the engine), naive (per-query forwarding), single (first answers) or sweep (random fleets).")
+                    "steady (the engine), naive (per-query forwarding), single (first answers), sweep (random fleets)"
+ + " or size (what a zone holds).")
     Mode mode = Mode.STEADY;
 
     @Option(names = "--workload", description = "One of ${COMPLETION-CANDIDATES}.")
@@ -110,7 +112,7 @@ public final class EngineBenchmark {
             description = "After each interval, the number of partitions that change leader.")
     int leaderChangeCount;
 
-    @Option(names = "--samples", description = "The queries that naive runs, or that single verifies and exports.")
+    @Option(names = "--samples", description = "The queries of naive and single, or the zones of size.")
     int sampleCount = 16;
 
     @Option(names = "--output-directory", description = "Where single exports the points and members of its samples.")
@@ -169,6 +171,7 @@ public final class EngineBenchmark {
         switch (mode) {
             case STEADY -> runSteady(workload);
             case SWEEP -> runSweep();
+ case SIZE -> printResult(ZoneSizeRun.measureZones(workload, createSettings(), sampleCount));
             case NAIVE -> {
                 NaiveRun run = new NaiveRun(workload, partitionCount, sampleCount);
                 for (int seconds : intervalSeconds) {

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
  */
 final class EngineCluster implements Upstream {
     private final TileMap zoneMap;
+    private final List<Tile> tiles;
     private final List<CandidateSource<Integer>> sources = new ArrayList<>();
     private final List<Zone> zones = new ArrayList<>();
     private final List<Queue<CandidateBatch>> pendingBatches = new ArrayList<>();
@@ -44,12 +45,17 @@ final class EngineCluster implements Upstream {
 
     /** Returns once each zone has published its first cut. Adds the CPU time of that load to {@code loadTimer}. */
     EngineCluster(PartitionedFleet fleet, int zoneCount, int reserveDepth, CpuTimer loadTimer) {
+        this(fleet, zoneCount, zoneCount, reserveDepth, loadTimer);
+    }
+
+    /** The same with only {@code loadedCount} of the zones, at even intervals of their indices. */
+    EngineCluster(PartitionedFleet fleet, int zoneCount, int loadedCount, int reserveDepth, CpuTimer loadTimer) {
         sequences = new long[fleet.getPartitionCount()];
         zoneMap = new TileMap(fleet.getPositionSample(), zoneCount);
-        publishedCuts = new long[zoneCount][];
-        filters = new FilterSet[zoneCount];
+        publishedCuts = new long[loadedCount][];
+        filters = new FilterSet[loadedCount];
         Arrays.fill(filters, FilterSet.EMPTY);
-        List<Tile> tiles = zoneMap.getTiles();
+        tiles = IntStream.range(0, loadedCount).mapToObj(index -> zoneMap.getTiles().get((2 * index + 1) * zoneCount / (2 * loadedCount))).toList();
         tiles.forEach(tile -> zones.add(new Zone(
                 tile, fleet.getPartitionCount(), ZoneAssembler.Settings.DEFAULT.withFilterDepth(reserveDepth), this)));
         tiles.forEach(_ -> pendingBatches.add(new ConcurrentLinkedQueue<>()));
@@ -64,7 +70,7 @@ final class EngineCluster implements Upstream {
             var source = new CandidateSource<>(
                     sequences[partition], fleet.copyRecords(partition), Map.of(), new BatchSink(partition, term));
             IntStream.range(0, zones.size())
-                    .forEach(zone -> source.subscribe(zone, zoneMap.getTiles().get(zone), "", () -> filters[zone]));
+                    .forEach(zone -> source.subscribe(zone, tiles.get(zone), "", () -> filters[zone]));
             if (partition < sources.size()) {
                 sources.set(partition, source);
             } else {
@@ -86,7 +92,8 @@ final class EngineCluster implements Upstream {
     }
 
     Zone findZone(Point pickup) {
-        return zones.get(zoneMap.findIndex(FacePoint.project(pickup.toDirection())));
+        Tile tile = zoneMap.getTiles().get(zoneMap.findIndex(FacePoint.project(pickup.toDirection())));
+ return zones.get(tiles.indexOf(tile));
     }
 
     /** Returns the cut at which the answers of {@code zone} are exact. The caller must not modify it. */

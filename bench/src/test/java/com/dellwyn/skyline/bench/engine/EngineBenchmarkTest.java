@@ -54,6 +54,16 @@ final class EngineBenchmarkTest {
     }
 
     @Test
+    void sampledZonesHoldFewerCandidatesWithFilters() {
+        ZoneSizeRun.Result without = ZoneSizeRun.measureZones(WORKLOAD, new SteadyRun.Settings(8, 16, 0, 25, 50, 50), 3);
+        ZoneSizeRun.Result with = ZoneSizeRun.measureZones(WORKLOAD, new SteadyRun.Settings(8, 16, 2, 25, 50, 50), 3);
+
+        assertThat(without.maxFilterCount()).isZero();
+        assertThat(with.meanFilterCount()).isPositive();
+        assertThat(with.meanCandidateCount()).isLessThan(without.meanCandidateCount());
+    }
+
+    @Test
     void answersWithLimitsAreExact() {
         Workload workload = WORKLOAD.withVariants(Variant.LIMITS);
         SteadyRun run = new SteadyRun(workload, new SteadyRun.Settings(8, 4, 2, 25, 50, 50));
