@@ -13,7 +13,7 @@ scale 1, and a million at scale 3. Every new leader needed them as its inventory
 | Points with two supporters each | A point must be as weak as both, so covering what the candidates can hide needs a point per minimal pair: an estimated 50,000 or more. | Not built. |
 | Such points on demand, sent only to the partitions that need them | Arrivals are caught only where a point exists already, and points that nobody uses need a collector. | Not built. |
 | One point per candidate of the 2-skyband; any two hide a truck | 14,000 filters and 183,000 candidates per zone, 3.22 shipped | Chosen. |
-| The same with one set for each of eight directions | Estimated: 140,000 candidates and 2.6 shipped, for 0.3 cores and about the memory that it saves. | Not built. It is the next step for the target of 2.6. |
+| The same with one set for each of eight directions | [10% fewer candidates](#stronger-filters), for eight pools per zone. | Not built. |
 
 The chosen option had been rejected before, because most cuts have two retracted points, and the zone cannot know which pairs are in use. It need not
 know. A truck that a pair hides is no better than the worst of both, and a live filter nearly always covers that. About eight filters are retracted per tick, so
@@ -32,7 +32,7 @@ first row is from another VM, so differences below 10% in cores mean little.
 
 The last three changes were not measured apart. In the profile before them, searches took 0.43 cores in partitions and 0.37 in zones, and comparing generations 0.1.
 
-So at scale 1 the redesign saves no CPU time. It gains a state that does not depend on the partitions, and with that the zone log. Its size at scales 3 and 10 is not measured.
+So at scale 1 the redesign saves no CPU time. It gains a state that does not depend on the partitions, and with that the zone log. Its [size up to scale 10](../docs/comparisons.md#zone-size) is within 15% of the model's.
 
 **Wrong guess:** that zones would hold 30% more candidates. They hold 47% more, and the largest twice as many. One distance cannot tell that a supporter lies
 between a truck and the zone, so little is hidden within about a zone's radius of its corners. That distance is relative to the median truck rather than the centre,
@@ -52,6 +52,26 @@ On `resurface` at scale 1 with seed 78, over 4 to 18 s, both at once on a shared
 
 A refetch delays a zone by a tick, and at a depth of 2 about one tick in a hundred has one, which is the p99. The other figures in this entry are for a depth of 2.
 A depth of 1 now behaves like 2, because refetches raise it.
+
+## Stronger filters
+
+Candidates determine a zone's memory, its standby's, and the time of a takeover. To bound what better filters could gain, one in 150 of the candidates outside
+each of eight zones was tested against all the zone's candidates by brute force (`anticorrelated`, scale 1, 32 zones, seed 77, after the load).
+
+| a candidate is hidden if it has | candidates per zone |
+| --- | --- |
+| three covering filters, with one reference (today) | 155,000 |
+| the same for any of four references, toward the corners | 141,000 |
+| the same for any of eight, toward the corners and edges, at 1.5 times their distance from the centre | 138,000 |
+| three witnesses, by the exact test at the four corners | 116,000 |
+| one such witness | 98,000 |
+
+References at 0.5, 1 and 2.5 times that distance leave 144,000, 140,000 and 138,000. So eight pools would remove a tenth of the candidates, and each change would be reviewed
+eight times. The exact test needs keys of seven fields, in which few candidates cover each other. In a second sample of zones, 5% of the candidates had a witness in their own partition,
+and 6% after 19 s of updates, so neither loose local certificates nor drift is a large cause.
+
+At scale 10 (seed 311), twelve of 13 zones hold 148,000 to 334,000 candidates, of which the largest is a sliver of about 1 to 65. The thirteenth holds 850,000: its tile of
+780 by 960 km is mostly sea, so its corners are far from its trucks. Eight references would leave 382,000 there, and the exact test 224,000. A tighter tile is the cheaper cure.
 
 ## Streams that continue
 

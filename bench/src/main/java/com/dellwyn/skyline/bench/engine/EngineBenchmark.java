@@ -51,7 +51,7 @@ public final class EngineBenchmark {
             names = "--mode",
             description =
                     "steady (the engine), naive (per-query forwarding), single (first answers), sweep (random fleets)"
- + " or size (what a zone holds).")
+                            + " or size (what a zone holds).")
     Mode mode = Mode.STEADY;
 
     @Option(names = "--workload", description = "One of ${COMPLETION-CANDIDATES}.")
@@ -171,7 +171,7 @@ public final class EngineBenchmark {
         switch (mode) {
             case STEADY -> runSteady(workload);
             case SWEEP -> runSweep();
- case SIZE -> printResult(ZoneSizeRun.measureZones(workload, createSettings(), sampleCount));
+            case SIZE -> printResult(ZoneSizeRun.measureZones(workload, createSettings(), sampleCount));
             case NAIVE -> {
                 NaiveRun run = new NaiveRun(workload, partitionCount, sampleCount);
                 for (int seconds : intervalSeconds) {

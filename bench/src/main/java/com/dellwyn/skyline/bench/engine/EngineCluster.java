@@ -55,7 +55,9 @@ final class EngineCluster implements Upstream {
         publishedCuts = new long[loadedCount][];
         filters = new FilterSet[loadedCount];
         Arrays.fill(filters, FilterSet.EMPTY);
-        tiles = IntStream.range(0, loadedCount).mapToObj(index -> zoneMap.getTiles().get((2 * index + 1) * zoneCount / (2 * loadedCount))).toList();
+        tiles = IntStream.range(0, loadedCount)
+                .mapToObj(index -> zoneMap.getTiles().get((2 * index + 1) * zoneCount / (2 * loadedCount)))
+                .toList();
         tiles.forEach(tile -> zones.add(new Zone(
                 tile, fleet.getPartitionCount(), ZoneAssembler.Settings.DEFAULT.withFilterDepth(reserveDepth), this)));
         tiles.forEach(_ -> pendingBatches.add(new ConcurrentLinkedQueue<>()));
@@ -93,7 +95,7 @@ final class EngineCluster implements Upstream {
 
     Zone findZone(Point pickup) {
         Tile tile = zoneMap.getTiles().get(zoneMap.findIndex(FacePoint.project(pickup.toDirection())));
- return zones.get(tiles.indexOf(tile));
+        return zones.get(tiles.indexOf(tile));
     }
 
     /** Returns the cut at which the answers of {@code zone} are exact. The caller must not modify it. */

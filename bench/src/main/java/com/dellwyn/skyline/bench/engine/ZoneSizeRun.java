@@ -2,13 +2,9 @@ package com.dellwyn.skyline.bench.engine;
 
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
-import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.zone.Zone;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.Random;
 import java.util.function.UnaryOperator;
 
 /** Counts what zones hold once they are loaded. Only a sample of them is loaded, so that a large fleet fits. */
@@ -20,13 +16,20 @@ final class ZoneSizeRun {
     static Result measureZones(Workload workload, SteadyRun.Settings settings, int sampleCount) {
         PartitionedFleet fleet = new PartitionedFleet(workload, settings.partitionCount(), UnaryOperator.identity());
         EngineCluster cluster = new EngineCluster(
-                fleet, settings.zoneCount(), Math.min(sampleCount, settings.zoneCount()), settings.reserveDepth(), new CpuTimer());
+                fleet,
+                settings.zoneCount(),
+                Math.min(sampleCount, settings.zoneCount()),
+                settings.reserveDepth(),
+                new CpuTimer());
         // The first snapshots precede the filters, so the partitions apply those in one more tick.
         cluster.tickPartitions(0, fleet.advanceClock(0), new CpuTimer());
         cluster.tickZones(new CpuTimer());
-        List<ZoneAssembler> assemblers = cluster.getZones().stream().map(Zone::getAssembler).toList();
-        IntSummaryStatistics candidates = assemblers.stream().mapToInt(ZoneAssembler::getCandidateCount).summaryStatistics();
-        IntSummaryStatistics filters = assemblers.stream().mapToInt(ZoneAssembler::getFilterCount).summaryStatistics();
+        List<ZoneAssembler> assemblers =
+                cluster.getZones().stream().map(Zone::getAssembler).toList();
+        IntSummaryStatistics candidates =
+                assemblers.stream().mapToInt(ZoneAssembler::getCandidateCount).summaryStatistics();
+        IntSummaryStatistics filters =
+                assemblers.stream().mapToInt(ZoneAssembler::getFilterCount).summaryStatistics();
         return new Result(candidates.getAverage(), candidates.getMax(), filters.getAverage(), filters.getMax());
     }
 }

@@ -55,7 +55,8 @@ final class EngineBenchmarkTest {
 
     @Test
     void sampledZonesHoldFewerCandidatesWithFilters() {
-        ZoneSizeRun.Result without = ZoneSizeRun.measureZones(WORKLOAD, new SteadyRun.Settings(8, 16, 0, 25, 50, 50), 3);
+        ZoneSizeRun.Result without =
+                ZoneSizeRun.measureZones(WORKLOAD, new SteadyRun.Settings(8, 16, 0, 25, 50, 50), 3);
         ZoneSizeRun.Result with = ZoneSizeRun.measureZones(WORKLOAD, new SteadyRun.Settings(8, 16, 2, 25, 50, 50), 3);
 
         assertThat(without.maxFilterCount()).isZero();
