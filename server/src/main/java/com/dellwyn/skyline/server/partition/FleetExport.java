@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.server.partition.export.ExportCaptures;
+import com.dellwyn.skyline.server.proto.partition.RenewExportRequest;
+import com.dellwyn.skyline.server.proto.partition.RenewExportResponse;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.api.ExportPage;
@@ -54,6 +57,7 @@ final class FleetExport implements Fleet.Export {
     private final Queue<CompletableFuture<PartitionPage>> pendingPages = new ArrayDeque<>();
     private ExportCut cut = new ExportCut(List.of());
     private int nextPartition;
+    private volatile boolean isClosed;
 
     FleetExport(Peers peers, Leaders leaders) {
         runtime = peers.getRuntime();
@@ -65,6 +69,7 @@ final class FleetExport implements Fleet.Export {
 
     /** Blocks until the captures form a cut. Closes this export if it fails. */
     synchronized void captureCut(int partitionCount) {
+        runtime.startVirtualThread(this::renewLeasesUntilClosed);
         long startNanos = runtime.getMonotonicNs();
         Collection<Integer> lagging = IntStream.range(0, partitionCount).boxed().toList();
         try {
@@ -97,10 +102,20 @@ final class FleetExport implements Fleet.Export {
 
     @Override
     public void close() {
+        isClosed = true;
         CloseExportRequest request =
                 CloseExportRequest.newBuilder().setExportId(exportId).build();
         usedNodeIds.forEach(nodeId ->
                 peers.<CloseExportResponse>startCall(nodeId, CALL_TIMEOUT, stub -> stub.closeExport(request), _ -> {}));
+    }
+
+    private void renewLeasesUntilClosed() {
+        RenewExportRequest request = RenewExportRequest.newBuilder().setExportId(exportId).build();
+        while (!isClosed) {
+            usedNodeIds.forEach(nodeId ->
+                    peers.<RenewExportResponse>startCall(nodeId, CALL_TIMEOUT, stub -> stub.renewExport(request), _ -> {}));
+            runtime.parkThread(ExportCaptures.RENEWAL_INTERVAL.toNanos());
+        }
     }
 
     private Leaders.Answer<Capture> capturePartition(int partition) {

@@ -62,7 +62,7 @@ public final class PartitionRole implements AutoCloseable {
         proposalExecutor = runtime.createScheduler("proposal-batcher");
         ExportCaptures exports = new ExportCaptures(runtime);
         service = new PartitionService(partitions, exports, proposalExecutor, host.getExecutor(), runtime);
-        TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeIdleExports);
+        TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeExpiredExports);
     }
 
     public List<BindableService> getServices() {

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.server.proto.partition.RenewExportRequest;
+import com.dellwyn.skyline.server.proto.partition.RenewExportResponse;
 import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
@@ -172,6 +174,13 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     @Override
     public void readExport(ExportRowsRequest request, StreamObserver<ExportRows> observer) {
         respondBlocking(observer, () -> exports.getCapture(request).readRows(request));
+    }
+
+    @Override
+    public void renewExport(RenewExportRequest request, StreamObserver<RenewExportResponse> observer) {
+        exports.renewLease(request.getExportId());
+        observer.onNext(RenewExportResponse.getDefaultInstance());
+        observer.onCompleted();
     }
 
     @Override
