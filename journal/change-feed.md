@@ -17,6 +17,20 @@ The files are synced only before a snapshot, because a restart replays the later
 
 ## Gaps
 
-Reading from another replica covers one lost disk. It does not cover three replicas that are replaced one after another, as when a cluster grows, so a replica also copies what it lacks. Three moves that finish faster than the copy can still lose the range. The result is then `OUT_OF_RANGE`, never an incomplete page.
+Reading from another replica covers one lost disk. It does not cover three replicas that are replaced one after another, as when a cluster grows, so a replica also copies what it lacks.
 
 The first repair loop continued from the end of each copied page. It skipped a gap when the page overlapped a later file, which hides the rest of the page. It now searches again from the start of the gap.
+
+## When a replica counts as a copy
+
+Two of 10,000 cluster seeds lost a range (20,351 and 23,359 at commit 0734012), although only one node ever lost its disk. Two replicas lacked the range after a snapshot, and the third lost its disk or was deleted after a move before they had copied it.
+
+| Option | Verdict |
+| --- | --- |
+| Copy the whole feed before a snapshot is installed | Not built. 5 GB at 32 MiB/s keep a node from voting for 150 s. |
+| Make the feed part of Raft's "caught up" | Not built. After retention every feed begins with a gap that a dead peer might cover, and a dead voter is removed only while the others are caught up. |
+| A separate `HistoryStatus`, for readiness and the end of a move | Chosen. Followers send it with each append result. |
+
+That status leaves one case: a snapshot also replaces entries that the follower has acknowledged but not applied, so a range can have a single copy without any fault of a disk. The follower copies just these changes first.
+
+A range can still be lost with two replicas: one is down while it is moved away, and the only other holder loses its disk.

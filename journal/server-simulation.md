@@ -92,9 +92,3 @@ with three nodes and the driver on one 8-vCPU VM. That VM was saturated, and the
 difference, and are not in the product. With scale 0.3 and 40 partitions on the same VM, writes took 0.9 to 15 s. No run had a violation
 of durability or exactness, and every run had violations of `listing` and `rejoin_freshness`. Two more runs ended without a verdict: the VM's
 ephemeral ports overlap the launcher's range, and a restarted node found its port taken.
-
-## Open
-
-Two of 10,000 cluster seeds lose a range of the change feed (20,351 and 23,359 at commit 0734012), although only one node ever lost its disk.
-Two replicas lacked the range after a snapshot, and the third lost its disk or was deleted after a move before they had copied it.
-A fix would count a replica as caught up, for readiness and for moves, only once its feed has no gap that a peer covers.

@@ -33,6 +33,9 @@ final class LocalReplicas {
     /** The membership change or leadership transfer in progress, by group. */
     private final Map<Integer, CompletableFuture<?>> operations = new HashMap<>();
 
+    /** By group, the leaving nodes of the last view. */
+    private final Map<Integer, List<Member>> leavingMembers = new HashMap<>();
+
     LocalReplicas(int nodeId, LocalRoles roles, ControlService controlService) {
         this.nodeId = nodeId;
         this.roles = roles;
@@ -47,7 +50,7 @@ final class LocalReplicas {
     boolean haveRejoined(StateView view) {
         return replicas.entrySet().stream()
                 .allMatch(entry -> entry.getValue().isCaughtUp()
-                        && !entry.getValue().getHistoryStatus().isCopying()
+                        && !entry.getValue().getHistoryStatus(nodeId).isCopying()
                         && (entry.getValue().getMemberNodeIds().contains(nodeId)
                                 || view.getPlacement(entry.getKey())
                                         .getLeavingNodeIdsList()
@@ -75,6 +78,11 @@ final class LocalReplicas {
         for (int groupId = ReplicaHost.CONTROL_GROUP_ID; groupId < view.getPartitionCount(); groupId++) {
             if (isAssigned(view, groupId)) {
                 openReplica(groupId, view.getPlacement(groupId).getInitialNodeIdsList());
+                leavingMembers.put(
+                        groupId,
+                        view.getPlacement(groupId).getLeavingNodeIdsList().stream()
+                                .flatMap(id -> view.findMember(id).stream())
+                                .toList());
             }
         }
     }
@@ -148,7 +156,10 @@ final class LocalReplicas {
                 .setCaughtUp(replica.isCaughtUp())
                 .addAllAwaitedNodeIds(replica.getAwaitedNodeIds())
                 .addAllDamagedNodeIds(replica.getDamagedNodeIds())
-                .addAllMemberNodeIds(isIdleLeader(groupId, replica) ? replica.getMemberNodeIds() : List.of())
+                .addAllMemberNodeIds(
+                        isIdleLeader(groupId, replica) && !needsLeavingReplica(groupId, replica)
+                                ? replica.getMemberNodeIds()
+                                : List.of())
                 .build()));
         return reports;
     }
@@ -177,6 +188,19 @@ final class LocalReplicas {
                 || peers.stream()
                         .anyMatch(peer -> peer.getDown()
                                 != group.getSuspendedNodeIdsList().contains(peer.getNodeId()));
+    }
+
+    /**
+     * Control deletes the leaving replicas once the leader reports the new voters, so that report waits until each voter
+     * has copied their history. A node that is down may never return, and is not awaited.
+     */
+    private boolean needsLeavingReplica(int groupId, Replica<?> replica) {
+        return leavingMembers.getOrDefault(groupId, List.of()).stream()
+                .anyMatch(leaving -> replica.getMemberNodeIds().stream()
+                        .map(replica::getHistoryStatus)
+                        .anyMatch(history -> history.isCopying()
+                                || (!leaving.getDown()
+                                        && history.unreachableNodeIds().contains(leaving.getNodeId()))));
     }
 
     private boolean isAssigned(StateView view, int groupId) {

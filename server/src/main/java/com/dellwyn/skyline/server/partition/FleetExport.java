@@ -1,11 +1,9 @@
 package com.dellwyn.skyline.server.partition;
 
-import com.dellwyn.skyline.server.partition.export.ExportCaptures;
-import com.dellwyn.skyline.server.proto.partition.RenewExportRequest;
-import com.dellwyn.skyline.server.proto.partition.RenewExportResponse;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.api.ExportPage;
+import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.export.ExportCut;
 import com.dellwyn.skyline.server.partition.routing.Leaders;
 import com.dellwyn.skyline.server.partition.routing.Peers;
@@ -18,6 +16,8 @@ import com.dellwyn.skyline.server.proto.partition.CloseExportRequest;
 import com.dellwyn.skyline.server.proto.partition.CloseExportResponse;
 import com.dellwyn.skyline.server.proto.partition.ExportRows;
 import com.dellwyn.skyline.server.proto.partition.ExportRowsRequest;
+import com.dellwyn.skyline.server.proto.partition.RenewExportRequest;
+import com.dellwyn.skyline.server.proto.partition.RenewExportResponse;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
 import com.google.protobuf.ByteString;
@@ -110,10 +110,11 @@ final class FleetExport implements Fleet.Export {
     }
 
     private void renewLeasesUntilClosed() {
-        RenewExportRequest request = RenewExportRequest.newBuilder().setExportId(exportId).build();
+        RenewExportRequest request =
+                RenewExportRequest.newBuilder().setExportId(exportId).build();
         while (!isClosed) {
-            usedNodeIds.forEach(nodeId ->
-                    peers.<RenewExportResponse>startCall(nodeId, CALL_TIMEOUT, stub -> stub.renewExport(request), _ -> {}));
+            usedNodeIds.forEach(nodeId -> peers.<RenewExportResponse>startCall(
+                    nodeId, CALL_TIMEOUT, stub -> stub.renewExport(request), _ -> {}));
             runtime.parkThread(ExportCaptures.RENEWAL_INTERVAL.toNanos());
         }
     }

@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.server.partition;
 
-import com.dellwyn.skyline.server.proto.partition.RenewExportRequest;
-import com.dellwyn.skyline.server.proto.partition.RenewExportResponse;
 import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
@@ -27,6 +25,8 @@ import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckRequest;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckResponse;
+import com.dellwyn.skyline.server.proto.partition.RenewExportRequest;
+import com.dellwyn.skyline.server.proto.partition.RenewExportResponse;
 import com.dellwyn.skyline.server.proto.partition.StepRequest;
 import com.dellwyn.skyline.server.proto.partition.StepResponse;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;

@@ -29,8 +29,8 @@ public interface Replica<R> {
     /** Returns whether this replica has caught up since its start, and so votes. */
     boolean isCaughtUp();
 
-    /** A replica votes without its history, but counts as a copy only with it. */
-    HistoryStatus getHistoryStatus();
+    /** A replica votes without its history, but counts as a copy only with it. Only a leader knows the status of another {@code nodeId} than its own. */
+    HistoryStatus getHistoryStatus(int nodeId);
 
     /** Returns the nodes that this replica must hear from before it takes part in its group. Usually empty. */
     List<Integer> getAwaitedNodeIds();

@@ -56,7 +56,8 @@ public final class ExportCaptures {
         CapturedPartition capture = export.captures.get(new CaptureKey(request.getPartition(), request.getSequence()));
         if (capture == null) {
             throw Tasks.createUnavailable(
-                    "the node restarted, the gateway was silent for %d s, or the export was idle for %d minutes".formatted(LEASE_DURATION.toSeconds(), IDLE_TIMEOUT.toMinutes()));
+                    "the node restarted, the gateway was silent for %d s, or the export was idle for %d minutes"
+                            .formatted(LEASE_DURATION.toSeconds(), IDLE_TIMEOUT.toMinutes()));
         }
         return capture;
     }
@@ -74,6 +75,8 @@ public final class ExportCaptures {
 
     public synchronized void removeExpiredExports() {
         long nowNs = runtime.getMonotonicNs();
-        exports.values().removeIf(export -> nowNs - export.lastRenewalNs > LEASE_DURATION.toNanos() || nowNs - export.lastUseNanos > IDLE_TIMEOUT.toNanos());
+        exports.values()
+                .removeIf(export -> nowNs - export.lastRenewalNs > LEASE_DURATION.toNanos()
+                        || nowNs - export.lastUseNanos > IDLE_TIMEOUT.toNanos());
     }
 }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.replication.raft;
 
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import com.dellwyn.skyline.server.replication.HistoryStatus;
 import com.dellwyn.skyline.server.replication.RejoinGate;
 import com.dellwyn.skyline.server.replication.StateMachine;
 import com.dellwyn.skyline.server.replication.log.GroupLog;
@@ -198,6 +199,11 @@ public final class RaftGroup {
         return lastLedTerm;
     }
 
+    /** Thread-safe. */
+    HistoryStatus getHistoryStatus(int nodeId) {
+        return nodeId == host.nodeId() ? stateMachine.getHistoryStatus() : link.getFollowerHistory(nodeId);
+    }
+
     RejoinProtocol getRejoin() {
         return rejoin;
     }
@@ -344,6 +350,7 @@ public final class RaftGroup {
         if (announcedTerm != 0 && (stopped || getState().role() != RaftRole.LEADER)) {
             LOG.debug("No longer leading group {} after term {}", id, announcedTerm);
             announcedTerm = 0;
+            link.onLeadershipLost();
             stateMachine.onLeadershipLost();
         }
     }

@@ -121,8 +121,9 @@ public final class RaftReplica<R> implements Replica<R> {
     }
 
     @Override
-    public HistoryStatus getHistoryStatus() {
-        return stateMachine.getHistoryStatus();
+    public HistoryStatus getHistoryStatus(int nodeId) {
+        RaftGroup current = group;
+        return current == null ? HistoryStatus.COPYING : current.getHistoryStatus(nodeId);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.proto.RaftEmpty;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import com.dellwyn.skyline.server.replication.HistoryStatus;
 import com.dellwyn.skyline.server.replication.KnownVoters;
 import com.dellwyn.skyline.server.replication.Positions;
 import com.dellwyn.skyline.server.replication.RejoinGate;
@@ -30,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +57,9 @@ final class ReplicaLink implements Transport {
     private final Map<Integer, Long> lastAppendTimesMs = new HashMap<>();
     /** The followers that have sent no result since they were last sent entries. */
     private final Set<Integer> awaitedNodeIds = new HashSet<>();
+
+    /** From the last result of each follower. Other threads read it. */
+    private final Map<Integer, HistoryStatus> followerHistories = new ConcurrentHashMap<>();
 
     private long liveLeaderUntilMs;
 
@@ -97,6 +102,14 @@ final class ReplicaLink implements Transport {
             case KEEP_ALIVE -> onKeepAlive(senderNodeId, envelope.getTerm());
             default -> group.getNode().handle(MessageCodec.decodeMessage(senderNodeId, envelope));
         }
+    }
+
+    HistoryStatus getFollowerHistory(int followerNodeId) {
+        return followerHistories.getOrDefault(followerNodeId, HistoryStatus.COPYING);
+    }
+
+    void onLeadershipLost() {
+        followerHistories.clear();
     }
 
     /** Returns whether this replica leads, or has just heard from a leader. */
@@ -200,6 +213,8 @@ final class ReplicaLink implements Transport {
     }
 
     private void sendAppendResult(int leaderNodeId, int term, RaftEnvelope.AppendResult.Builder result) {
+        HistoryStatus history = group.getHistoryStatus(host.nodeId());
+        result.setCopyingHistory(history.isCopying()).addAllUnreachableHistoryNodeIds(history.unreachableNodeIds());
         group.sendWhenSynced(
                 leaderNodeId, RaftEnvelope.newBuilder().setTerm(term).setAppendResult(result));
     }
@@ -213,8 +228,14 @@ final class ReplicaLink implements Transport {
             return;
         }
         long lastIndex = group.getState().log().lastLogOrSnapshotIndex();
-        long retryIndex = Math.min(envelope.getAppendResult().getRetryIndex(), lastIndex + 1);
-        if (envelope.getAppendResult().hasMatchIndex()) {
+        RaftEnvelope.AppendResult result = envelope.getAppendResult();
+        followerHistories.put(
+                followerNodeId,
+                new HistoryStatus(
+                        result.getCopyingHistory() || !result.hasMatchIndex(),
+                        result.getUnreachableHistoryNodeIdsList()));
+        long retryIndex = Math.min(result.getRetryIndex(), lastIndex + 1);
+        if (result.hasMatchIndex()) {
             // MicroRaft leaves both to the next heartbeat after some results.
             node.tryRunQueries();
             if (follower.nextIndex() <= lastIndex) {

@@ -19,18 +19,21 @@ final class ExportLeaseTest {
             cluster.start();
             Fleet killedGateway = cluster.listServingNodes().getFirst().fleet;
             Fleet liveGateway = cluster.listServingNodes().getLast().fleet;
-            Fleet.Export idleExport = runUntilDone(simulation, liveGateway.openExport()).join();
+            Fleet.Export idleExport =
+                    runUntilDone(simulation, liveGateway.openExport()).join();
             for (int index = 1; index < MAX_EXPORT_COUNT; index++) {
                 assertThat(runUntilDone(simulation, killedGateway.openExport())).isCompleted();
             }
-            assertThat(runUntilDone(simulation, liveGateway.openExport()).exceptionNow()).hasMessageContaining("8 exports are open");
+            assertThat(runUntilDone(simulation, liveGateway.openExport()).exceptionNow())
+                    .hasMessageContaining("8 exports are open");
 
             cluster.machines.getFirst().stop(false);
             simulation.runFor(Duration.ofSeconds(16));
             idleExport.close();
 
             // Closing idleExport alone would admit only one of these.
-            Fleet.Export nextExport = runUntilDone(simulation, liveGateway.openExport()).join();
+            Fleet.Export nextExport =
+                    runUntilDone(simulation, liveGateway.openExport()).join();
             assertThat(runUntilDone(simulation, liveGateway.openExport())).isCompleted();
             simulation.runFor(Duration.ofSeconds(40));
             assertThat(runUntilDone(simulation, nextExport.readPage()).join()).isPresent();
@@ -38,7 +41,8 @@ final class ExportLeaseTest {
     }
 
     private static <T> CompletableFuture<T> runUntilDone(Simulation simulation, CompletableFuture<T> future) {
-        simulation.requireWithin(Duration.ofSeconds(30), "no response", () -> future.isDone() ? null : "a call is pending");
+        simulation.requireWithin(
+                Duration.ofSeconds(30), "no response", () -> future.isDone() ? null : "a call is pending");
         return future;
     }
 }
