@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.cluster;
 
+import com.dellwyn.skyline.server.proto.Member;
 import java.util.List;
 
 /** The role names of the configuration and the API. */
@@ -11,4 +12,9 @@ public final class Roles {
     public static final List<String> ALL = List.of(PARTITION, COORDINATOR, GATEWAY, CONTROL);
 
     private Roles() {}
+
+    /** Returns whether {@code member} has {@code role}, and control has not left it idle in that role. */
+    public static boolean isActive(Member member, String role) {
+        return member.getRolesList().contains(role) && !member.getIdleRolesList().contains(role);
+    }
 }

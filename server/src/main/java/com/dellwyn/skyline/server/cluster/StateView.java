@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.cluster;
 
+import java.util.ArrayList;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
@@ -210,20 +211,22 @@ public final class StateView implements ClusterView {
                         .toList());
     }
 
-    /** The zones outside the US are nearly empty, so they are divided separately. */
+    /** Nodes of other sites come first. The zones outside the US are nearly empty, so they are divided separately. */
     private Map<ZoneKey, List<Integer>> orderFallbacks(int coordinatorId) {
-        List<Integer> otherIds = state.getMembersList().stream()
-                .filter(member -> member.getRolesList().contains(Roles.COORDINATOR))
-                .map(Member::getNodeId)
-                .filter(nodeId -> nodeId != coordinatorId)
-                .toList();
+        String site = findMember(coordinatorId).map(Member::getSite).orElse("");
+        Map<Boolean, List<Integer>> idsBySameSite = state.getMembersList().stream()
+                .filter(member -> Roles.isActive(member, Roles.COORDINATOR) && member.getNodeId() != coordinatorId)
+                .collect(Collectors.partitioningBy(member -> member.getSite().equals(site), Collectors.mapping(Member::getNodeId, Collectors.toList())));
         Map<ZoneKey, List<Integer>> orders = new HashMap<>();
         assignments.stream()
                 .filter(assignment -> assignment.getNodeId() == coordinatorId)
                 .map(ZoneAssignment::getZone)
                 .collect(Collectors.partitioningBy(zone -> ZoneKeys.isInUs(ZoneKeys.getTile(zone))))
                 .values()
-                .forEach(group -> orders.putAll(FallbackOrder.orderFallbacks(group, otherIds)));
+                .forEach(group -> {
+ for (boolean isSameSite : List.of(false, true)) {
+   FallbackOrder.orderFallbacks(group, idsBySameSite.getOrDefault(isSameSite, List.of())).forEach((zone, nodeIds) -> orders.computeIfAbsent(zone, _ -> new ArrayList<>()).addAll(nodeIds));
+ }});
         return orders;
     }
 }

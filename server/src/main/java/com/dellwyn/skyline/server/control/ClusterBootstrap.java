@@ -26,6 +26,9 @@ final class ClusterBootstrap {
     /** A restored state must supersede the few later versions that an unreachable node may hold. */
     private static final long RESTORED_VERSION_GAP = 1000;
 
+    /** Once unexpected nodes report, the first placement waits this long for another, which saves moving replicas. */
+    private static final long ARRIVAL_TIMEOUT_MS = 3000;
+
     private final NodeRuntime runtime;
     private final ControlOptions options;
     private final int partitionCount;
@@ -34,6 +37,8 @@ final class ClusterBootstrap {
     private final Map<Integer, String> clusterIdsByNode = new TreeMap<>();
     private ClusterState newestState = ClusterState.getDefaultInstance();
     private long newestReportedVersion;
+    private int maxReporterCount;
+    private long lastArrivalMs;
 
     ClusterBootstrap(ControlOptions options, int partitionCount, NodeRuntime runtime) {
         this.runtime = runtime;
@@ -57,10 +62,17 @@ final class ClusterBootstrap {
     }
 
     synchronized Optional<ClusterState> findFirstState(List<NodeReport> liveReports, long nowMs) {
-        return newestReportedVersion == 0 ? createState(liveReports) : restoreState(nowMs);
+        return newestReportedVersion == 0 ? createState(liveReports, nowMs) : restoreState(nowMs);
     }
 
-    private Optional<ClusterState> createState(List<NodeReport> liveReports) {
+    private Optional<ClusterState> createState(List<NodeReport> liveReports, long nowMs) {
+        if (liveReports.size() > maxReporterCount) {
+            maxReporterCount = liveReports.size();
+            lastArrivalMs = nowMs;
+        }
+        if (maxReporterCount > options.initialNodeCount() && nowMs - lastArrivalMs < ARRIVAL_TIMEOUT_MS) {
+            return Optional.empty();
+        }
         Optional<ClusterState> state = liveReports.size() < options.initialNodeCount()
                 ? Optional.empty()
                 : Planner.createInitialState(

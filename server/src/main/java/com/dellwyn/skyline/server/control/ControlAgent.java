@@ -39,6 +39,10 @@ import org.slf4j.LoggerFactory;
 public final class ControlAgent implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControlAgent.class);
     private static final int POLLS_PER_REPORT = 5;
+
+    /** Up to this many nodes, one without a state reports at every poll, which shortens the start. */
+    private static final int MAX_EAGER_REPORTER_COUNT = 8;
+
     private static final long ZONE_HANDOVER_TIMEOUT_MS = 20_000;
     private static final long MAX_LEADERSHIP_SPACING_MS = 8000;
 
@@ -67,6 +71,7 @@ public final class ControlAgent implements AutoCloseable {
     private volatile boolean stopping;
     private NodeReport acceptedReport = NodeReport.getDefaultInstance();
     private long acceptedAtMs;
+    private int reporterCount;
 
     public ControlAgent(
             ControlOptions options, ViewStore views, PeerChannels channels, LocalRoles roles, NodeRuntime runtime) {
@@ -230,7 +235,7 @@ public final class ControlAgent implements AutoCloseable {
         OptionalDouble lateCutShare = roles.measureLateCutShare();
         boolean hasNews = stopping
                 || (lateCutShare.orElse(0) > 0) != (acceptedReport.getLateCutShare() > 0)
-                || state.getVersion() == 0
+                || (state.getVersion() == 0 && reporterCount <= MAX_EAGER_REPORTER_COUNT)
                 || state.getVersion() != acceptedReport.getStateVersion()
                 || !replicaReports.equals(acceptedReport.getReplicasList());
         if (!hasNews && runtime.getMonotonicMs() - acceptedAtMs < getReportIntervalMs()) {
@@ -267,6 +272,7 @@ public final class ControlAgent implements AutoCloseable {
         }
         failureLog.clearProblem();
         acceptedReport = report;
+        reporterCount = response.getReporterCount();
         acceptedAtMs = runtime.getMonotonicMs();
         response.getTransfersList()
                 .forEach(transfer -> replicas.transferLeadership(transfer.getGroupId(), transfer.getTargetNodeId()));
@@ -369,6 +375,6 @@ public final class ControlAgent implements AutoCloseable {
     private long getReportIntervalMs() {
         ClusterState state = views.get().getState();
         return Observation.computeReportIntervalMs(
-                state.getVersion() == 0 ? options.initialNodeCount() : state.getMembersCount());
+                state.getVersion() == 0 ? reporterCount : state.getMembersCount());
     }
 }

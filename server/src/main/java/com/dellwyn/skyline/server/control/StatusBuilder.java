@@ -61,6 +61,7 @@ final class StatusBuilder {
                 .setId(member.getNodeId())
                 .setUrl(member.getUrl())
                 .addAllRoles(member.getRolesList())
+                .addAllIdleRoles(member.getIdleRolesList())
                 .setSite(member.getSite())
                 .setAlive(!member.getDown())
                 .setDraining(member.getDraining());

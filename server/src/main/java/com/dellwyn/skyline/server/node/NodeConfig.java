@@ -120,6 +120,7 @@ public final class NodeConfig {
         return Member.newBuilder()
                 .setNodeId(getNodeId())
                 .addAllRoles(settings.getRolesList())
+                .setCoreCount(Math.max(1, Runtime.getRuntime().availableProcessors() / settings.getNodesPerMachine()))
                 .setSite(settings.getSite())
                 .setMachine(settings.getMachine())
                 .setPeerAddress(settings.getAdvertisedPeerAddress())

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /** The region map and the zone map of a new cluster, balanced for the population of the continental US. */
 final class DefaultMaps {
-    private static final int MIN_US_ZONE_COUNT = 4;
+    static final int MIN_US_ZONE_COUNT = 4;
     private static final double METRO_SHARE = 0.7;
     private static final double METRO_SIGMA_DEGREES = 0.2;
     private static final int SAMPLES_PER_METRO = 100;
@@ -42,18 +42,13 @@ final class DefaultMaps {
 
     private DefaultMaps() {}
 
-    static int getMinUsZoneCount(int coordinatorCount) {
-        return Math.max(MIN_US_ZONE_COUNT, coordinatorCount);
-    }
-
     static KdTree createRegionMap(int partitionCount) {
         return RegionPlanner.createMap(createPopulation(), partitionCount);
     }
 
     /** Returns the other five faces, four margins of face 0 and the US zones, assigned in rotation. */
     static KdTree createZoneMap(List<Integer> coordinatorIds) {
-        int usZoneCount = getMinUsZoneCount(coordinatorIds.size());
-        List<Integer> usOwnerIds = IntStream.range(0, usZoneCount)
+        List<Integer> usOwnerIds = IntStream.range(0, MIN_US_ZONE_COUNT)
                 .mapToObj(index -> coordinatorIds.get(index % coordinatorIds.size()))
                 .toList();
         List<Integer> rotation = new ArrayList<>(coordinatorIds);

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.control.plan;
 
+import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
@@ -154,8 +155,11 @@ public final class Observation {
 
     /** Returns whether {@code member} may be given new work of {@code role}. */
     public static boolean isAssignable(Member member, String role) {
-        return member.getRolesList().contains(role)
-                && !member.getDown()
+        return Roles.isActive(member, role) && isAvailable(member);
+    }
+
+    static boolean isAvailable(Member member) {
+        return !member.getDown()
                 && !member.getDraining()
                 && !member.getStopping();
     }

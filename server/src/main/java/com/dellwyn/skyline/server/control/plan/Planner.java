@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.control.plan;
 
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
@@ -37,9 +38,10 @@ public final class Planner {
         this.policy = policy;
     }
 
-    /** Returns version 1, or empty while {@code members}, sorted by id, lack a partition or a coordinator role. */
+    /** Returns version 1, or empty while {@code reporters}, sorted by id, lack a partition or a coordinator role. */
     public static Optional<ClusterState> createInitialState(
-            String clusterId, List<Member> members, List<Integer> founderIds, int partitionCount) {
+            String clusterId, List<Member> reporters, List<Integer> founderIds, int partitionCount) {
+ List<Member> members = new RolePlanner(reporters, founderIds, _ -> false).planRoles(false, partitionCount, 0);
         List<Integer> coordinatorIds = members.stream()
                 .filter(member -> Observation.isAssignable(member, Roles.COORDINATOR))
                 .map(Member::getNodeId)
@@ -54,6 +56,7 @@ public final class Planner {
                 .setClusterId(clusterId)
                 .setVersion(1)
                 .addAllMembers(members)
+.setDivided(members.size() > RolePlanner.MAX_UNDIVIDED_NODE_COUNT)
                 .setControlGroup(ReplicaPlanner.createPlacement(ReplicaHost.CONTROL_GROUP_ID, founderIds))
                 .addAllPartitions(InitialPlacement.placePartitions(members, partitionCount))
                 .addAllRegions(DefaultMaps.createRegionMap(partitionCount).encode())
@@ -91,6 +94,7 @@ public final class Planner {
                 .allMatch(member -> member.getDown()
                         || observation.findReport(member.getNodeId()).isPresent())) {
             Optional<Samples> trucks = observation.sampleTrucks(current.getPartitionsCount());
+            next = planRoles(next, observation);
             MovePacer pacer = new MovePacer(observation, history);
             next = new ZonePlanner(planGroups(next, observation), observation, policy, history, pacer)
                     .planZones(trucks);
@@ -119,14 +123,26 @@ public final class Planner {
             }
         }
         for (NodeReport report : observation.getLiveReports()) {
-            members.merge(
-                    report.getMember().getNodeId(),
-                    report.getMember(),
-                    (known, reported) -> reported.toBuilder()
+            Member reported = report.getMember();
+            Member joined = state.getDivided() ? RolePlanner.createSpare(reported) : reported;
+            Member known = members.getOrDefault(reported.getNodeId(), joined);
+            boolean hasSameRoles = known.getRolesList().equals(reported.getRolesList());
+            members.put(reported.getNodeId(), reported.toBuilder()
                             .setDraining(known.getDraining())
+                            .addAllIdleRoles((hasSameRoles ? known : joined).getIdleRolesList())
                             .build());
         }
         return List.copyOf(members.values());
+    }
+
+    private ClusterState planRoles(ClusterState state, Observation observation) {
+        long zoneCount = KdTree.decode(state.getZonesList()).getLeaves().stream()
+                .filter(leaf -> ZoneKeys.isInUs(leaf.tile()))
+                .mapToLong(leaf -> leaf.values().size())
+                .sum();
+        List<Member> members = new RolePlanner(state.getMembersList(), state.getControlGroup().getTargetNodeIdsList(), nodeId -> isGone(nodeId, observation))
+                .planRoles(state.getDivided(), state.getPartitionsCount(), zoneCount);
+        return state.toBuilder().clearMembers().addAllMembers(members).setDivided(members.size() > RolePlanner.MAX_UNDIVIDED_NODE_COUNT).build();
     }
 
     private ClusterState planGroups(ClusterState state, Observation observation) {
@@ -185,7 +201,7 @@ public final class Planner {
 
     private static void checkRemainingMachines(ClusterState state, int nodeId, String role, int requiredCount) {
         long machineCount = state.getMembersList().stream()
-                .filter(member -> Observation.isAssignable(member, role))
+                .filter(member -> member.getRolesList().contains(role) && Observation.isAvailable(member))
                 .map(Member::getMachine)
                 .distinct()
                 .count();

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.control.plan;
 
+import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Observation.GroupLeader;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
@@ -137,7 +138,7 @@ final class ReplicaPlanner {
             Member member = selector.getMember(nodeId);
             boolean isLost = isGone.test(nodeId) || (member.getDraining() && member.getDown());
             boolean isMisplaced = member.getDraining()
-                    || !member.getRolesList().contains(role)
+                    || !Roles.isActive(member, role)
                     || selector.sharesMachine(nodeId, keptIds);
             // A lost node may be the one that a move waits for, so its replacement cannot wait for that move.
             // While another node is suspended, a move would take away one of only two voters.

@@ -65,21 +65,32 @@ record Samples(List<Sample> samples) {
         Samples byU = sortAlong(Axis.AXIS_U);
         Samples byV = sortAlong(Axis.AXIS_V);
         Axis axis = byU.measureSpread(Axis.AXIS_U) >= byV.measureSpread(Axis.AXIS_V) ? Axis.AXIS_U : Axis.AXIS_V;
-        double quantile = (axis == Axis.AXIS_U ? byU : byV).findQuantile(axis, lowShare);
+        return (axis == Axis.AXIS_U ? byU : byV).createDivider(tile, axis, lowShare);
+    }
+
+    /** The samples must be sorted along {@code axis}. */
+    private Divider createDivider(Tile tile, Axis axis, double lowShare) {
+        double quantile = findQuantile(axis, lowShare);
         double min = getMin(tile, axis);
         double margin = Math.min(MIN_TILE_SIDE, getSide(tile, axis) / 4);
         return new Divider(axis, Math.clamp(quantile, min + margin, min + getSide(tile, axis) - margin));
     }
 
-    /** Like {@link #findDivider}, unless the samples lie too close together for a split to separate their work. */
+    /**
+     * Returns a line that separates the samples' work, if there is one. It divides the longer side of {@code tile} if
+     * possible, because a zone's candidates grow with its diameter.
+     */
     Optional<Divider> findUsefulDivider(Tile tile, double targetLowShare) {
-        if (samples.isEmpty()) {
-            return Optional.empty();
-        }
-        Divider divider = findDivider(tile, targetLowShare);
+        boolean isWide = getSide(tile, Axis.AXIS_U) >= getSide(tile, Axis.AXIS_V);
+        return samples.isEmpty() ? Optional.empty() : findUsefulDivider(tile, isWide ? Axis.AXIS_U : Axis.AXIS_V, targetLowShare)
+                .or(() -> findUsefulDivider(tile, isWide ? Axis.AXIS_V : Axis.AXIS_U, targetLowShare));
+    }
+
+    private Optional<Divider> findUsefulDivider(Tile tile, Axis axis, double targetLowShare) {
+        Samples sorted = sortAlong(axis);
+        Divider divider = sorted.createDivider(tile, axis, targetLowShare);
         double lowShare = selectLow(divider).sumWeights() / sumWeights();
-        boolean isUseful = Math.min(lowShare, 1 - lowShare) >= MIN_SIDE_SHARE
-                && sortAlong(divider.axis()).measureSpread(divider.axis()) >= 2 * MIN_TILE_SIDE;
+        boolean isUseful = Math.min(lowShare, 1 - lowShare) >= MIN_SIDE_SHARE && sorted.measureSpread(axis) >= 2 * MIN_TILE_SIDE;
         return isUseful ? Optional.of(divider) : Optional.empty();
     }
 

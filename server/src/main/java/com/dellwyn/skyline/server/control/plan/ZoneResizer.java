@@ -56,7 +56,6 @@ final class ZoneResizer {
     private final ControlPolicy policy;
     private final ZoneActivity activity;
     private final History history;
-    private int minUsZoneCount;
     private int surplusUsZoneCount;
 
     ZoneResizer(ControlPolicy policy, ZoneActivity activity, History history) {
@@ -65,12 +64,11 @@ final class ZoneResizer {
         this.history = history;
     }
 
-    KdTree resizeZones(KdTree zones, Samples trucks, int coordinatorCount) {
+    KdTree resizeZones(KdTree zones, Samples trucks) {
         long usZoneCount = zones.getLeaves().stream()
                 .filter(leaf -> ZoneKeys.isInUs(leaf.tile()))
                 .count();
-        minUsZoneCount = DefaultMaps.getMinUsZoneCount(coordinatorCount);
-        surplusUsZoneCount = (int) usZoneCount - minUsZoneCount;
+        surplusUsZoneCount = (int) usZoneCount - DefaultMaps.MIN_US_ZONE_COUNT;
         return KdTree.create(tile -> resizeNode(zones.faces().get(tile.face()), trucks.selectFace(tile.face())));
     }
 
@@ -149,7 +147,7 @@ final class ZoneResizer {
         ConditionKey key = new ConditionKey(Condition.REDIVIDED, split.tile(), neededCount);
         int error = Math.abs(leaves.size() - neededCount);
         if (!split.tile().equals(ZoneKeys.CONTINENTAL_US)
-                || neededCount < minUsZoneCount
+                || neededCount < DefaultMaps.MIN_US_ZONE_COUNT
                 || error <= ZONE_COUNT_TOLERANCE * neededCount
                 || history.hasActedWithin(key, IDLE_DURATION_MS)
                 || leaves.stream().anyMatch(leaf -> activity.isWarm(leaf.tile()))) {
@@ -159,7 +157,7 @@ final class ZoneResizer {
         history.recordAction(key);
         return Optional.of(divideZone(split.tile(), leaves.getFirst(), trucks, neededCount))
                 .filter(node -> Math.abs(node.getLeaves().size() - neededCount) < error
-                        && node.getLeaves().size() >= minUsZoneCount);
+                        && node.getLeaves().size() >= DefaultMaps.MIN_US_ZONE_COUNT);
     }
 
     private int countNeededZones(Samples trucks) {

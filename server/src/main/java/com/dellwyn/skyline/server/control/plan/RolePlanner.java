@@ -1,0 +1,128 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.proto.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+
+/**
+ * One round of dividing a large cluster into a <em>pool</em> of nodes per role, and spares. Messages grow with the pairs of
+ * nodes that work together, and a node with one role has less code to compile. So a pool gets only the cores that its
+ * load fills to about half. Pools never shrink. See journal/role-pools.md.
+ */
+final class RolePlanner {
+    /** Up to this size, every node works in all its roles. */
+    static final int MAX_UNDIVIDED_NODE_COUNT = 8;
+
+    private static final List<String> POOLED_ROLES = List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+
+    // For a partition of 50,000 trucks with 1,500 updates per second and 750 queries.
+    private static final double PARTITION_CORES_PER_PARTITION = 0.5;
+    private static final double GATEWAY_CORES_PER_PARTITION = 0.5;
+    private static final double ZONES_PER_PARTITION = 0.7;
+    private static final double CORES_PER_ZONE = 1.1;
+
+    private final List<Member> members;
+    private final Collection<Integer> controlIds;
+    private final IntPredicate isGone;
+
+    /** A node that is down keeps its position in a pool until it {@code isGone}. */
+    RolePlanner(List<Member> members, Collection<Integer> controlIds, IntPredicate isGone) {
+        this.members = new ArrayList<>(members);
+        this.controlIds = controlIds;
+        this.isGone = isGone;
+    }
+
+    /** Returns {@code member} outside all pools. A node with one of the pooled roles always works in it. */
+    static Member createSpare(Member member) {
+        List<String> roles =
+                POOLED_ROLES.stream().filter(member.getRolesList()::contains).toList();
+        return member.toBuilder()
+                .clearIdleRoles()
+                .addAllIdleRoles(roles.size() > 1 ? roles : List.of())
+                .build();
+    }
+
+    /** Returns the members with their idle roles. {@code wasDivided} is whether the last round has formed pools. */
+    List<Member> planRoles(boolean wasDivided, int partitionCount, long zoneCount) {
+        if (members.size() <= MAX_UNDIVIDED_NODE_COUNT) {
+            members.replaceAll(member -> member.toBuilder().clearIdleRoles().build());
+            return members;
+        }
+        if (!wasDivided) {
+            members.replaceAll(RolePlanner::createSpare);
+        }
+        double[] demands = {
+            PARTITION_CORES_PER_PARTITION * partitionCount,
+            CORES_PER_ZONE * Math.max((double) zoneCount, ZONES_PER_PARTITION * partitionCount),
+            GATEWAY_CORES_PER_PARTITION * partitionCount
+        };
+        double availableCoreCount = members.stream()
+                .filter(this::isRetained)
+                .mapToInt(RolePlanner::getCoreCount)
+                .sum();
+        double supplyRatio = Math.min(1, availableCoreCount / (demands[0] + demands[1] + demands[2]));
+        for (int index = 0; index < demands.length; index++) {
+            fillPool(POOLED_ROLES.get(index), (int) (supplyRatio * demands[index]));
+        }
+        return members;
+    }
+
+    /** Every pool also gets three live machines in up to three sites, even if they must work in two roles. */
+    private void fillPool(String role, int targetCoreCount) {
+        while (true) {
+            List<Member> pool = members.stream()
+                    .filter(member -> Roles.isActive(member, role) && isRetained(member))
+                    .toList();
+            Map<String, Long> siteSizes =
+                    pool.stream().collect(Collectors.groupingBy(Member::getSite, Collectors.counting()));
+            Set<String> liveMachines = pool.stream()
+                    .filter(member -> !member.getDown())
+                    .map(Member::getMachine)
+                    .collect(Collectors.toSet());
+            boolean lacksCores = pool.stream().mapToInt(RolePlanner::getCoreCount).sum() < targetCoreCount;
+            Optional<Member> next = members.stream()
+                    .filter(member -> member.getIdleRolesList().contains(role) && Observation.isAvailable(member))
+                    .filter(member -> (lacksCores && countActiveRoles(member) == 0)
+                            || addsFailureDomain(liveMachines, member.getMachine())
+                            || addsFailureDomain(siteSizes.keySet(), member.getSite()))
+                    .min(Comparator.comparingLong(RolePlanner::countActiveRoles)
+                            .thenComparing(member -> controlIds.contains(member.getNodeId()))
+                            .thenComparing(member -> siteSizes.getOrDefault(member.getSite(), 0L))
+                            .thenComparing(member -> liveMachines.contains(member.getMachine())));
+            if (next.isEmpty()) {
+                return;
+            }
+            members.set(members.indexOf(next.get()), activateRole(next.get(), role));
+        }
+    }
+
+    private boolean isRetained(Member member) {
+        return !member.getDraining() && !isGone.test(member.getNodeId());
+    }
+
+    private static boolean addsFailureDomain(Set<String> domains, String domain) {
+        return domains.size() < ReplicaPlanner.REPLICA_COUNT && !domains.contains(domain);
+    }
+
+    private static Member activateRole(Member member, String role) {
+        List<String> idleRoles = new ArrayList<>(member.getIdleRolesList());
+        idleRoles.remove(role);
+        return member.toBuilder().clearIdleRoles().addAllIdleRoles(idleRoles).build();
+    }
+
+    private static long countActiveRoles(Member member) {
+        return POOLED_ROLES.stream().filter(role -> Roles.isActive(member, role)).count();
+    }
+
+    private static int getCoreCount(Member member) {
+        return Math.max(1, member.getCoreCount());
+    }
+}
