@@ -123,7 +123,7 @@ final class GrowthExchange {
                     .exchangeGrowths(SoleMemberFence.createNotice(views.get().getState())));
             return true;
         } catch (StatusRuntimeException e) {
-            waitingLog.warn("This node cannot rejoin until seed node %d answers: %s".formatted(seedId, e.getMessage()));
+            waitingLog.warn("This node cannot rejoin: waiting to hear from nodes %s: %s".formatted(awaitedSeedIds, e.getMessage()));
             return false;
         }
     }
