@@ -15,6 +15,7 @@ public final class Roles {
 
     /** Returns whether {@code member} has {@code role}, and control has not left it idle in that role. */
     public static boolean isActive(Member member, String role) {
-        return member.getRolesList().contains(role) && !member.getIdleRolesList().contains(role);
+        return member.getRolesList().contains(role)
+                && !member.getIdleRolesList().contains(role);
     }
 }

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.cluster;
 
-import java.util.ArrayList;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
@@ -9,6 +8,7 @@ import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -216,7 +216,9 @@ public final class StateView implements ClusterView {
         String site = findMember(coordinatorId).map(Member::getSite).orElse("");
         Map<Boolean, List<Integer>> idsBySameSite = state.getMembersList().stream()
                 .filter(member -> Roles.isActive(member, Roles.COORDINATOR) && member.getNodeId() != coordinatorId)
-                .collect(Collectors.partitioningBy(member -> member.getSite().equals(site), Collectors.mapping(Member::getNodeId, Collectors.toList())));
+                .collect(Collectors.partitioningBy(
+                        member -> member.getSite().equals(site),
+                        Collectors.mapping(Member::getNodeId, Collectors.toList())));
         Map<ZoneKey, List<Integer>> orders = new HashMap<>();
         assignments.stream()
                 .filter(assignment -> assignment.getNodeId() == coordinatorId)
@@ -224,9 +226,12 @@ public final class StateView implements ClusterView {
                 .collect(Collectors.partitioningBy(zone -> ZoneKeys.isInUs(ZoneKeys.getTile(zone))))
                 .values()
                 .forEach(group -> {
- for (boolean isSameSite : List.of(false, true)) {
-   FallbackOrder.orderFallbacks(group, idsBySameSite.getOrDefault(isSameSite, List.of())).forEach((zone, nodeIds) -> orders.computeIfAbsent(zone, _ -> new ArrayList<>()).addAll(nodeIds));
- }});
+                    for (boolean isSameSite : List.of(false, true)) {
+                        FallbackOrder.orderFallbacks(group, idsBySameSite.getOrDefault(isSameSite, List.of()))
+                                .forEach((zone, nodeIds) -> orders.computeIfAbsent(zone, _ -> new ArrayList<>())
+                                        .addAll(nodeIds));
+                    }
+                });
         return orders;
     }
 }

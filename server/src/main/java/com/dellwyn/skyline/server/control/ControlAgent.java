@@ -374,7 +374,6 @@ public final class ControlAgent implements AutoCloseable {
 
     private long getReportIntervalMs() {
         ClusterState state = views.get().getState();
-        return Observation.computeReportIntervalMs(
-                state.getVersion() == 0 ? reporterCount : state.getMembersCount());
+        return Observation.computeReportIntervalMs(state.getVersion() == 0 ? reporterCount : state.getMembersCount());
     }
 }

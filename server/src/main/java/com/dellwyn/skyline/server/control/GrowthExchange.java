@@ -123,7 +123,8 @@ final class GrowthExchange {
                     .exchangeGrowths(SoleMemberFence.createNotice(views.get().getState())));
             return true;
         } catch (StatusRuntimeException e) {
-            waitingLog.warn("This node cannot rejoin: waiting to hear from nodes %s: %s".formatted(awaitedSeedIds, e.getMessage()));
+            waitingLog.warn("This node cannot rejoin: waiting to hear from nodes %s: %s"
+                    .formatted(awaitedSeedIds, e.getMessage()));
             return false;
         }
     }

@@ -54,7 +54,8 @@ final class ReportTable {
         }
         reports.put(member.getNodeId(), received);
         ReportResponse.Builder response = ReportResponse.newBuilder()
-                .setAccepted(true).setReporterCount(reports.size())
+                .setAccepted(true)
+                .setReporterCount(reports.size())
                 .setStateVersion(state.getVersion())
                 .addAllTransfers(pendingTransfers.getOrDefault(member.getNodeId(), List.of()));
         pendingTransfers.remove(member.getNodeId());

@@ -159,9 +159,7 @@ public final class Observation {
     }
 
     static boolean isAvailable(Member member) {
-        return !member.getDown()
-                && !member.getDraining()
-                && !member.getStopping();
+        return !member.getDown() && !member.getDraining() && !member.getStopping();
     }
 
     private void addReport(ReceivedReport received) {

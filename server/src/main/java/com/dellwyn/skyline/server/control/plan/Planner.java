@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.server.control.plan;
 
-import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
@@ -41,7 +41,7 @@ public final class Planner {
     /** Returns version 1, or empty while {@code reporters}, sorted by id, lack a partition or a coordinator role. */
     public static Optional<ClusterState> createInitialState(
             String clusterId, List<Member> reporters, List<Integer> founderIds, int partitionCount) {
- List<Member> members = new RolePlanner(reporters, founderIds, _ -> false).planRoles(false, partitionCount, 0);
+        List<Member> members = new RolePlanner(reporters, founderIds, _ -> false).planRoles(false, partitionCount, 0);
         List<Integer> coordinatorIds = members.stream()
                 .filter(member -> Observation.isAssignable(member, Roles.COORDINATOR))
                 .map(Member::getNodeId)
@@ -56,7 +56,7 @@ public final class Planner {
                 .setClusterId(clusterId)
                 .setVersion(1)
                 .addAllMembers(members)
-.setDivided(members.size() > RolePlanner.MAX_UNDIVIDED_NODE_COUNT)
+                .setDivided(members.size() > RolePlanner.MAX_UNDIVIDED_NODE_COUNT)
                 .setControlGroup(ReplicaPlanner.createPlacement(ReplicaHost.CONTROL_GROUP_ID, founderIds))
                 .addAllPartitions(InitialPlacement.placePartitions(members, partitionCount))
                 .addAllRegions(DefaultMaps.createRegionMap(partitionCount).encode())
@@ -127,7 +127,9 @@ public final class Planner {
             Member joined = state.getDivided() ? RolePlanner.createSpare(reported) : reported;
             Member known = members.getOrDefault(reported.getNodeId(), joined);
             boolean hasSameRoles = known.getRolesList().equals(reported.getRolesList());
-            members.put(reported.getNodeId(), reported.toBuilder()
+            members.put(
+                    reported.getNodeId(),
+                    reported.toBuilder()
                             .setDraining(known.getDraining())
                             .addAllIdleRoles((hasSameRoles ? known : joined).getIdleRolesList())
                             .build());
@@ -140,9 +142,16 @@ public final class Planner {
                 .filter(leaf -> ZoneKeys.isInUs(leaf.tile()))
                 .mapToLong(leaf -> leaf.values().size())
                 .sum();
-        List<Member> members = new RolePlanner(state.getMembersList(), state.getControlGroup().getTargetNodeIdsList(), nodeId -> isGone(nodeId, observation))
+        List<Member> members = new RolePlanner(
+                        state.getMembersList(),
+                        state.getControlGroup().getTargetNodeIdsList(),
+                        nodeId -> isGone(nodeId, observation))
                 .planRoles(state.getDivided(), state.getPartitionsCount(), zoneCount);
-        return state.toBuilder().clearMembers().addAllMembers(members).setDivided(members.size() > RolePlanner.MAX_UNDIVIDED_NODE_COUNT).build();
+        return state.toBuilder()
+                .clearMembers()
+                .addAllMembers(members)
+                .setDivided(members.size() > RolePlanner.MAX_UNDIVIDED_NODE_COUNT)
+                .build();
     }
 
     private ClusterState planGroups(ClusterState state, Observation observation) {

@@ -137,9 +137,8 @@ final class ReplicaPlanner {
             List<Integer> keptIds = removeId(targetIds, nodeId);
             Member member = selector.getMember(nodeId);
             boolean isLost = isGone.test(nodeId) || (member.getDraining() && member.getDown());
-            boolean isMisplaced = member.getDraining()
-                    || !Roles.isActive(member, role)
-                    || selector.sharesMachine(nodeId, keptIds);
+            boolean isMisplaced =
+                    member.getDraining() || !Roles.isActive(member, role) || selector.sharesMachine(nodeId, keptIds);
             // A lost node may be the one that a move waits for, so its replacement cannot wait for that move.
             // While another node is suspended, a move would take away one of only two voters.
             if (isLost || (isMisplaced && !isMoving(group) && !hasOtherSuspendedNode(group, nodeId))) {

@@ -18,8 +18,8 @@ import java.util.stream.Collectors;
  * load fills to about half. Pools never shrink. See journal/role-pools.md.
  */
 final class RolePlanner {
-    /** Up to this size, every node works in all its roles. */
-    static final int MAX_UNDIVIDED_NODE_COUNT = 8;
+    /** Up to this size, every node works in all its roles: the loss of a node would take a third of a pool. */
+    static final int MAX_UNDIVIDED_NODE_COUNT = 12;
 
     private static final List<String> POOLED_ROLES = List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
 
@@ -87,7 +87,8 @@ final class RolePlanner {
                     .filter(member -> !member.getDown())
                     .map(Member::getMachine)
                     .collect(Collectors.toSet());
-            boolean lacksCores = pool.stream().mapToInt(RolePlanner::getCoreCount).sum() < targetCoreCount;
+            boolean lacksCores =
+                    pool.stream().mapToInt(RolePlanner::getCoreCount).sum() < targetCoreCount;
             Optional<Member> next = members.stream()
                     .filter(member -> member.getIdleRolesList().contains(role) && Observation.isAvailable(member))
                     .filter(member -> (lacksCores && countActiveRoles(member) == 0)
@@ -119,7 +120,9 @@ final class RolePlanner {
     }
 
     private static long countActiveRoles(Member member) {
-        return POOLED_ROLES.stream().filter(role -> Roles.isActive(member, role)).count();
+        return POOLED_ROLES.stream()
+                .filter(role -> Roles.isActive(member, role))
+                .count();
     }
 
     private static int getCoreCount(Member member) {

@@ -82,15 +82,18 @@ record Samples(List<Sample> samples) {
      */
     Optional<Divider> findUsefulDivider(Tile tile, double targetLowShare) {
         boolean isWide = getSide(tile, Axis.AXIS_U) >= getSide(tile, Axis.AXIS_V);
-        return samples.isEmpty() ? Optional.empty() : findUsefulDivider(tile, isWide ? Axis.AXIS_U : Axis.AXIS_V, targetLowShare)
-                .or(() -> findUsefulDivider(tile, isWide ? Axis.AXIS_V : Axis.AXIS_U, targetLowShare));
+        return samples.isEmpty()
+                ? Optional.empty()
+                : findUsefulDivider(tile, isWide ? Axis.AXIS_U : Axis.AXIS_V, targetLowShare)
+                        .or(() -> findUsefulDivider(tile, isWide ? Axis.AXIS_V : Axis.AXIS_U, targetLowShare));
     }
 
     private Optional<Divider> findUsefulDivider(Tile tile, Axis axis, double targetLowShare) {
         Samples sorted = sortAlong(axis);
         Divider divider = sorted.createDivider(tile, axis, targetLowShare);
         double lowShare = selectLow(divider).sumWeights() / sumWeights();
-        boolean isUseful = Math.min(lowShare, 1 - lowShare) >= MIN_SIDE_SHARE && sorted.measureSpread(axis) >= 2 * MIN_TILE_SIDE;
+        boolean isUseful =
+                Math.min(lowShare, 1 - lowShare) >= MIN_SIDE_SHARE && sorted.measureSpread(axis) >= 2 * MIN_TILE_SIDE;
         return isUseful ? Optional.of(divider) : Optional.empty();
     }
 

@@ -64,8 +64,8 @@ final class ZonePlanner {
             return continueTransition();
         }
         ZoneActivity activity = new ZoneActivity(view, observation, Math.max(2, assignableIds.size()));
-        KdTree resizedZones = trucks.map(samples ->
-                        new ZoneResizer(policy, activity, history).resizeZones(zones, samples))
+        KdTree resizedZones = trucks.map(
+                        samples -> new ZoneResizer(policy, activity, history).resizeZones(zones, samples))
                 .flatMap(resized -> avoidLaggingNodes(resized, activity))
                 .orElse(zones);
         ZoneBalancer balancer = new ZoneBalancer(

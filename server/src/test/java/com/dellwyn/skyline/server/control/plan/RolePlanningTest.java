@@ -18,7 +18,9 @@ final class RolePlanningTest {
 
         assertThat(large.getZones()).hasSameSizeAs(small.getZones());
         for (String role : List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY)) {
-            assertThat(listPool(large, role)).hasSameSizeAs(listPool(small, role)).hasSizeBetween(20, 35);
+            assertThat(listPool(large, role))
+                    .hasSameSizeAs(listPool(small, role))
+                    .hasSizeBetween(20, 35);
         }
         assertWorkIsInSeparatePools(large);
     }
@@ -28,10 +30,11 @@ final class RolePlanningTest {
         SimulatedCluster cluster = createLoadedCluster(48);
         StateView view = new StateView(cluster.state);
 
-        assertThat(cluster.getZones()).allSatisfy(zone -> assertThat(view.findStandbyNodeIds(zone.getZone(), zone.getNodeId()))
-                .hasSize(1)
-                .isSubsetOf(listPool(cluster, Roles.COORDINATOR))
-                .noneMatch(nodeId -> nodeId % 3 == zone.getNodeId() % 3));
+        assertThat(cluster.getZones())
+                .allSatisfy(zone -> assertThat(view.findStandbyNodeIds(zone.getZone(), zone.getNodeId()))
+                        .hasSize(1)
+                        .isSubsetOf(listPool(cluster, Roles.COORDINATOR))
+                        .noneMatch(nodeId -> nodeId % 3 == zone.getNodeId() % 3));
     }
 
     @Test
@@ -44,7 +47,9 @@ final class RolePlanningTest {
         List<Integer> partitionIds = listPool(cluster, Roles.PARTITION);
         cluster.liveIds.remove(partitionIds.getFirst());
         cluster.runSeconds(90);
-        assertThat(listPool(cluster, Roles.PARTITION)).hasSameSizeAs(partitionIds).doesNotContain(partitionIds.getFirst());
+        assertThat(listPool(cluster, Roles.PARTITION))
+                .hasSameSizeAs(partitionIds)
+                .doesNotContain(partitionIds.getFirst());
         assertWorkIsInSeparatePools(cluster);
     }
 
@@ -52,7 +57,9 @@ final class RolePlanningTest {
         assertThat(cluster.countReplicasByNode().keySet())
                 .containsExactlyInAnyOrderElementsOf(listPool(cluster, Roles.PARTITION))
                 .doesNotContainAnyElementsOf(listPool(cluster, Roles.COORDINATOR));
-        assertThat(cluster.getZones()).extracting(ZoneAssignment::getNodeId).isSubsetOf(listPool(cluster, Roles.COORDINATOR));
+        assertThat(cluster.getZones())
+                .extracting(ZoneAssignment::getNodeId)
+                .isSubsetOf(listPool(cluster, Roles.COORDINATOR));
     }
 
     private static SimulatedCluster createLoadedCluster(int nodeCount) {
@@ -70,6 +77,9 @@ final class RolePlanningTest {
     }
 
     private static List<Integer> listPool(SimulatedCluster cluster, String role) {
-        return cluster.state.getMembersList().stream().filter(member -> Roles.isActive(member, role)).map(Member::getNodeId).toList();
+        return cluster.state.getMembersList().stream()
+                .filter(member -> Roles.isActive(member, role))
+                .map(Member::getNodeId)
+                .toList();
     }
 }
