@@ -1,6 +1,9 @@
 """Records the data directories of a released build, with the responses that it gave on them.
 
 Usage: python3 write_cluster.py RELEASE/bin/skyline OUTPUT.zip
+
+Control takes its first snapshot only after 4 MiB of log. Build the release with control-snapshot-0.1.0.patch, which
+requests one after each entry and changes no format.
 """
 
 import json
