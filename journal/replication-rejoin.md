@@ -50,3 +50,7 @@ view counts until it has caught up.
 With the wait for other voters removed, both of these tests in `RejoinTest` fail: the old disk with a lagging replica and
 a lost leader, and the forgotten vote. `RandomFaultTest` passed 210 faults (seeds 11 to 13, on 2 cores): isolation, full
 disk, power cut, and empty, old or corrupt disks. Its nodes share one process, and its power cut is a failed, torn write.
+
+## Readiness with an old view
+
+Cluster seed 26,043 (commit 6a31f72) lost acknowledged writes. A voter restarted on a disk from before it had joined the group. That disk's view did not assign the replica, so the node was ready without it. A second voter then lost its disk, and the third, which lagged, was elected. A node that may host replicas is now ready only after the control leader has confirmed its view. The cost: it does not become ready while control has no leader.

@@ -70,6 +70,9 @@ public final class ControlAgent implements AutoCloseable {
     private volatile boolean started;
     private volatile boolean stopping;
     private NodeReport acceptedReport = NodeReport.getDefaultInstance();
+    /** The view of an old disk may omit groups in which this node votes, so it cannot show that the node has rejoined. */
+    private boolean hasConfirmedView;
+
     private long acceptedAtMs;
     private int reporterCount;
 
@@ -182,7 +185,7 @@ public final class ControlAgent implements AutoCloseable {
                 growths.sendNoticesIfDue();
                 replicas.openAssignedReplicas(views.get());
                 joined.complete(null);
-                if (replicas.haveRejoined(views.get())) {
+                if ((hasConfirmedView || !mayHostReplicas()) && replicas.haveRejoined(views.get())) {
                     client.markRejoined();
                 }
             } else if (options.getFounderIds().contains(options.getNodeId()) && !replicas.hasControlReplica()) {
@@ -195,6 +198,11 @@ public final class ControlAgent implements AutoCloseable {
         } catch (UncheckedIOException e) {
             failureLog.warn("This node cannot open or delete a replica, and keeps trying: " + e.getMessage());
         }
+    }
+
+    private boolean mayHostReplicas() {
+        List<String> roleNames = options.member().getRolesList();
+        return roleNames.contains(Roles.PARTITION) || roleNames.contains(Roles.CONTROL);
     }
 
     /** An empty disk does not prove that the cluster is new: every founder must confirm that it has no state. */
@@ -273,6 +281,7 @@ public final class ControlAgent implements AutoCloseable {
         failureLog.clearProblem();
         acceptedReport = report;
         reporterCount = response.getReporterCount();
+        hasConfirmedView |= response.getStateVersion() > 0 && views.get().getVersion() >= response.getStateVersion();
         acceptedAtMs = runtime.getMonotonicMs();
         response.getTransfersList()
                 .forEach(transfer -> replicas.transferLeadership(transfer.getGroupId(), transfer.getTargetNodeId()));

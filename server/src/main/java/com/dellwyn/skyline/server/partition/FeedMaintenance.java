@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -118,7 +119,7 @@ final class FeedMaintenance implements AutoCloseable {
                             && runtime.getMonotonicMs() - result.endTimeMs() >= RETRY_DELAY_MS)) {
                 try {
                     results.put(hosted, repairFeed(hosted, failedIds));
-                } catch (IOException exception) {
+                } catch (IOException | RejectedExecutionException | StatusRuntimeException exception) {
                     LOG.debug("Cannot repair the feed of partition {}", hosted.getPartition(), exception);
                 }
             }

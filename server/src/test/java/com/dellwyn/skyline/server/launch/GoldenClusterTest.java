@@ -43,8 +43,9 @@ final class GoldenClusterTest {
     void opensTheDirectoriesWholeAndContinuesOnThem() throws IOException {
         JsonNode responses = extractArchive();
         for (int nodeId = 1; nodeId <= 3; nodeId++) {
- assertThat(directory.resolve("node-" + nodeId + "/raft/snapshots/control.snapshot")).isNotEmptyFile();
-}
+            assertThat(directory.resolve("node-" + nodeId + "/raft/snapshots/control.snapshot"))
+                    .isNotEmptyFile();
+        }
         try (ClusterFixture fixture = new ClusterFixture(directory, 3, PARTITION_COUNT)) {
             // The stored cluster state names the ports of the recording.
             Map<Integer, String> peerAddresses = fixture.cluster.getNodes().stream()

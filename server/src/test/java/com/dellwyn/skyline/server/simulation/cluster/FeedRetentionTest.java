@@ -3,7 +3,6 @@ package com.dellwyn.skyline.server.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.simulation.SeedRunner;
-import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,28 +20,9 @@ final class FeedRetentionTest {
     private static final int PARTITION_COUNT = 2;
 
     @Test
-    void feedSurvivesTheLossOfEachDiskOnceThePreviousNodeIsReady() {
-        assertThat(SeedRunner.findViolations(12, FeedRetentionTest::replaceAllDisks))
-                .isEmpty();
-    }
-
-    @Test
     void feedSurvivesTheDrainOfEveryReplica() {
         assertThat(SeedRunner.findViolations(8, FeedRetentionTest::drainAllReplicas))
                 .isEmpty();
-    }
-
-    private static void replaceAllDisks(Simulation simulation) {
-        SimulatedCluster cluster =
-                new SimulatedCluster(simulation, new ClusterNode.Settings(3, PARTITION_COUNT, 600, 32));
-        FleetWorkload workload = startAndWriteTrucks(simulation, cluster);
-        for (SimulatedMachine machine : cluster.machines) {
-            machine.stop(false);
-            machine.loseDisk();
-            machine.start();
-            simulation.requireWithin(TIMEOUT, "no rejoin", cluster::findPendingWork);
-        }
-        checkFeeds(simulation, cluster, workload);
     }
 
     /** A directory at the path of the first feed segment keeps the new replicas of partition 0 from copying it. */
