@@ -14,6 +14,7 @@ import com.dellwyn.skyline.server.security.Credentials;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.dellwyn.skyline.server.security.TokenTable;
 import com.dellwyn.skyline.server.transport.HostPort;
+import com.dellwyn.skyline.server.transport.MonitoredChannels;
 import com.dellwyn.skyline.server.transport.PeerIdentity;
 import com.dellwyn.skyline.server.transport.PeerNetwork;
 import io.grpc.BindableService;
@@ -72,12 +73,13 @@ final class Node implements AutoCloseable {
                         views::getClusterId),
                 nodeId -> findPeerAddress(views, nodeId),
                 config.getSecurityDirectory().map(Credentials::getNodeTlsFiles).orElse(null)));
+        MonitoredChannels channels = resources.addResource(new MonitoredChannels(network, SystemRuntime.INSTANCE));
         BackendRoles roles = resources.addResource(new BackendRoles(
                 config,
                 views,
                 new NodeEnvironment(
                         SystemRuntime.INSTANCE,
-                        network,
+                        channels,
                         StorageOptions.DEFAULT,
                         metrics.getRegistry(),
                         metrics::summarizeMeters,
@@ -85,7 +87,7 @@ final class Node implements AutoCloseable {
         lostNodeIds.ifPresent(roles::forceRecovery);
         resources.addResource(gatewayResources);
         ControlAgent agent = resources.addResource(
-                new ControlAgent(config.toControlOptions(), views, network, roles, SystemRuntime.INSTANCE));
+                new ControlAgent(config.toControlOptions(), views, channels, roles, SystemRuntime.INSTANCE));
         lostNodeIds.ifPresent(agent::forceRecovery);
         List<BindableService> services = new ArrayList<>(roles.getServices());
         services.addAll(agent.getServices());
@@ -105,12 +107,12 @@ final class Node implements AutoCloseable {
                 .join();
         if (config.hasRole(Roles.GATEWAY)) {
             FleetClient fleet = gatewayResources.addResource(
-                    new FleetClient(network, views, metrics.getRegistry(), SystemRuntime.INSTANCE));
+                    new FleetClient(channels, views, metrics.getRegistry(), SystemRuntime.INSTANCE));
             gatewayResources.addResource(new GatewayRole(
                     SystemRuntime.INSTANCE,
                     gatewayOptions,
                     fleet,
-                    network,
+                    channels,
                     views,
                     agent.getAdmin(),
                     metrics.getRegistry()));

@@ -25,4 +25,9 @@ public interface PeerChannels {
      * connection breaks can also end with CANCELLED, INTERNAL or UNKNOWN.
      */
     Channel getChannel(int nodeId, Lane lane);
+
+    /** Returns the failure detector of these channels. Without {@link MonitoredChannels} it reports no failure. */
+    default Liveness getLiveness() {
+        return _ -> false;
+    }
 }

@@ -8,6 +8,8 @@ import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import com.dellwyn.skyline.server.transport.Liveness;
+import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
@@ -125,7 +127,17 @@ final class GatewayFixture implements AutoCloseable {
                 SystemRuntime.INSTANCE,
                 options,
                 fleet,
-                (nodeId, _) -> channels.get(nodeId),
+                new PeerChannels() {
+                    @Override
+                    public ManagedChannel getChannel(int nodeId, Lane lane) {
+                        return channels.get(nodeId);
+                    }
+
+                    @Override
+                    public Liveness getLiveness() {
+                        return nodeId -> coordinators.get(nodeId).isSilent;
+                    }
+                },
                 () -> view,
                 admin,
                 registry);

@@ -1,9 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
-import com.dellwyn.skyline.server.proto.LivenessGrpc;
 import com.dellwyn.skyline.server.proto.OpenQuery;
-import com.dellwyn.skyline.server.proto.PingMessage;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.QueryDelta;
@@ -12,7 +10,6 @@ import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.PeerChannels;
-import com.google.common.util.concurrent.ListenableFuture;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Context;
@@ -20,14 +17,12 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +41,7 @@ final class CoordinatorLink {
     private final WatchServices services;
     private final Executor eventLoop;
     private final LinkHealth health = new LinkHealth();
-    private final LivenessProbe liveness = new LivenessProbe(this::sendPing);
+
     private final Long2ObjectMap<Opening> openings = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<ZoneProgress> zones = new Long2ObjectOpenHashMap<>();
     private final Map<ZoneKey, OpeningWindow> windows = new HashMap<>();
@@ -121,11 +116,14 @@ final class CoordinatorLink {
         idleNanos = openings.isEmpty() ? idleNanos + elapsedNanos : 0;
         LinkHealth.State previousState = health.getState();
         health.advance(elapsedNanos);
-        liveness.advance(elapsedNanos);
-        if (stream == null) {
+        if (services.channels().getLiveness().isUnreachable(nodeId)) {
+            if (stream != null) {
+                fail(Status.DEADLINE_EXCEEDED.withDescription("the node is unreachable"));
+            }
+        } else if (stream == null) {
             connect();
-        } else if (health.isSilent() && !liveness.isAlive()) {
-            fail(Status.DEADLINE_EXCEEDED.withDescription("the stream is silent"));
+        } else if (health.isSilent()) {
+            fail(Status.UNAVAILABLE.withDescription("the stream is silent, although the node is reachable"));
         } else if (health.getState() != previousState) {
             LOGGER.info("The coordinator on node {} is healthy again", nodeId);
             router.invalidateRoutes();
@@ -168,28 +166,13 @@ final class CoordinatorLink {
         }
     }
 
-    /** Uses the lane whose messages never wait behind answers. */
-    private void sendPing(Runnable responseHandler) {
-        ListenableFuture<PingMessage> response = LivenessGrpc.newFutureStub(
-                        services.channels().getChannel(nodeId, PeerChannels.Lane.CONSENSUS))
-                .withDeadline(services.runtime().createDeadline(Duration.ofNanos(LivenessProbe.VALIDITY_NS)))
-                .ping(PingMessage.getDefaultInstance());
-        response.addListener(
-                () -> {
-                    if (response.state() == Future.State.SUCCESS) {
-                        responseHandler.run();
-                    }
-                },
-                eventLoop);
-    }
-
     private void fail(Status status) {
         if (health.getState() != LinkHealth.State.FAILED) {
             LOGGER.warn("Lost the coordinator on node {} with {} queries: {}", nodeId, openings.size(), status);
             services.metrics().failovers.increment();
         }
         disconnect();
-        health.onFailure();
+        health.onFailure(status.getCode() == Status.Code.DEADLINE_EXCEEDED);
         router.onOpeningsLost(List.copyOf(openings.values()));
     }
 
@@ -350,7 +333,6 @@ final class CoordinatorLink {
                 router.invalidateRoutes();
             }
             health.onMessage();
-            liveness.onMessage();
             message.getFramesList().forEach(CoordinatorLink.this::onFrame);
             if (message.getUnreachableNodeIdsList().stream().anyMatch(services.fleet()::isLiveLeader)) {
                 onCutOff();

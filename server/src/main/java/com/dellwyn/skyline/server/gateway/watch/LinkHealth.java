@@ -1,31 +1,26 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import com.dellwyn.skyline.server.transport.AdaptiveTimeout;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The failure detector of one coordinator link. Its clock is the sum of the intervals passed to {@link #advance}, from
- * which the caller omits its own pauses, so a paused gateway does not blame its coordinators.
+ * Whether queries may use one coordinator link. Its clock is the sum of the intervals passed to {@link #advance}, from
+ * which the caller omits its own pauses, so a paused gateway does not time out its coordinators.
  *
  * <pre>
  * INITIAL -> HEALTHY        the first message arrives
- * FAILED -> HEALTHY         a new stream answers at once after a silence, so one of the two nodes was only slow
+ * FAILED -> HEALTHY         a new stream answers at once after a timeout, so one of the two nodes was only slow
  * FAILED -> RECOVERING      the first message of a new stream arrives otherwise
  * RECOVERING -> HEALTHY     the stream outlasts the probation, which doubles with each failure that follows it soon
  * HEALTHY -> RECOVERING     the coordinator is cut off from partitions, which also restarts the probation
- * any -> FAILED             the stream ends or is silent
+ * any -> FAILED             the stream ends or is silent, or the node is unreachable
  * </pre>
  */
 final class LinkHealth {
-    private static final long MIN_SILENCE_TIMEOUT_MS = 700;
-
-    /** A new link usually means zones that load on a cold node, so its timeout starts high. */
-    private static final long ASSUMED_DELAY_MS = 1_500;
-
+    /** Liveness is judged on other connections too, so the stream alone may be broken. */
+    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     /** Less than a fallback waits before it starts a zone whose owner is alive. */
     private static final long FALSE_ALARM_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MIN_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long MAX_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -36,31 +31,22 @@ final class LinkHealth {
         RECOVERING
     }
 
-    private final AdaptiveTimeout silenceTimeout = new AdaptiveTimeout(MIN_SILENCE_TIMEOUT_MS);
     private State state = State.INITIAL;
-    private long clockNanos;
-    private long lastMessageNanos;
     private long stateNanos;
     private long silenceNanos;
     private long probationNanos;
-    private boolean wasHealthyUntilSilent;
-
-    LinkHealth() {
-        silenceTimeout.recordDelay(ASSUMED_DELAY_MS, 0);
-    }
+    private boolean wasHealthyUntilTimeout;
 
     State getState() {
         return state;
     }
 
     void onMessage() {
-        silenceTimeout.recordDelay(toMillis(clockNanos - lastMessageNanos), toMillis(clockNanos));
-        lastMessageNanos = clockNanos;
         silenceNanos = 0;
         if (state == State.INITIAL) {
             enterState(State.HEALTHY);
         } else if (state == State.FAILED) {
-            enterState(wasHealthyUntilSilent && stateNanos < FALSE_ALARM_NANOS ? State.HEALTHY : State.RECOVERING);
+            enterState(wasHealthyUntilTimeout && stateNanos < FALSE_ALARM_NANOS ? State.HEALTHY : State.RECOVERING);
         }
     }
 
@@ -69,12 +55,8 @@ final class LinkHealth {
         enterState(State.RECOVERING);
     }
 
-    void onFailure() {
-        wasHealthyUntilSilent = state == State.HEALTHY && isSilent();
-        if (state != State.FAILED && isSilent()) {
-            // Backs off even if the coordinator takes too long to answer again for the silence to count as a delay.
-            silenceTimeout.recordDelay(toMillis(silenceNanos), toMillis(clockNanos));
-        }
+    void onFailure(boolean isTimeout) {
+        wasHealthyUntilTimeout = state == State.HEALTHY && isTimeout;
         if (state == State.INITIAL || state == State.HEALTHY) {
             probationNanos = stateNanos > MAX_PROBATION_NANOS
                     ? MIN_PROBATION_NANOS
@@ -85,7 +67,7 @@ final class LinkHealth {
     }
 
     void advance(long elapsedNanos) {
-        clockNanos += elapsedNanos;
+
         stateNanos += elapsedNanos;
         silenceNanos += elapsedNanos;
         if (state == State.RECOVERING && stateNanos >= probationNanos && !isSilent()) {
@@ -94,13 +76,7 @@ final class LinkHealth {
     }
 
     boolean isSilent() {
-        boolean isConnecting = state == State.INITIAL || state == State.FAILED;
-        return toMillis(silenceNanos) >= silenceTimeout.getTimeoutMs(toMillis(clockNanos))
-                && (!isConnecting || silenceNanos >= CONNECT_TIMEOUT_NANOS);
-    }
-
-    private static long toMillis(long nanos) {
-        return TimeUnit.NANOSECONDS.toMillis(nanos);
+        return silenceNanos >= SILENCE_TIMEOUT_NANOS;
     }
 
     private void enterState(State next) {

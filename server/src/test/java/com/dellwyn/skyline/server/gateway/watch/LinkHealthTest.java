@@ -11,29 +11,13 @@ class LinkHealthTest {
     private final LinkHealth health = new LinkHealth();
 
     @Test
-    void allowsMoreSilenceBeforeTheFirstMessage() {
-        advanceMs(1_900);
-        assertThat(health.isSilent()).isFalse();
-
+    void timesOutAStreamAfterTenSilentSeconds() {
         receiveHeartbeatsForMs(30_000);
         health.onMessage();
-        advanceMs(699);
+        advanceMs(9_999);
         assertThat(health.isSilent()).isFalse();
         advanceMs(1);
         assertThat(health.isSilent()).isTrue();
-    }
-
-    @Test
-    void backsOffAfterASilence() {
-        receiveHeartbeatsForMs(30_000);
-        advanceMs(600);
-        assertThat(health.isSilent()).isTrue();
-        health.onFailure();
-        advanceMs(300);
-        health.onMessage();
-
-        advanceMs(1_000);
-        assertThat(health.isSilent()).isFalse();
     }
 
     @Test
@@ -54,17 +38,14 @@ class LinkHealthTest {
 
     private LinkHealth.State reconnectAfterSilence(long delayMs) {
         receiveHeartbeatsForMs(30_000);
-        while (!health.isSilent()) {
-            advanceMs(STEP_MS);
-        }
-        health.onFailure();
+        health.onFailure(true);
         advanceMs(delayMs);
         health.onMessage();
         return health.getState();
     }
 
     private long failAndMeasureProbationMs() {
-        health.onFailure();
+        health.onFailure(false);
         long elapsedMs = 0;
         while (health.getState() != LinkHealth.State.HEALTHY) {
             health.onMessage();

@@ -21,6 +21,8 @@ import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
+import com.dellwyn.skyline.server.transport.LivenessService;
+import com.dellwyn.skyline.server.transport.MonitoredChannels;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -53,7 +55,7 @@ final class ClusterNode implements LocalRoles, PartitionObserver {
         process = machine.getProcess();
         int nodeId = machine.getNodeId();
         Path directory = machine.getDisk().getDirectory();
-        PeerChannels channels = network.createChannels(process);
+        PeerChannels channels = new MonitoredChannels(network.createChannels(process), process);
         MeterRegistry registry = new CompositeMeterRegistry();
         views = new ViewStore(directory, nodeId, settings.partitionCount());
         StorageOptions storage = new StorageOptions(
@@ -86,6 +88,7 @@ final class ClusterNode implements LocalRoles, PartitionObserver {
         List<BindableService> services = new ArrayList<>(host.getServices());
         services.addAll(partitions.getServices());
         services.addAll(agent.getServices());
+        services.add(new LivenessService());
         network.startServer(process, services);
         agent.start();
     }

@@ -1,0 +1,92 @@
+package com.dellwyn.skyline.server.transport;
+
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * Runs the failure detectors of the peers that some role polls, on a thread of its own. Only an unanswered ping counts
+ * against a peer, so the limit on pings can delay a verdict but never cause one. See journal/liveness.md.
+ */
+final class LivenessMonitor implements Liveness {
+    static final Duration PERIOD = Duration.ofMillis(100);
+    static final int MAX_PINGS_PER_PERIOD = 10;
+
+    private final PeerChannels channels;
+    private final NodeRuntime runtime;
+    private final ScheduledExecutorService executor;
+    private final Map<Integer, MonitoredPeer> peers = new ConcurrentHashMap<>();
+    /** The same peers, the least recently pinged first. Confined to the executor, whose timer runs unless it is empty. */
+    private final SequencedMap<Integer, MonitoredPeer> pingOrder = new LinkedHashMap<>();
+
+    LivenessMonitor(PeerChannels channels, NodeRuntime runtime) {
+        this.channels = channels;
+        this.runtime = runtime;
+        executor = runtime.createUrgentScheduler("liveness");
+    }
+
+    @Override
+    public boolean isUnreachable(int nodeId) {
+        MonitoredPeer peer = peers.get(nodeId);
+        if (peer != null) {
+            return peer.pollUnreachable();
+        }
+        MonitoredPeer added =
+                new MonitoredPeer(nodeId, channels.getChannel(nodeId, PeerChannels.Lane.CONSENSUS), executor);
+        if (peers.putIfAbsent(nodeId, added) == null) {
+            executor.execute(() -> {
+                if (pingOrder.isEmpty()) {
+                    scheduleTimer();
+                }
+                pingOrder.put(nodeId, added);
+            });
+        }
+        return false;
+    }
+
+    @Override
+    public void recordMessage(int nodeId) {
+        MonitoredPeer peer = peers.get(nodeId);
+        if (peer != null) {
+            peer.recordMessage();
+        }
+    }
+
+    void close() {
+        executor.execute(() -> pingOrder.values().forEach(MonitoredPeer::closeStream));
+        executor.shutdown();
+    }
+
+    private void scheduleTimer() {
+        TaskGuard.scheduleTask(executor, Ticks.computeDelayNanos(runtime, PERIOD, Duration.ZERO), () -> {
+            TaskGuard.runLogged(this::onTimer);
+            if (!pingOrder.isEmpty()) {
+                scheduleTimer();
+            }
+        });
+    }
+
+    /** Each run counts as one period however late it is, so a pause of this node is not attributed to its peers. */
+    private void onTimer() {
+        int pingCount = 0;
+        for (Map.Entry<Integer, MonitoredPeer> entry : List.copyOf(pingOrder.entrySet())) {
+            Integer nodeId = entry.getKey();
+            MonitoredPeer peer = entry.getValue();
+            peer.advanceClock(PERIOD.toMillis());
+            if (peer.isExpired()) {
+                pingOrder.remove(nodeId);
+                peers.remove(nodeId);
+                peer.closeStream();
+            } else if (peer.isPingDue() && pingCount++ < MAX_PINGS_PER_PERIOD) {
+                pingOrder.putLast(nodeId, peer);
+                peer.sendPing();
+            }
+        }
+    }
+}
