@@ -2,7 +2,7 @@
 
 ## Problem
 
-30,000 queries times 60,000 updates/s is 1.8 billion checks a second, so queries must share work. The design study proposed
+30,000 queries times 60,000 updates/s is 1.8 billion checks a second, so queries must share work. The [design study](design-study.md) proposed
 a tile tree in which every tile stores its certain and undecided trucks, each with a witness or a rival list.
 
 ## Options

@@ -16,7 +16,7 @@ A truck must exist once, although any message can be delayed or repeated and any
 | Tombstone age | The leader's wall clock, where one jump expires everything. | Monotonic intervals summed in the log. |
 | Finding trucks to move | A check per update, plus a full scan after each map change. | One cyclic scan off the Raft thread. |
 
-In the design study, p99 cut age was 3 s unless a candidate batch ended before each dependent entry. One handoff per source and second keeps those entries at three per partition and second on average. A batch was first limited only to 500 trucks, a tenth of a partition at scale 0.1. By an estimate, over 10% of requests then met a frozen truck during a migration, so a batch is now about 1% of a partition.
+In the [design study](design-study.md), p99 cut age was 3 s unless a candidate batch ended before each dependent entry. One handoff per source and second keeps those entries at three per partition and second on average. A batch was first limited only to 500 trucks, a tenth of a partition at scale 0.1. By an estimate, over 10% of requests then met a frozen truck during a migration, so a batch is now about 1% of a partition.
 
 ## Failures
 

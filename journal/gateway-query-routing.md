@@ -3,7 +3,7 @@
 ## Problem
 
 A query changes its coordinator on a long move, a failure, a recovery or a new zone map, and must stay exact and monotonic. Each change
-costs a whole answer, about 70 KB in the design study's anti-correlated fleet, so 10,000 at once are 700 MB. The constants below are
+costs a whole answer, about 70 KB in the [design study](design-study.md)'s anti-correlated fleet, so 10,000 at once are 700 MB. The constants below are
 reasoned from these estimates, not tuned by measurement.
 
 ## One rule for every change

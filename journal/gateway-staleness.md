@@ -10,7 +10,7 @@ a message that waited in a buffer all look alive, and the gateway itself may hav
 | Option | Verdict |
 | --- | --- |
 | Time since the coordinator's last frame | Wrong: heartbeats say nothing about the partitions |
-| Chained probes from gateway to coordinator to partition, as in the design study | Correct, but each hop needs its own timing logic and spends part of the 2 s |
+| Chained probes from gateway to coordinator to partition, as in the [design study](design-study.md) | Correct, but each hop needs its own timing logic and spends part of the 2 s |
 | The gateway probes the partitions itself, and compares sequences | Chosen: it trusts nothing in between, and costs 4 read indexes per partition, gateway and second |
 
 A probe counts from when it was sent, for 1.85 s; the other 150 ms are the margin for the write. Each partition is compared with

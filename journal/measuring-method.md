@@ -55,7 +55,7 @@ keeps a table of the lowest price per (rating, hours) among the trucks that are 
 look-up. The definition is then applied pairwise to the trucks that remain. On one core, at scale 1.0, seed 7, means over
 12 pickups at threshold 0.3:
 
-| workload | seconds per answer | answer size | design study | probability below 1 | design study |
+| workload | seconds per answer | answer size | [design study](design-study.md) | probability below 1 | design study |
 | --- | --- | --- | --- | --- | --- |
 | independent | 1.5 | 351 | 319 | 6 | 2 |
 | anticorrelated | 2.4 | 7,569 | 7,310 | 28 | 26 |

@@ -23,7 +23,7 @@ jobs were also using, so CPU per system call and latency are inflated and noisy.
 
 No append failed in any run before the kill, so the overload caused no visible election.
 
-Ratis used the design study's settings and took no snapshots. RaftHost took its snapshots, of 16 bytes each, and deleted
+Ratis used the [design study](design-study.md)'s settings and took no snapshots. RaftHost took its snapshots, of 16 bytes each, and deleted
 segments. A first pair, with every group on its own random schedule and a load average of 12 to 24, gave 2.09 cores for
 RaftHost (p50 5.6 ms, p99 12.3 ms) and 7.02 for Ratis (2.9 and 9.9 ms). So on a quieter machine Ratis commits sooner.
 RaftHost stays: the latency is a small part of the 100 ms acknowledgement target, and the cores are not.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Raft assumes that a disk keeps what it synced. In the design study, a replica that returned with an old disk made Ratis
+Raft assumes that a disk keeps what it synced. In the [design study](design-study.md), a replica that returned with an old disk made Ratis
 lose 10 of 20 acknowledged writes. MicroRaft has no protection either.
 
 ## Options

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A log entry costs far more than an update: in the design study, Ratis took 4 cores at 50 ms batches and up to 9 at 20 ms. Acknowledgements must still have a p99 of 100 ms, writes must resume within 1.5 s of a failure, and an update without a timestamp must never apply twice.
+A log entry costs far more than an update: in the [design study](design-study.md), Ratis took 4 cores at 50 ms batches and up to 9 at 20 ms. Acknowledgements must still have a p99 of 100 ms, writes must resume within 1.5 s of a failure, and an update without a timestamp must never apply twice.
 
 ## Decisions
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The design study sized zones at 32 for 2,000,000 trucks. The fleet's distribution is unknown when a cluster is created,
+The [design study](design-study.md) sized zones at 32 for 2,000,000 trucks. The fleet's distribution is unknown when a cluster is created,
 and changing a zone that has queries costs a snapshot from every partition and a reset of every query in it.
 
 ## Zones
