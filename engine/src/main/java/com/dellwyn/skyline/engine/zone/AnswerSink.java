@@ -10,6 +10,17 @@ public interface AnswerSink {
 
     void onRemoval(byte[] truck);
 
+    /** Shared removals precede all other changes of their cut, and shared upserts follow them. A truck's last change holds. */
+    default void onSharedChanges(SharedChanges changes) {
+        for (int index = 0; index < changes.getChangeCount(); index++) {
+            if (changes.hasRemovals()) {
+                onRemoval(changes.getId(index));
+            } else {
+                onUpsert(changes.getId(index), changes.getProbability(index));
+            }
+        }
+    }
+
     /** Ends the changes of an opening or a move, or of a cut that had some. */
     void onChangesComplete();
 }

@@ -35,7 +35,7 @@ final class AnswerWriter {
         }
     }
 
-    /** The same for a truck that has no other change in this answer. It needs no {@link #completeChanges}. */
+    /** The same for a truck that has no other change in this answer. It needs no {@link #sendRemovals}. */
     void sendChange(AnswerSink sink, boolean includesDetails, int slot, byte[] id, double value) {
         if (value == 0) {
             sink.onRemoval(id);
@@ -44,7 +44,8 @@ final class AnswerWriter {
         }
     }
 
-    void completeChanges(AnswerSink sink) {
+    /** Ends the changes of one answer. */
+    void sendRemovals(AnswerSink sink) {
         for (int position = 0; position < removedSlots.size(); position++) {
             if (!isUpserted(removedSlots.getInt(position))) {
                 sink.onRemoval(removedIds.get(position));
@@ -56,7 +57,6 @@ final class AnswerWriter {
         removedSlots.clear();
         removedIds.clear();
         upsertedSlots.clear();
-        sink.onChangesComplete();
     }
 
     private boolean isUpserted(int slot) {

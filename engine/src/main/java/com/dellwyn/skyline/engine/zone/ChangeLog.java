@@ -13,7 +13,7 @@ import java.util.List;
  */
 final class ChangeLog {
     private static final int RETAINED_CAPACITY = 1 << 15;
-    private static final int RANGE_SIZE = 3;
+    private static final int RANGE_SIZE = IntervalIndex.RANGE_SIZE;
 
     /** The index of a change, and its encoding with an id of ordinary length. */
     private static final int BYTES_PER_CHANGE = 20;
@@ -63,51 +63,26 @@ final class ChangeLog {
 
     /** Sends and clears the changes of all {@code logs}. Must precede the publication of the trucks and the owners. */
     static void sendChanges(List<ChangeLog> logs, TruckOwners owners, Query[] queries, AnswerWriter writer) {
-        ZoneTrucks trucks = owners.trucks;
         ChangeLog log = logs.getFirst();
         logs.subList(1, logs.size()).forEach(other -> other.moveTo(log));
-        byte[][] ids = log.copyIds(trucks);
-        Int2ObjectOpenHashMap<Group> groups = new Int2ObjectOpenHashMap<>();
-        int[] ends = new int[queries.length + 1];
-        int[] entries = log.sortByQuery(ends);
-        // A loop of its own, so that the cache misses for the queries overlap.
-        AnswerSink[] sinks = new AnswerSink[queries.length];
-        Arrays.setAll(sinks, index -> queries[index].sink);
-        for (int index = 0, position = 0; index < queries.length; index++) {
-            if (position == ends[index]) {
-                continue;
-            }
-            boolean includesDetails = queries[index].includesDetails;
-            for (; position < ends[index]; position++) {
-                int entry = entries[position];
-                int owner = log.owners.getInt(entry);
-                double value = log.values.getDouble(entry);
-                if (!TruckOwners.isGroup(owner)) {
-                    writer.addChange(sinks[index], includesDetails, owner, ids[entry], value);
-                    continue;
-                }
-                Group group = groups.computeIfAbsent(owner, _ -> new Group(owners.listSlots(owner, true), trucks));
-                for (int rank = 0; rank < group.slots.length; rank++) {
-                    writer.addChange(sinks[index], includesDetails, group.slots[rank], group.ids[rank], value);
-                }
-            }
-            writer.completeChanges(sinks[index]);
-        }
+        new ChangeFanOut(log, owners, queries, writer).sendChanges();
         log.clear();
     }
 
-    /** The trucks that a group has kept. Those that left or joined it have entries of their own. */
-    private static final class Group {
-        final int[] slots;
-        final byte[][] ids;
-
-        Group(int[] slots, ZoneTrucks trucks) {
-            this.slots = slots;
-            ids = Arrays.stream(slots).mapToObj(trucks::copyId).toArray(byte[][]::new);
-        }
+    int getOwner(int entry) {
+        return owners.getInt(entry);
     }
 
-    private byte[][] copyIds(ZoneTrucks trucks) {
+    double getValue(int entry) {
+        return values.getDouble(entry);
+    }
+
+    IntervalIndex indexRanges(int queryCount) {
+        return new IntervalIndex(ranges, queryCount);
+    }
+
+    /** Returns the id of each entry that is not a group. */
+    byte[][] copyIds(ZoneTrucks trucks) {
         byte[][] ids = new byte[owners.size()][];
         for (int entry = 0; entry < ids.length; entry++) {
             trucks.current.prefetch(prefetcher, owners, entry, ZoneTrucks.ID_PREFETCH_BYTES);
@@ -117,28 +92,6 @@ final class ChangeLog {
             }
         }
         return ids;
-    }
-
-    /** Returns the entry indices of all changes by query, and sets the end of each query's part in {@code ends}. */
-    private int[] sortByQuery(int[] ends) {
-        int[] elements = ranges.elements();
-        for (int offset = 0; offset < ranges.size(); offset += RANGE_SIZE) {
-            ends[elements[offset + 1]]++;
-            ends[elements[offset + 2]]--;
-        }
-        int total = 0;
-        for (int index = 0, count = 0; index < ends.length; index++) {
-            count += ends[index];
-            ends[index] = total;
-            total = Math.addExact(total, count);
-        }
-        int[] entries = new int[total];
-        for (int offset = 0; offset < ranges.size(); offset += RANGE_SIZE) {
-            for (int index = elements[offset + 1]; index < elements[offset + 2]; index++) {
-                entries[ends[index]++] = elements[offset];
-            }
-        }
-        return entries;
     }
 
     private void moveTo(ChangeLog target) {

@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import java.util.List;
+import java.util.ArrayList;
+import com.dellwyn.skyline.engine.zone.SharedChanges;
 import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.zone.AnswerSink;
@@ -7,18 +10,26 @@ import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the changes of one query as its client will receive them, and logs those that a cut causes. */
 final class DeltaBuffer implements AnswerSink {
+    interface Output {
+        /** {@code blocks} is valid during the call. */
+        void addDelta(QueryDelta.Builder delta, List<SharedBlock> blocks);
+    }
+
+    /** A smaller block costs less to copy than to refer to. */
+    private static final int MIN_REFERENCED_BYTES = 192;
+
     private static final ThreadLocal<PackedChanges> THREAD_BUFFERS = ThreadLocal.withInitial(PackedChanges::new);
 
     /** The query's last record in the log. */
     long lastAddress = DeltaLog.NO_RECORD;
 
     private final DeltaLog log;
-    private @Nullable Consumer<QueryDelta> output;
+    private @Nullable Output output;
+    private boolean acceptsBlocks;
     private long queryKey;
     private QueryParameters parameters;
     private boolean includesDetails;
@@ -33,6 +44,9 @@ final class DeltaBuffer implements AnswerSink {
 
     private boolean isDeltaStarted;
 
+    /** The blocks that the current delta refers to. */
+    private List<SharedBlock> blocks = List.of();
+
     /** The buffer begins without an output, and expects an opening. */
     DeltaBuffer(QueryParameters parameters, DeltaLog log) {
         this.parameters = parameters;
@@ -41,8 +55,9 @@ final class DeltaBuffer implements AnswerSink {
     }
 
     /** The first delta is a reset if {@code newMissedChanges} is null, and otherwise begins with those. */
-    void attachOutput(Consumer<QueryDelta> newOutput, OpenQuery opening, @Nullable ByteString newMissedChanges) {
+    void attachOutput(Output newOutput, OpenQuery opening, @Nullable ByteString newMissedChanges) {
         output = newOutput;
+        acceptsBlocks = opening.getAcceptsBlocks();
         queryKey = opening.getQueryKey();
         revision = opening.getRevision();
         missedChanges = newMissedChanges;
@@ -65,16 +80,13 @@ final class DeltaBuffer implements AnswerSink {
     public void onChangesComplete() {
         ByteString changes = borrowBuffer().drain();
         if (!isCommandPending) {
-            lastAddress = log.appendRecord(lastAddress, changes);
+            lastAddress = log.appendDelta(lastAddress, changes, blocks);
         }
         if (output != null) {
-            output.accept(QueryDelta.newBuilder()
-                    .setQueryKey(queryKey)
-                    .setRevision(revision)
-                    .setReset(isReset)
-                    .setResumed(missedChanges != null)
-                    .setChanges(missedChanges == null ? changes : missedChanges.concat(changes))
-                    .build());
+            sendDelta(output, changes);
+        }
+        if (!blocks.isEmpty()) {
+            blocks = List.of();
         }
         missedChanges = null;
         isReset = false;
@@ -99,6 +111,32 @@ final class DeltaBuffer implements AnswerSink {
     @Override
     public void onRemoval(byte[] truck) {
         borrowBuffer().addRemoval(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck));
+    }
+
+    @Override
+    public void onSharedChanges(SharedChanges changes) {
+        SharedBlock block = changes.encodeOnce(SharedBlock.class, SharedBlock::new);
+        if (block.bytes.size() < MIN_REFERENCED_BYTES) {
+            borrowBuffer().addAll(block.bytes);
+            return;
+        }
+        if (blocks.isEmpty()) {
+            blocks = new ArrayList<>();
+        }
+        blocks.add(block);
+    }
+
+    private void sendDelta(Output target, ByteString ownChanges) {
+        boolean refersToBlocks = acceptsBlocks && !isCommandPending;
+        ByteString changes = refersToBlocks ? ownChanges : SharedBlock.concatenateChanges(ownChanges, blocks);
+        target.addDelta(
+                QueryDelta.newBuilder()
+                        .setQueryKey(queryKey)
+                        .setRevision(revision)
+                        .setReset(isReset)
+                        .setResumed(missedChanges != null)
+                        .setChanges(missedChanges == null ? changes : missedChanges.concat(changes)),
+                refersToBlocks ? blocks : List.of());
     }
 
     /** A field for the buffer would cost the collector a card per delta. */

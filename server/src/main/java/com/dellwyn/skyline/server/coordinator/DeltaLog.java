@@ -20,7 +20,10 @@ final class DeltaLog {
 
     private static final int CHUNK_BYTES = 64 << 10;
 
-    /** The address of the previous record, and the length of the changes. */
+    /**
+     * The address of the previous record, and the length of the changes. A negative length is the relative address of another
+     * record, whose changes this one repeats.
+     */
     private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
     private final List<byte[]> chunks = new ArrayList<>();
@@ -37,13 +40,10 @@ final class DeltaLog {
         return endAddress;
     }
 
-    /** Appends the successor of the record at {@code previousAddress}, and returns its address. */
-    synchronized long appendRecord(long previousAddress, ByteString changes) {
-        long address = endAddress;
-        header.putLong(0, previousAddress).putInt(Long.BYTES, changes.size());
-        appendBytes(headerView);
-        appendBytes(changes);
-        return address;
+    /** Appends one cut's changes after the record at {@code previousAddress}, and returns the address of their last record. */
+    synchronized long appendDelta(long previousAddress, ByteString ownChanges, List<SharedBlock> blocks) {
+        long address = appendBlocks(previousAddress, blocks, true);
+        return appendBlocks(appendRecord(address, ownChanges.size(), ownChanges), blocks, false);
     }
 
     /**
@@ -53,9 +53,11 @@ final class DeltaLog {
     synchronized @Nullable ByteString readChanges(long lastAddress, long minAddress, int maxByteCount) {
         LongArrayList addresses = new LongArrayList();
         long byteCount = 0;
-        for (long address = lastAddress; address >= minAddress; address = header.getLong(0)) {
+        for (long address = lastAddress; address >= minAddress; ) {
             readBytes(address, header.array(), 0, HEADER_BYTES);
-            addresses.add(address);
+            addresses.add(address + Math.min(0, header.getInt(Long.BYTES)));
+            address = header.getLong(0);
+            readBytes(addresses.topLong(), header.array(), 0, HEADER_BYTES);
             byteCount += header.getInt(Long.BYTES);
         }
         if (byteCount > maxByteCount) {
@@ -79,6 +81,31 @@ final class DeltaLog {
             freeChunks.addAll(discarded);
             discarded.clear();
         }
+    }
+
+    /** A block belongs to one cut, so its bytes are not discarded before the records that repeat them. */
+    private long appendBlocks(long previousAddress, List<SharedBlock> blocks, boolean hasRemovals) {
+        long address = previousAddress;
+        for (SharedBlock block : blocks) {
+            if (block.hasRemovals != hasRemovals) {
+                continue;
+            }
+            if (block.logAddress == NO_RECORD) {
+                address = appendRecord(address, block.bytes.size(), block.bytes);
+                block.logAddress = address;
+            } else {
+                address = appendRecord(address, Math.toIntExact(block.logAddress - endAddress), ByteString.EMPTY);
+            }
+        }
+        return address;
+    }
+
+    private long appendRecord(long previousAddress, int length, ByteString changes) {
+        long address = endAddress;
+        header.putLong(0, previousAddress).putInt(Long.BYTES, length);
+        appendBytes(headerView);
+        appendBytes(changes);
+        return address;
     }
 
     @SuppressWarnings("deprecation") // The replacement allocates a substring.

@@ -204,7 +204,7 @@ public final class EngineWarmup implements Upstream {
 
     private Query createQuery(QueryParameters parameters) {
         DeltaBuffer buffer = new DeltaBuffer(parameters, deltaLog);
-        buffer.attachOutput(_ -> deltaCount++, OpenQuery.getDefaultInstance(), null);
+        buffer.attachOutput((_, _) -> deltaCount++, OpenQuery.getDefaultInstance(), null);
         return new Query(parameters, buffer);
     }
 

@@ -28,10 +28,7 @@ final class GatewayQueries {
     private final AnswerHistory history;
     private final QueryBudget budget;
     private final BoundedSender<ZoneFrames> sender;
-    /** The threads that share a group of openings add to it. */
-    private final List<QueryDelta> deltas = Collections.synchronizedList(new ArrayList<>());
-
-    private final Consumer<QueryDelta> deltaOutput = deltas::add;
+    private final FrameBuilder frame = new FrameBuilder();
     private final Map<Long, ServedQuery> openQueries = new HashMap<>();
 
     /** The latest opening or move of each query that waits for a cut or for its turn, oldest first. */
@@ -93,11 +90,10 @@ final class GatewayQueries {
 
     /** Sends the changes that led to the cut in {@code header}. */
     void publishCut(ZoneFrame header) {
-        if (!openQueries.isEmpty() || !deltas.isEmpty()) {
+        if (!openQueries.isEmpty() || !frame.isEmpty()) {
             sender.send(ZoneFrames.newBuilder()
-                    .addFrames(header.toBuilder().addAllDeltas(deltas))
+                    .addFrames(frame.drainFrame(header))
                     .build());
-            deltas.clear();
         }
     }
 
@@ -134,12 +130,12 @@ final class GatewayQueries {
         AnswerHistory.Resumption resumption = command.hasHeld() ? history.resumeQuery(command.getHeld()) : null;
         if (resumption == null) {
             ServedQuery served = history.addQuery(command.getSpec());
-            served.buffer.attachOutput(deltaOutput, command, null);
+            served.buffer.attachOutput(frame::addDelta, command, null);
             group.addOpening(served.query);
             return served;
         }
         ServedQuery served = resumption.served();
-        served.buffer.attachOutput(deltaOutput, command, resumption.missedChanges());
+        served.buffer.attachOutput(frame::addDelta, command, resumption.missedChanges());
         group.addResumption(served.query);
         if (!served.spec.equals(command.getSpec())) {
             // Both deltas are in one frame, so no client receives the first alone.
@@ -152,11 +148,10 @@ final class GatewayQueries {
     private boolean tryAdmit(OpenQuery command, @Nullable ServedQuery replaced) {
         String refusal = budget.findRefusal(toParameters(command.getSpec()), replaced);
         if (refusal != null) {
-            deltas.add(QueryDelta.newBuilder()
+            frame.addDelta(QueryDelta.newBuilder()
                     .setQueryKey(command.getQueryKey())
                     .setRevision(command.getRevision())
-                    .setRefusal(refusal)
-                    .build());
+                    .setRefusal(refusal), List.of());
         }
         return refusal == null;
     }

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
@@ -211,9 +213,21 @@ final class CoordinatorLink {
             QueryDelta delta = frame.getDeltas(index);
             Opening opening = openings.get(delta.getQueryKey());
             if (opening != null) {
-                onDelta(opening, delta, progress);
+                onDelta(opening, resolveBlocks(delta, frame), progress);
             }
         }
+    }
+
+    /** Returns {@code delta} with all its changes. The queries share the bytes of the blocks until they are written. */
+    private static QueryDelta resolveBlocks(QueryDelta delta, ZoneFrame frame) {
+        if (delta.getLeadingBlocksCount() + delta.getTrailingBlocksCount() == 0) {
+            return delta;
+        }
+        List<ByteString> parts = new ArrayList<>();
+        delta.getLeadingBlocksList().forEach(index -> parts.add(frame.getBlocks(index)));
+        parts.add(delta.getChanges());
+        delta.getTrailingBlocksList().forEach(index -> parts.add(frame.getBlocks(index)));
+        return delta.toBuilder().setChanges(ByteString.copyFrom(parts)).build();
     }
 
     private void onDelta(Opening opening, QueryDelta delta, ZoneProgress progress) {
@@ -256,7 +270,7 @@ final class CoordinatorLink {
     }
 
     private void addOpenCommand(Opening opening, long nowNanos) {
-        OpenQuery.Builder command = requestLatestRevision(opening)
+        OpenQuery.Builder command = requestLatestRevision(opening).setAcceptsBlocks(true)
                 .addAllMinCut(opening.query.getMinCut().toList());
         opening.requestNanos = nowNanos;
         opening.resumePoint = opening.query.createResumePoint();
