@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.gateway.limit;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import io.grpc.Status;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,13 +34,33 @@ final class OneShotBudget<K> {
 
     private static final double USAGE_TIME_CONSTANT_SECONDS = 2;
 
-    private static final class Client {
+    /**
+     * A client's running queries may cost this much of the budget. The limit starts low and grows with each answer, because the first
+     * queries of a flood run in code that is not yet compiled, and their cost is only a guess.
+     */
+    private static final double INITIAL_RUNNING_SECONDS = 0.04;
+
+    private static final double MAX_RUNNING_SECONDS = 0.4;
+    private static final int MIN_RUNNING_COUNT = 8;
+
+    private final class Client {
+        final Queue<Permit> waitingPermits = new ArrayDeque<>(1);
+        double maxRunningCost = INITIAL_RUNNING_SECONDS * fullRate;
+        int runningCount;
         double costEstimate = INITIAL_COST_ESTIMATE;
 
         /** The cost per second, as a moving average. */
         double usage;
 
         int pendingCount;
+
+        void startWaitingQueries() {
+            while (!waitingPermits.isEmpty()
+                    && (runningCount < MIN_RUNNING_COUNT || runningCount * costEstimate < maxRunningCost)) {
+                runningCount++;
+                waitingPermits.remove().start.complete(true);
+            }
+        }
     }
 
     /** One admitted query. It must be ended exactly once. */
@@ -45,6 +68,7 @@ final class OneShotBudget<K> {
         final long delayNs;
         private final Client client;
         private final double estimatedCost;
+        private final CompletableFuture<Boolean> start = new CompletableFuture<>();
 
         private Permit(Client client, long delayNs) {
             this.client = client;
@@ -55,9 +79,17 @@ final class OneShotBudget<K> {
             chargeClient(client, estimatedCost);
         }
 
+        /** Completes when few enough queries of the client run. The permit must not end in between. */
+        CompletableFuture<?> requestStart() {
+            client.waitingPermits.add(this);
+            client.startWaitingQueries();
+            return start;
+        }
+
         void endWithAnswer(int memberCount, boolean hasDetails) {
             double cost = QUERY_COST + memberCount * (hasDetails ? DETAILED_MEMBER_COST : 1);
             client.costEstimate += (cost - client.costEstimate) / 4;
+            client.maxRunningCost = Math.min(MAX_RUNNING_SECONDS * fullRate, client.maxRunningCost + cost / 2);
             chargeClient(client, cost - estimatedCost);
             endWithoutAnswer();
         }
@@ -66,6 +98,8 @@ final class OneShotBudget<K> {
         void endWithoutAnswer() {
             client.pendingCount--;
             pendingCost -= estimatedCost;
+            client.runningCount -= start.isDone() ? 1 : 0;
+            client.startWaitingQueries();
         }
     }
 

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.limit;
 
+import java.util.OptionalLong;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.UpdateResponse;
@@ -29,6 +30,9 @@ public final class RequestAdmission {
     /** A tenth of what a core sustains. A lag that remains at this rate has another cause. */
     private static final double MIN_UPDATES_PER_CORE_SECOND = 500;
 
+    /** See journal/burst-window.md. */
+    private static final double MIN_BURST_UPDATES_PER_CORE = Integer.getInteger("burst", 500);
+
     /** See journal/overload-budgets.md. */
     private static final double ONE_SHOT_MEMBERS_PER_CORE_SECOND = 50_000;
 
@@ -37,13 +41,21 @@ public final class RequestAdmission {
 
     private final WriterThrottle<ClientKey> writers;
     private final OneShotBudget<ClientKey> oneShots;
+    private final BurstWindow bursts;
+    private final Supplier<OptionalLong> localLagsNs;
+    private final ScheduledExecutorService timer;
     private final NodeRuntime runtime;
     private final Counter refusedUpdateRequests;
     private final Counter refusedOneShots;
+    private boolean isPollScheduled;
 
+    /** {@code lags} is control's assessment of the cluster, and {@code localLagsNs} the age of this gateway's cuts. */
     public RequestAdmission(
-            Supplier<Lag> lags, ScheduledExecutorService timer, NodeRuntime runtime, MeterRegistry registry) {
+            Supplier<Lag> lags, Supplier<OptionalLong> localLagsNs, ScheduledExecutorService timer, NodeRuntime runtime, MeterRegistry registry) {
+        this.localLagsNs = localLagsNs;
+        this.timer = timer;
         this.runtime = runtime;
+        bursts = new BurstWindow(MIN_BURST_UPDATES_PER_CORE * CORE_COUNT, runtime.getMonotonicNs());
         writers = new WriterThrottle<>(MIN_UPDATES_PER_CORE_SECOND * CORE_COUNT, runtime.getMonotonicNs());
         oneShots = new OneShotBudget<>(ONE_SHOT_MEMBERS_PER_CORE_SECOND * CORE_COUNT, runtime.getMonotonicNs());
         refusedUpdateRequests = registry.counter("skyline.gateway.refusals", "request", "updates");
@@ -56,11 +68,12 @@ public final class RequestAdmission {
     /** Returns the result of {@code call}, or a failure with RESOURCE_EXHAUSTED. */
     public CompletableFuture<UpdateResponse> runUpdates(
             ServiceRequestContext context, int updateCount, Supplier<CompletableFuture<UpdateResponse>> call) {
-        return CompletableFuture.completedFuture(ClientKey.fromRequest(context))
-                .thenApply(client -> admitRequest(
+        ClientKey client = ClientKey.fromRequest(context);
+        return CompletableFuture.completedFuture(client)
+                .thenApply(_ -> admitRequest(
                         refusedUpdateRequests,
                         () -> writers.admitUpdates(client, updateCount, runtime.getMonotonicNs())))
-                .thenCompose(delayNs -> runAfterDelay(context, delayNs, call));
+                .thenCompose(delayNs -> runAfterDelay(context, delayNs, () -> runPaced(context, client, updateCount, call)));
     }
 
     /** Throws RESOURCE_EXHAUSTED, or returns the result of {@code query}, which is cancelled when the request ends. */
@@ -71,12 +84,75 @@ public final class RequestAdmission {
         ClientKey client = ClientKey.fromRequest(context);
         OneShotBudget<ClientKey>.Permit permit =
                 admitRequest(refusedOneShots, () -> oneShots.admitQuery(client, runtime.getMonotonicNs()));
-        return runAfterDelay(context, permit.delayNs, () -> {
+        return runAfterDelay(context, permit.delayNs, () -> runAfterEvent(context, startOneShot(permit), () -> {
                     CompletableFuture<SkylineResponse> answer = query.apply(request);
                     var _ = context.log().whenComplete().thenRun(() -> answer.cancel(false));
                     return answer;
-                })
+                }))
                 .whenComplete((response, _) -> endOneShot(permit, request, response));
+    }
+
+    private CompletableFuture<UpdateResponse> runPaced(
+            ServiceRequestContext context,
+            ClientKey client,
+            int updateCount,
+            Supplier<CompletableFuture<UpdateResponse>> call) {
+        CompletableFuture<Boolean> isAdmitted = startBurstRequest(client, updateCount);
+        if (isAdmitted == null) {
+            return call.get();
+        }
+        return runAfterEvent(context, isAdmitted, () -> {
+                    if (isAdmitted.join()) {
+                        return call.get();
+                    }
+                    refusedUpdateRequests.increment();
+                    throw Status.RESOURCE_EXHAUSTED
+                            .withDescription("this client's updates arrive faster than answers can include them; retry later")
+                            .asRuntimeException();
+                })
+                .whenComplete((_, _) -> {
+                    if (isAdmitted.join()) {
+                        endBurstRequest(updateCount);
+                    }
+                });
+    }
+
+    /** Returns null for a request that is no part of a burst. */
+    private synchronized @Nullable CompletableFuture<Boolean> startBurstRequest(ClientKey client, int updateCount) {
+        long nowNs = runtime.getMonotonicNs();
+        if (!THROTTLES_WRITERS || writers.tryChargeBaseline(client, updateCount, nowNs)) {
+            return null;
+        }
+        if (!isPollScheduled) {
+            bursts.onPoll(localLagsNs.get(), nowNs);
+            schedulePoll();
+        }
+        CompletableFuture<Boolean> isAdmitted = bursts.addRequest(updateCount, nowNs);
+        if (!isAdmitted.isDone()) {
+            writers.onBurstDelayed(client, nowNs);
+        }
+        return isAdmitted;
+    }
+
+    private synchronized void endBurstRequest(int updateCount) {
+        bursts.endRequest(updateCount, runtime.getMonotonicNs());
+    }
+
+    private void schedulePoll() {
+        isPollScheduled = true;
+        TaskGuard.scheduleTask(timer, BurstWindow.POLL_INTERVAL.toNanos(), this::onPoll);
+    }
+
+    private synchronized void onPoll() {
+        isPollScheduled = false;
+        bursts.onPoll(localLagsNs.get(), runtime.getMonotonicNs());
+        if (!bursts.isIdle()) {
+            schedulePoll();
+        }
+    }
+
+    private synchronized CompletableFuture<?> startOneShot(OneShotBudget<ClientKey>.Permit permit) {
+        return permit.requestStart();
     }
 
     private synchronized <T> T admitRequest(Counter refusals, Supplier<T> admission) {
@@ -108,9 +184,17 @@ public final class RequestAdmission {
 
     private <T> CompletableFuture<T> runAfterDelay(
             ServiceRequestContext context, long delayNs, Supplier<CompletableFuture<T>> call) {
-        return delayNs == 0
-                ? CompletableFuture.completedFuture(call).thenCompose(Supplier::get)
-                : runtime.startTimer(Duration.ofNanos(delayNs))
+        return runAfterEvent(
+                context,
+                delayNs == 0 ? CompletableFuture.completedFuture(true) : runtime.startTimer(Duration.ofNanos(delayNs)),
+                call);
+    }
+
+    private <T> CompletableFuture<T> runAfterEvent(
+            ServiceRequestContext context, CompletableFuture<?> event, Supplier<CompletableFuture<T>> call) {
+        return event.isDone()
+                ? event.thenCompose(_ -> call.get())
+                : event
                         .thenComposeAsync(
                                 _ -> context.log().isComplete()
                                         ? CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException())

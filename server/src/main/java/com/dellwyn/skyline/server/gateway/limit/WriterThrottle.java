@@ -37,6 +37,12 @@ final class WriterThrottle<K> {
     /** Covers the share that a client shifts here from one of three gateways. */
     private static final double BASELINE_HEADROOM = 1.5;
 
+    /** How much of its unused baseline a writer may send at once, without a burst. */
+    private static final long BASELINE_CREDIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Below this share of the shared minimum rate, a writer needs no baseline. */
+    private static final double LIGHT_WRITER_SHARE = 0.125;
+
     /** A writer may catch up by this much of its baseline, since whatever delayed answers may have delayed it too. */
     private static final double CATCH_UP_SECONDS = 3;
 
@@ -82,7 +88,7 @@ final class WriterThrottle<K> {
 
     /** Returns how long the request must wait, or throws RESOURCE_EXHAUSTED if that would be too long. */
     long admitUpdates(K key, int updateCount, long nowNs) {
-        Writer writer = writers.computeIfAbsent(key, _ -> new Writer());
+        Writer writer = writers.computeIfAbsent(key, _ -> new Writer(nowNs));
         if (tickCount - writer.lastUseTick > UNCONFIRMED_TICK_COUNT && writer.computeBaseline() > sharedMinRate) {
             coldStartEndTick = tickCount + COLD_START_TICK_COUNT;
         }
@@ -108,8 +114,28 @@ final class WriterThrottle<K> {
         return delayNs;
     }
 
+    /** Returns whether an admitted request is within its writer's baseline, and otherwise belongs to a burst. */
+    boolean tryChargeBaseline(K key, int updateCount, long nowNs) {
+        Writer writer = writers.computeIfAbsent(key, _ -> new Writer(nowNs));
+        if (writer.baselineFreeNs - nowNs > 0) {
+            return false;
+        }
+        double rate = Math.max(LIGHT_WRITER_SHARE * sharedMinRate, BASELINE_HEADROOM * writer.computeBaseline());
+        writer.baselineFreeNs =
+                nowNs + Math.max(writer.baselineFreeNs - nowNs, -BASELINE_CREDIT_NS) + (long) (1e9 * updateCount / rate);
+        return true;
+    }
+
+    /** Records that a request waits for the {@link BurstWindow}. The rate that the window allows is no baseline. */
+    void onBurstDelayed(K key, long nowNs) {
+        writers.computeIfAbsent(key, _ -> new Writer(nowNs)).burstEndTick = tickCount + 2L * TICKS_PER_SECOND;
+    }
+
+    /** Counts the writers that have a rate limit, or whose bursts are being delayed. */
     int countLimitedWriters() {
-        return (int) writers.values().stream().filter(Writer::isLimited).count();
+        return (int) writers.values().stream()
+                .filter(writer -> writer.isLimited() || tickCount < writer.burstEndTick)
+                .count();
     }
 
     /** Must be called once per {@link #TICK}. */
@@ -122,6 +148,10 @@ final class WriterThrottle<K> {
                 lag == Lag.LAG_MOST_ZONES || (lagTickCount > 0 && lagTickCount <= MAX_PARTIAL_LAG_TICK_COUNT);
         writers.values().removeIf(writer -> tickCount - writer.lastUseTick > IDLE_TICK_COUNT);
         writers.values().forEach(writer -> writer.measureRate(elapsedSeconds));
+        // Also during a lag: a client that has left must not count as limited, nor keep a part of the shared minimum rate.
+        writers.values().stream()
+                .filter(writer -> tickCount - writer.lastUseTick > RELEASE_TICK_COUNT)
+                .forEach(Writer::removeLimit);
         if (!isLagging) {
             baselineShare = Math.min(1, baselineShare * BASELINE_RECOVERY_PER_TICK);
             writers.values().forEach(writer -> writer.onFreshTick(tickCount, tickCount - lastLagTick));
@@ -138,7 +168,8 @@ final class WriterThrottle<K> {
     }
 
     private void limitHeaviestWriters(long nowNs) {
-        double minRate = Math.max(MIN_RATE, sharedMinRate / Math.max(1, countLimitedWriters()));
+        long limitedCount = writers.values().stream().filter(Writer::isLimited).count();
+        double minRate = Math.max(MIN_RATE, sharedMinRate / Math.max(1, limitedCount));
         ToDoubleFunction<Writer> floor =
                 writer -> Math.max(minRate, BASELINE_HEADROOM * baselineShare * writer.computeBaseline());
         List<Writer> excessiveWriters = writers.values().stream()
@@ -179,6 +210,17 @@ final class WriterThrottle<K> {
         long maxCreditNs;
         long lastUseTick;
         long lastSaturatedTick;
+        long baselineFreeNs;
+        long burstEndTick;
+
+        Writer(long nowNs) {
+            baselineFreeNs = nowNs - BASELINE_CREDIT_NS;
+        }
+
+        void removeLimit() {
+            limit = Double.POSITIVE_INFINITY;
+            lagCount = 0;
+        }
 
         boolean isLimited() {
             return limit < Double.POSITIVE_INFINITY;
@@ -223,14 +265,14 @@ final class WriterThrottle<K> {
             }
             isLimitFalling = false;
             if (freshTickCount > UNCONFIRMED_TICK_COUNT
+                    && tick >= burstEndTick
                     && tick - lastUseTick <= TICKS_PER_SECOND
                     && (!isLimited() || tick - lastSaturatedTick > 2L * TICKS_PER_SECOND)) {
                 freshRates[nextRateIndex] = (float) tickRate;
                 nextRateIndex = (nextRateIndex + 1) % HISTORY_TICK_COUNT;
             }
             if (!isLimited() || tick - lastSaturatedTick > RELEASE_TICK_COUNT) {
-                limit = Double.POSITIVE_INFINITY;
-                lagCount = 0;
+                removeLimit();
             } else if (limit < fastGrowthLimit) {
                 limit = Math.min(FAST_GROWTH_PER_TICK * limit, fastGrowthLimit);
             } else {

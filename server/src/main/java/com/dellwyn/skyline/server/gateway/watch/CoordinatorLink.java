@@ -262,10 +262,12 @@ final class CoordinatorLink {
     private void bindProgress(Opening opening, @Nullable ZoneProgress progress) {
         if (opening.progress != null && --opening.progress.openingCount == 0) {
             zones.remove(opening.progress.zoneInstance);
+            services.watchedZones().removeZone(opening.progress);
         }
         opening.progress = progress;
         if (progress != null && progress.openingCount++ == 0) {
             zones.put(progress.zoneInstance, progress);
+            services.watchedZones().addZone(progress);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import java.util.OptionalLong;
 import com.dellwyn.skyline.api.ExplainRequest;
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.SkylineRequest;
@@ -63,6 +64,7 @@ public final class QueryService implements AutoCloseable {
                 fleet,
                 views,
                 freshness,
+                new WatchedZones(),
                 new Readiness(runtime.getMonotonicNs()),
                 new WatchMetrics(registry, freshness),
                 new EquipmentQuota(isFleetEquipment, runtime::getMonotonicNs),
@@ -101,6 +103,11 @@ public final class QueryService implements AutoCloseable {
 
     public CompletableFuture<ExplainResponse> explainTruck(ExplainRequest request) {
         return CompletableFuture.supplyAsync(() -> explainer.explainTruck(request), workers);
+    }
+
+    /** See {@link WatchedZones#measureLagNs}. */
+    public OptionalLong measureLagNs() {
+        return services.watchedZones().measureLagNs(services.freshness());
     }
 
     /** Returns OK, or the reason why this gateway cannot keep the freshness promise yet. */

@@ -13,6 +13,7 @@ record WatchServices(
         Fleet fleet,
         Supplier<ClusterView> views,
         FreshnessMonitor freshness,
+        WatchedZones watchedZones,
         Readiness readiness,
         WatchMetrics metrics,
         EquipmentQuota equipmentQuota,

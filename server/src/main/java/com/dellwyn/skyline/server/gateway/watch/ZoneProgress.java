@@ -3,7 +3,7 @@ package com.dellwyn.skyline.server.gateway.watch;
 /** The latest cut of one zone instance on one stream. Its queries read it here, so a cut costs nothing per query. */
 final class ZoneProgress {
     final long zoneInstance;
-    Cut cut = Cut.EMPTY;
+    volatile Cut cut = Cut.EMPTY;
     int openingCount;
 
     ZoneProgress(long zoneInstance) {
