@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.zone;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,36 +35,35 @@ final class ChangeFanOut {
     private final ChangeLog log;
     private final TruckOwners owners;
     private final Query[] queries;
-    private final AnswerWriter writer;
     private final byte[][] ids;
     private final IntervalIndex intervals;
     private final @Nullable SharedNode[] sharedNodes;
-    private final Int2ObjectOpenHashMap<Group> groups = new Int2ObjectOpenHashMap<>();
+    private final Map<Integer, Group> groups = new ConcurrentHashMap<>();
 
-    /** The shared nodes of the current query. */
-    private final List<SharedNode> ancestors = new ArrayList<>();
-
-    ChangeFanOut(ChangeLog log, TruckOwners owners, Query[] queries, AnswerWriter writer) {
+    ChangeFanOut(ChangeLog log, TruckOwners owners, Query[] queries) {
         this.log = log;
         this.owners = owners;
         this.queries = queries;
-        this.writer = writer;
         ids = log.copyIds(owners.trucks);
         intervals = log.indexRanges(queries.length);
         sharedNodes = new SharedNode[intervals.getInnerNodeCount()];
     }
 
-    void sendChanges() {
+    /** Serves the queries with an index in [firstQuery, endQuery). Several threads may serve disjoint ranges. */
+    void sendChanges(int firstQuery, int endQuery, AnswerWriter writer) {
         // A loop of its own, so that the cache misses for the queries overlap.
-        AnswerSink[] sinks = new AnswerSink[queries.length];
-        Arrays.setAll(sinks, index -> queries[index].sink);
-        for (int index = 0; index < queries.length; index++) {
-            sendToQuery(intervals.getLeaf(index), sinks[index], queries[index].includesDetails);
+        AnswerSink[] sinks = new AnswerSink[endQuery - firstQuery];
+        Arrays.setAll(sinks, offset -> queries[firstQuery + offset].sink);
+        List<SharedNode> ancestors = new ArrayList<>();
+        for (int index = firstQuery; index < endQuery; index++) {
+            sendToQuery(index, sinks[index - firstQuery], writer, ancestors);
         }
     }
 
     /** Shared removals come first and shared upserts last, so that an upsert of a truck always overrides its removal. */
-    private void sendToQuery(int leaf, AnswerSink sink, boolean includesDetails) {
+    private void sendToQuery(int index, AnswerSink sink, AnswerWriter writer, List<SharedNode> ancestors) {
+        int leaf = intervals.getLeaf(index);
+        boolean includesDetails = queries[index].includesDetails;
         ancestors.clear();
         int unsharedLevels = 0;
         for (int node = leaf, level = 0; node > 0; node >>= 1, level++) {
@@ -95,7 +95,7 @@ final class ChangeFanOut {
         }
     }
 
-    private SharedNode getSharedNode(int node) {
+    private synchronized SharedNode getSharedNode(int node) {
         SharedNode existing = sharedNodes[node];
         if (existing != null) {
             return existing;

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
+import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -13,9 +14,11 @@ import java.util.List;
  */
 final class ChangeLog {
     private static final int RETAINED_CAPACITY = 1 << 15;
+    private static final int MIN_CHANGES_PER_TASK = 200_000;
+    private static final int MAX_TASK_COUNT = 16;
     private static final int RANGE_SIZE = IntervalIndex.RANGE_SIZE;
 
-    /** The index of a change, and its encoding with an id of ordinary length. */
+    /** The index of a change that no other query shares, and its encoding with an id of ordinary length. */
     private static final int BYTES_PER_CHANGE = 20;
 
     private final IntArrayList owners = new IntArrayList();
@@ -62,10 +65,15 @@ final class ChangeLog {
     }
 
     /** Sends and clears the changes of all {@code logs}. Must precede the publication of the trucks and the owners. */
-    static void sendChanges(List<ChangeLog> logs, TruckOwners owners, Query[] queries, AnswerWriter writer) {
+    static void sendChanges(List<ChangeLog> logs, TruckOwners owners, Query[] queries, AnswerWriter writer, Parallelism parallelism) {
         ChangeLog log = logs.getFirst();
         logs.subList(1, logs.size()).forEach(other -> other.moveTo(log));
-        new ChangeFanOut(log, owners, queries, writer).sendChanges();
+        ChangeFanOut fanOut = new ChangeFanOut(log, owners, queries);
+        int taskCount = Math.clamp(log.changeCount / MIN_CHANGES_PER_TASK, 1, MAX_TASK_COUNT);
+        parallelism.runAll(taskCount, task -> fanOut.sendChanges(
+                queries.length * task / taskCount,
+                queries.length * (task + 1) / taskCount,
+                task == 0 ? writer : new AnswerWriter(owners.trucks)));
         log.clear();
     }
 

@@ -35,7 +35,7 @@ public final class SharedChanges {
     }
 
     /** Returns the result of {@code encoder}, which runs only for the first sink that asks for this {@code type}. */
-    public <T> T encodeOnce(Class<T> type, Function<SharedChanges, T> encoder) {
+    public synchronized <T> T encodeOnce(Class<T> type, Function<SharedChanges, T> encoder) {
         T result = type.isInstance(encoding) ? type.cast(encoding) : encoder.apply(this);
         encoding = result;
         return result;

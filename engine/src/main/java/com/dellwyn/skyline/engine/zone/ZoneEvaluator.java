@@ -106,7 +106,7 @@ public final class ZoneEvaluator {
         checkQueryMemory(
                 logs.stream().mapToLong(log -> log.countGroupBytes(owners)).sum());
         if (sendsChanges) {
-            ChangeLog.sendChanges(logs, owners, tree.queries, writer);
+            ChangeLog.sendChanges(logs, owners, tree.queries, writer, parallelism);
         } else {
             logs.forEach(ChangeLog::clear);
         }

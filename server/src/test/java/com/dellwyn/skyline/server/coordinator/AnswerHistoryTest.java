@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import java.util.HashMap;
+import com.dellwyn.skyline.engine.zone.SharedChanges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Fix;
@@ -28,6 +30,10 @@ import org.junit.jupiter.api.Test;
 /** A model stands in for the engine: truck t is in the answer for a spec at a cut by a hash of the three. */
 final class AnswerHistoryTest {
     private static final int TRUCK_COUNT = 300;
+
+    /** At each cut, the queries of a spec share the removal of all these trucks and the upserts of the members among them. */
+    private static final int SHARED_TRUCK_COUNT = 60;
+
     private static final long CUT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final List<byte[]> TRUCKS = IntStream.range(0, TRUCK_COUNT)
             .mapToObj(index -> Messages.toRecord(Truck.newBuilder()
@@ -153,9 +159,20 @@ final class AnswerHistoryTest {
         return startEvaluating(resumption.served());
     }
 
+    private static SharedChanges shareMembers(QuerySpec spec, long atSequence, double value) {
+        SharedChanges changes = new SharedChanges();
+        IntStream.range(0, SHARED_TRUCK_COUNT)
+                .filter(index -> isMember(spec, atSequence, index))
+                .forEach(index -> changes.addChange(TRUCKS.get(index), value));
+        return changes;
+    }
+
     private void publishCut(int sequenceCount) {
+        Map<QuerySpec, SharedChanges> removals = new HashMap<>();
+        Map<QuerySpec, SharedChanges> upserts = new HashMap<>();
         for (ServedQuery served : evaluated.values()) {
-            for (int index = 0; index < TRUCK_COUNT; index++) {
+            served.buffer.onSharedChanges(removals.computeIfAbsent(served.spec, spec -> shareMembers(spec, sequence, 0)));
+            for (int index = SHARED_TRUCK_COUNT; index < TRUCK_COUNT; index++) {
                 boolean wasMember = isMember(served.spec, sequence, index);
                 if (wasMember && !isMember(served.spec, sequence + sequenceCount, index)) {
                     served.buffer.onRemoval(TRUCKS.get(index));
@@ -163,6 +180,7 @@ final class AnswerHistoryTest {
                     served.buffer.onUpsert(TRUCKS.get(index), 1);
                 }
             }
+            served.buffer.onSharedChanges(upserts.computeIfAbsent(served.spec, spec -> shareMembers(spec, sequence + sequenceCount, 1)));
             served.buffer.onChangesComplete();
         }
         sequence += sequenceCount;

@@ -18,15 +18,14 @@ final class BurstWindow {
     /** A request waits this long while answers are timely, and {@link WriterThrottle#MAX_DELAY_NS} otherwise. */
     private static final long MAX_TIMELY_DELAY_NS = TimeUnit.SECONDS.toNanos(3);
 
-    private static final long MAX_GROWTH_QUEUEING_NS = TimeUnit.MILLISECONDS.toNanos(150);
-    private static final long MIN_SHRINK_QUEUEING_NS = TimeUnit.MILLISECONDS.toNanos(350);
-
-    /** The horizon moves in steps of one probe interval. Smaller differences are errors of its measurement. */
-    private static final long MIN_HORIZON_STEP_NS = TimeUnit.MILLISECONDS.toNanos(150);
+    // Delays above the minimum. They include up to one probe interval, by which the lag is overstated.
+    private static final long MAX_GROWTH_QUEUEING_NS = TimeUnit.MILLISECONDS.toNanos(350);
+    private static final long MIN_SHRINK_QUEUEING_NS = TimeUnit.MILLISECONDS.toNanos(550);
 
     /** The minimum delay rises by this share of the elapsed time, so that it follows a cluster that has become slower. */
-    private static final double MIN_DELAY_DRIFT = 0.01;
+    private static final double MIN_DELAY_DRIFT = 0.002;
 
+    private static final long PACING_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final double RESIZE_FACTOR = 1.25;
     private static final int MAX_GROWTH_FACTOR = 16;
 
@@ -42,16 +41,16 @@ final class BurstWindow {
     private boolean isLagKnown;
     private boolean isTimely = true;
 
-    /** Answers include the updates that were acknowledged before this time. */
-    private long horizonNs;
-
+    private long lastPollNs;
+    private long nextAdmissionNs;
     private long minDelayNs = TimeUnit.SECONDS.toNanos(1);
 
     /** {@code minCapacity} is in updates. */
     BurstWindow(double minCapacity, long nowNs) {
         this.minCapacity = minCapacity;
         capacity = minCapacity;
-        horizonNs = nowNs;
+        lastPollNs = nowNs;
+        nextAdmissionNs = nowNs;
     }
 
     /** Completes with true when the request may start, and then {@link #endRequest} must follow. False is a refusal. */
@@ -76,39 +75,51 @@ final class BurstWindow {
      */
     void onPoll(OptionalLong lagNs, long nowNs) {
         isLagKnown = lagNs.isPresent();
-        long newHorizonNs = nowNs - lagNs.orElse(0);
         if (isIdle()) {
             capacity = minCapacity;
         }
-        if (isLagKnown && newHorizonNs - horizonNs >= MIN_HORIZON_STEP_NS) {
-            resizeWindow(lagNs.getAsLong(), newHorizonNs - horizonNs);
-            horizonNs = newHorizonNs;
-        }
-        while (!acknowledgements.isEmpty() && acknowledgements.element().timeNs() - newHorizonNs <= 0) {
+        minDelayNs = Math.min(lagNs.orElse(Long.MAX_VALUE), minDelayNs + (long) (MIN_DELAY_DRIFT * (nowNs - lastPollNs)));
+        lastPollNs = nowNs;
+        isTimely = lagNs.orElse(0) - minDelayNs < MIN_SHRINK_QUEUEING_NS;
+        long delayNs = 0;
+        while (!acknowledgements.isEmpty() && nowNs - acknowledgements.element().timeNs() >= lagNs.orElse(0)) {
+            delayNs = Math.max(delayNs, nowNs - acknowledgements.element().timeNs());
             outstandingCount -= acknowledgements.remove().updateCount();
+        }
+        if (isLagKnown && delayNs > 0) {
+            resizeWindow(delayNs);
         }
         admitRequests(nowNs);
     }
 
-    private void resizeWindow(long delayNs, long elapsedNs) {
-        minDelayNs = Math.min(delayNs, minDelayNs + (long) (MIN_DELAY_DRIFT * elapsedNs));
-        isTimely = delayNs - minDelayNs < MIN_SHRINK_QUEUEING_NS;
-        if (!isTimely) {
+    /** {@code delayNs} is the time from an acknowledgement until the answers were known to include it. */
+    private void resizeWindow(long delayNs) {
+        if (delayNs - minDelayNs >= MIN_SHRINK_QUEUEING_NS) {
             capacity = Math.max(minCapacity, capacity / RESIZE_FACTOR);
         } else if (delayNs - minDelayNs <= MAX_GROWTH_QUEUEING_NS && !waitingRequests.isEmpty()) {
             capacity = Math.min(MAX_GROWTH_FACTOR * minCapacity, capacity * RESIZE_FACTOR);
         }
     }
 
+    /** Spreads a window over its round trip. If it were admitted at once, the zones would idle until the next probe. */
+    private void delayNextAdmission(int updateCount, long nowNs) {
+        nextAdmissionNs = nowNs
+                + Math.clamp(nextAdmissionNs - nowNs, -2 * POLL_INTERVAL.toNanos(), 0)
+                + (long) (Math.min(1, updateCount / capacity) * (minDelayNs + PACING_MARGIN_NS));
+    }
+
     private void admitRequests(long nowNs) {
         while (!waitingRequests.isEmpty()) {
             Request request = waitingRequests.element();
-            boolean isAdmitted = !isLagKnown || outstandingCount < capacity;
+            boolean isAdmitted = !isLagKnown || (outstandingCount < capacity && nowNs - nextAdmissionNs >= 0);
             if (!isAdmitted
                     && nowNs - request.arrivalNs() < (isTimely ? MAX_TIMELY_DELAY_NS : WriterThrottle.MAX_DELAY_NS)) {
                 return;
             }
-            outstandingCount += isAdmitted ? request.updateCount() : 0;
+            if (isAdmitted) {
+                outstandingCount += request.updateCount();
+                delayNextAdmission(isLagKnown ? request.updateCount() : 0, nowNs);
+            }
             waitingRequests.remove().isAdmitted().complete(isAdmitted);
         }
     }

@@ -31,7 +31,7 @@ public final class RequestAdmission {
     private static final double MIN_UPDATES_PER_CORE_SECOND = 500;
 
     /** See journal/burst-window.md. */
-    private static final double MIN_BURST_UPDATES_PER_CORE = Integer.getInteger("burst", 500);
+    private static final double MIN_BURST_UPDATES_PER_CORE = 500;
 
     /** See journal/overload-budgets.md. */
     private static final double ONE_SHOT_MEMBERS_PER_CORE_SECOND = 50_000;

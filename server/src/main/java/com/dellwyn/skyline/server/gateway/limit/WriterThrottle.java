@@ -120,7 +120,7 @@ final class WriterThrottle<K> {
         if (writer.baselineFreeNs - nowNs > 0) {
             return false;
         }
-        double rate = Math.max(LIGHT_WRITER_SHARE * sharedMinRate, BASELINE_HEADROOM * writer.computeBaseline());
+        double rate = Math.max(LIGHT_WRITER_SHARE * sharedMinRate, BASELINE_HEADROOM * Math.min(writer.activeRate, writer.computeBaseline()));
         writer.baselineFreeNs =
                 nowNs + Math.max(writer.baselineFreeNs - nowNs, -BASELINE_CREDIT_NS) + (long) (1e9 * updateCount / rate);
         return true;
@@ -201,6 +201,9 @@ final class WriterThrottle<K> {
         /** A moving average over about a second. */
         private double rate;
 
+        /** A moving average over about 4 s in which the writer was active. It also falls during a lag, as after an import. */
+        private double activeRate;
+
         private double fastGrowthLimit;
         private int lagCount;
         private boolean isLimitFalling;
@@ -234,6 +237,7 @@ final class WriterThrottle<K> {
             tickRate = tickUpdateCount / elapsedSeconds;
             tickUpdateCount = 0;
             rate += (tickRate - rate) / TICKS_PER_SECOND;
+            activeRate += tickRate == 0 ? 0 : (tickRate - activeRate) / (4 * TICKS_PER_SECOND);
         }
 
         double computeBaseline() {

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.limit;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +37,19 @@ class OneShotBudgetTest {
             }
         }
         assertThat(servedCount / 30.0).isBetween(0.95 * expectedRate, 1.05 * expectedRate);
+    }
+
+    @Test
+    void floodStartsFewQueriesAtFirstAndAllInTheEnd() {
+        var permits = IntStream.range(0, 100).mapToObj(_ -> budget.admitQuery("flood", 0)).toList();
+        var starts = permits.stream().map(permit -> permit.requestStart()).toList();
+
+        assertThat(starts.stream().filter(start -> start.isDone()).count()).isEqualTo(8);
+        assertThat(budget.admitQuery("light", 0).requestStart()).isDone();
+        for (int index = 0; index < permits.size(); index++) {
+            assertThat(starts.get(index)).isDone();
+            permits.get(index).endWithAnswer(4_000, false);
+        }
     }
 
     @Test

@@ -127,6 +127,36 @@ class WriterThrottleTest {
         assertThat(throttle.countLimitedWriters()).isZero();
     }
 
+    @Test
+    void writerThatHasLeftIsNotCountedAsLimitedDuringALag() {
+        Writer writer = new Writer(20_000);
+        lagModel = () -> Lag.LAG_MOST_ZONES;
+        runSeconds(3);
+        assertThat(throttle.countLimitedWriters()).isOne();
+
+        writer.rate = 0;
+        runSeconds(11);
+        assertThat(throttle.countLimitedWriters()).isZero();
+    }
+
+    @Test
+    void onlyUpdatesAboveTheBaselineAreABurst() {
+        Writer steady = new Writer(20_000);
+        runSeconds(20);
+
+        for (int step = 0; step < 5 * STEPS_PER_SECOND; step++) {
+            nowNs += STEP_NS;
+            assertThat(throttle.tryChargeBaseline(steady, 250, nowNs)).isTrue();
+        }
+        assertThat(throttle.tryChargeBaseline(steady, 20_000, nowNs)).isTrue();
+        assertThat(throttle.tryChargeBaseline(steady, 1, nowNs)).isFalse();
+
+        throttle.onBurstDelayed(steady, nowNs);
+        assertThat(throttle.countLimitedWriters()).isOne();
+        runSeconds(3);
+        assertThat(throttle.countLimitedWriters()).isZero();
+    }
+
     /** Returns the highest lag in seconds. */
     private double runSeconds(int seconds) {
         double maxBacklog = 0;
