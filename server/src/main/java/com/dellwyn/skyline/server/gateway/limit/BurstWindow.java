@@ -26,7 +26,10 @@ final class BurstWindow {
     private static final double MIN_DELAY_DRIFT = 0.002;
 
     private static final long PACING_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(150);
-    private static final double RESIZE_FACTOR = 1.25;
+
+    /** The change of the capacity per round trip. */
+    private static final double RESIZE_FACTOR = 1.5;
+
     private static final int MAX_GROWTH_FACTOR = 16;
 
     private record Request(int updateCount, long arrivalNs, CompletableFuture<Boolean> isAdmitted) {}
@@ -82,22 +85,23 @@ final class BurstWindow {
         lastPollNs = nowNs;
         isTimely = lagNs.orElse(0) - minDelayNs < MIN_SHRINK_QUEUEING_NS;
         long delayNs = 0;
+        long previousCount = outstandingCount;
         while (!acknowledgements.isEmpty() && nowNs - acknowledgements.element().timeNs() >= lagNs.orElse(0)) {
             delayNs = Math.max(delayNs, nowNs - acknowledgements.element().timeNs());
             outstandingCount -= acknowledgements.remove().updateCount();
         }
         if (isLagKnown && delayNs > 0) {
-            resizeWindow(delayNs);
+            resizeWindow(delayNs, Math.pow(RESIZE_FACTOR, Math.min(1, (previousCount - outstandingCount) / capacity)));
         }
         admitRequests(nowNs);
     }
 
     /** {@code delayNs} is the time from an acknowledgement until the answers were known to include it. */
-    private void resizeWindow(long delayNs) {
+    private void resizeWindow(long delayNs, double factor) {
         if (delayNs - minDelayNs >= MIN_SHRINK_QUEUEING_NS) {
-            capacity = Math.max(minCapacity, capacity / RESIZE_FACTOR);
+            capacity = Math.max(minCapacity, capacity / factor);
         } else if (delayNs - minDelayNs <= MAX_GROWTH_QUEUEING_NS && !waitingRequests.isEmpty()) {
-            capacity = Math.min(MAX_GROWTH_FACTOR * minCapacity, capacity * RESIZE_FACTOR);
+            capacity = Math.min(MAX_GROWTH_FACTOR * minCapacity, capacity * factor);
         }
     }
 

@@ -147,7 +147,7 @@ final class WriterThrottle<K> {
         boolean isLagging =
                 lag == Lag.LAG_MOST_ZONES || (lagTickCount > 0 && lagTickCount <= MAX_PARTIAL_LAG_TICK_COUNT);
         writers.values().removeIf(writer -> tickCount - writer.lastUseTick > IDLE_TICK_COUNT);
-        writers.values().forEach(writer -> writer.measureRate(elapsedSeconds));
+        writers.values().forEach(writer -> writer.measureRate(elapsedSeconds, tickCount));
         // Also during a lag: a client that has left must not count as limited, nor keep a part of the shared minimum rate.
         writers.values().stream()
                 .filter(writer -> tickCount - writer.lastUseTick > RELEASE_TICK_COUNT)
@@ -201,7 +201,7 @@ final class WriterThrottle<K> {
         /** A moving average over about a second. */
         private double rate;
 
-        /** A moving average over about 4 s in which the writer was active. It also falls during a lag, as after an import. */
+        /** A moving average over about 4 s in which the writer was active outside a burst. It also falls during a lag, as after an import. */
         private double activeRate;
 
         private double fastGrowthLimit;
@@ -233,11 +233,13 @@ final class WriterThrottle<K> {
             return Math.min(rate, limit);
         }
 
-        void measureRate(double elapsedSeconds) {
+        void measureRate(double elapsedSeconds, long tick) {
             tickRate = tickUpdateCount / elapsedSeconds;
             tickUpdateCount = 0;
             rate += (tickRate - rate) / TICKS_PER_SECOND;
-            activeRate += tickRate == 0 ? 0 : (tickRate - activeRate) / (4 * TICKS_PER_SECOND);
+            if (tickRate > 0 && tick >= burstEndTick) {
+                activeRate += (tickRate - activeRate) / (4 * TICKS_PER_SECOND);
+            }
         }
 
         double computeBaseline() {
