@@ -192,13 +192,14 @@ public final class PackedStream implements AutoCloseable {
             if (source != connection) {
                 return;
             }
+            source.blockDecoder.addBlocks(message);
             for (PackedFrame frame : message.getFramesList()) {
                 long[] cut = source.decodeCut(frame);
                 for (PackedAnswer answer : frame.getAnswersList()) {
                     long nowNanos = System.nanoTime();
                     boolean isDelayed = nowNanos - arrivalNanos > frameWaitNanos
                             || (message.hasSentAtMs() && source.clock.isLate(message.getSentAtMs(), nowNanos));
-                    deliverAnswer(answer, cut, frame.getStale(), isDelayed);
+                    deliverAnswer(source.blockDecoder.expandAnswer(answer), cut, frame.getStale(), isDelayed);
                 }
             }
             if (message.hasSentAtMs() && source.clock.shouldSync(message.getSentAtMs(), System.nanoTime())) {

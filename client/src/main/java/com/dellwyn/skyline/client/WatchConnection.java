@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.client;
 
+import com.dellwyn.skyline.api.BlockDecoder;
 import com.dellwyn.skyline.api.PackedFrame;
 import com.dellwyn.skyline.api.PackedFrames;
 import com.dellwyn.skyline.api.SkylineGrpc;
@@ -33,6 +34,10 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     }
 
     final StreamClock clock;
+
+    /** Confined to the receiver's executor. */
+    final BlockDecoder blockDecoder = new BlockDecoder();
+
 
     private final Gateway gateway;
     private final EventLoops.Loop loop;
@@ -75,7 +80,9 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
 
     void startCall() {
         gateway.addCall(cancelHandler);
-        call.start(this, new Metadata());
+        Metadata headers = new Metadata();
+        headers.put(Metadata.Key.of(BlockDecoder.HEADER_NAME, Metadata.ASCII_STRING_MARSHALLER), BlockDecoder.HEADER_VALUE);
+        call.start(this, headers);
         call.request(PREFETCHED_MESSAGE_COUNT);
         syncClock();
     }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.api.BlockDecoder;
 import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.server.gateway.watch.ClientStream;
 import com.dellwyn.skyline.server.gateway.watch.MessageEncoder;
@@ -17,6 +18,7 @@ final class GrpcWatchStream implements StreamObserver<WatchCommand>, ClientStrea
     private final ServerCallStreamObserver<?> responses;
     private final GrpcWatchResponse output;
     private final SendQueue sendQueue;
+    private final boolean acceptsBlocks;
     private final WatchSession session;
 
     GrpcWatchStream(QueryService queries, StreamObserver<?> responses, MessageEncoder encoder) {
@@ -24,6 +26,7 @@ final class GrpcWatchStream implements StreamObserver<WatchCommand>, ClientStrea
         this.responses = (ServerCallStreamObserver<?>) responses;
         this.output = GrpcWatchResponse.startResponse(context);
         this.sendQueue = new SendQueue(context);
+        this.acceptsBlocks = context.request().headers().contains(BlockDecoder.HEADER_NAME, BlockDecoder.HEADER_VALUE);
         this.session = queries.openSession(context.eventLoop().withoutContext(), encoder, this);
         this.responses.setOnCancelHandler(session::close);
         this.responses.setOnCloseHandler(session::close);
@@ -55,6 +58,11 @@ final class GrpcWatchStream implements StreamObserver<WatchCommand>, ClientStrea
     @Override
     public int getWindowBytes() {
         return output.hasDemand() ? sendQueue.getWindowBytes() : 0;
+    }
+
+    @Override
+    public boolean acceptsBlocks() {
+        return acceptsBlocks;
     }
 
     @Override

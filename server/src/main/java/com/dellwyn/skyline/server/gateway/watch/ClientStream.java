@@ -13,6 +13,11 @@ public interface ClientStream {
     /** Writes the next part of {@code message}. The stream may keep the array, so that part must not change. */
     void writeBytes(byte[] message, int startOffset, int endOffset);
 
+    /** Returns whether the client has asked for blocks. */
+    default boolean acceptsBlocks() {
+        return false;
+    }
+
     /** Ends the stream with {@code status}. */
     void abort(Status status);
 

@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
@@ -213,24 +211,12 @@ final class CoordinatorLink {
             QueryDelta delta = frame.getDeltas(index);
             Opening opening = openings.get(delta.getQueryKey());
             if (opening != null) {
-                onDelta(opening, resolveBlocks(delta, frame), progress);
+                onDelta(opening, delta, ResolvedDelta.resolveBlocks(delta, frame), progress);
             }
         }
     }
 
-    /** Returns {@code delta} with all its changes. The queries share the bytes of the blocks until they are written. */
-    private static QueryDelta resolveBlocks(QueryDelta delta, ZoneFrame frame) {
-        if (delta.getLeadingBlocksCount() + delta.getTrailingBlocksCount() == 0) {
-            return delta;
-        }
-        List<ByteString> parts = new ArrayList<>();
-        delta.getLeadingBlocksList().forEach(index -> parts.add(frame.getBlocks(index)));
-        parts.add(delta.getChanges());
-        delta.getTrailingBlocksList().forEach(index -> parts.add(frame.getBlocks(index)));
-        return delta.toBuilder().setChanges(ByteString.copyFrom(parts)).build();
-    }
-
-    private void onDelta(Opening opening, QueryDelta delta, ZoneProgress progress) {
+    private void onDelta(Opening opening, QueryDelta delta, ResolvedDelta resolved, ZoneProgress progress) {
         if (!delta.getRefusal().isEmpty()) {
             opening.query.onRefusal(delta.getRefusal());
             return;
@@ -256,7 +242,7 @@ final class CoordinatorLink {
             opening.answeredDefinition = opening.requestedDefinition;
         }
         sendMoveIfDue(opening);
-        opening.query.onDelta(opening, delta);
+        opening.query.onDelta(opening, delta, resolved);
     }
 
     private void bindProgress(Opening opening, @Nullable ZoneProgress progress) {

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.api.PackedFrames;
+import com.google.protobuf.ByteString;
 import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.PackedAnswer;
 import java.util.ArrayList;
@@ -19,6 +21,8 @@ final class FrameBatch {
     private final OptionalLong sentAtMs;
     private final Map<Cut, Frame> frames = new LinkedHashMap<>();
     private final List<Error> errors = new ArrayList<>();
+    private final List<ByteString> blocks = new ArrayList<>();
+    private boolean clearsBlocks;
     private int answerCount;
     private long byteCount;
 
@@ -48,6 +52,28 @@ final class FrameBatch {
     void addError(Error error) {
         errors.add(error);
         byteCount += error.getSerializedSize();
+    }
+
+    void clearBlocks() {
+        clearsBlocks = true;
+        byteCount++;
+    }
+
+    void addBlock(ByteString block) {
+        blocks.add(block);
+        byteCount += block.size();
+    }
+
+    /** Returns the fields of a packed message other than its frames. Only the batch's first message has errors and blocks. */
+    PackedFrames createHeader(boolean isFirstMessage) {
+        PackedFrames.Builder header = PackedFrames.newBuilder();
+        sentAtMs.ifPresent(header::setSentAtMs);
+        if (isFirstMessage) {
+            header.setClearsBlocks(clearsBlocks);
+            errors.forEach(header::addErrors);
+            blocks.forEach(header::addBlocks);
+        }
+        return header.build();
     }
 
     FreshnessMonitor getFreshness() {

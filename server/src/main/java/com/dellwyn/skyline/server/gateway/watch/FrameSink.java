@@ -23,6 +23,11 @@ interface FrameSink {
         return false;
     }
 
+    /** Returns whether answers may refer to blocks. */
+    default boolean acceptsBlocks() {
+        return false;
+    }
+
     /** Ends the stream at once, and discards what has not left this machine. */
     default void reset() {}
 

@@ -90,6 +90,11 @@ final class MessageWriter implements FrameSink {
     }
 
     @Override
+    public boolean acceptsBlocks() {
+        return encoder instanceof PackedEncoder && stream.acceptsBlocks();
+    }
+
+    @Override
     public void reset() {
         messages.clear();
         stream.reset();

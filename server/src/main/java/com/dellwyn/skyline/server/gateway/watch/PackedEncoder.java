@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.PackedFrame;
 import com.dellwyn.skyline.api.PackedFrames;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Encodes {@link PackedFrames}. Generated code would write {@code stale} before the answers, and omit false. */
@@ -31,15 +29,15 @@ public final class PackedEncoder extends MessageEncoder {
             frames.add(measureFrame(frame, previousCut));
             previousCut = frame.cut();
         }
-        OptionalLong sentAtMs = batch.getSentAtMs();
+        PackedFrames header = batch.createHeader(true);
         if (frames.isEmpty()
-                || GRPC_PREFIX_BYTES + computePayloadBytes(batch.getErrors(), frames, sentAtMs) <= maxSharedBytes) {
-            output.accept(encodeMessage(batch.getErrors(), frames, sentAtMs));
+                || GRPC_PREFIX_BYTES + computePayloadBytes(header, frames) <= maxSharedBytes) {
+            output.accept(encodeMessage(header, frames));
             return;
         }
         for (int index = 0; index < frames.size(); index++) {
             output.accept(
-                    encodeMessage(index == 0 ? batch.getErrors() : List.of(), List.of(frames.get(index)), sentAtMs));
+                    encodeMessage(index == 0 ? header : batch.createHeader(false), List.of(frames.get(index))));
         }
     }
 
@@ -61,12 +59,8 @@ public final class PackedEncoder extends MessageEncoder {
         return new SizedFrame(frame, previousCut, cutDeltaByteCount, byteCount);
     }
 
-    private static int computePayloadBytes(List<Error> errors, List<SizedFrame> frames, OptionalLong sentAtMs) {
-        int byteCount =
-                sentAtMs.isPresent() ? TAG_BYTES + CodedOutputStream.computeInt64SizeNoTag(sentAtMs.getAsLong()) : 0;
-        for (Error error : errors) {
-            byteCount += computeFieldBytes(error.getSerializedSize());
-        }
+    private static int computePayloadBytes(PackedFrames header, List<SizedFrame> frames) {
+        int byteCount = header.getSerializedSize();
         for (SizedFrame frame : frames) {
             byteCount += computeFieldBytes(frame.byteCount());
         }
@@ -77,18 +71,13 @@ public final class PackedEncoder extends MessageEncoder {
         return TAG_BYTES + CodedOutputStream.computeUInt32SizeNoTag(contentByteCount) + contentByteCount;
     }
 
-    private static OutboundMessage encodeMessage(List<Error> errors, List<SizedFrame> frames, OptionalLong sentAtMs) {
-        int payloadByteCount = computePayloadBytes(errors, frames, sentAtMs);
+    private static OutboundMessage encodeMessage(PackedFrames header, List<SizedFrame> frames) {
+        int payloadByteCount = computePayloadBytes(header, frames);
         byte[] bytes = allocateGrpcMessage(payloadByteCount);
         CodedOutputStream output = CodedOutputStream.newInstance(bytes, GRPC_PREFIX_BYTES, payloadByteCount);
         List<Flag> flags = new ArrayList<>(frames.size());
         try {
-            if (sentAtMs.isPresent()) {
-                output.writeInt64(PackedFrames.SENT_AT_MS_FIELD_NUMBER, sentAtMs.getAsLong());
-            }
-            for (Error error : errors) {
-                output.writeMessage(PackedFrames.ERRORS_FIELD_NUMBER, error);
-            }
+            header.writeTo(output);
             for (SizedFrame frame : frames) {
                 writeFrame(output, frame);
                 int endOffset = GRPC_PREFIX_BYTES + output.getTotalBytesWritten();

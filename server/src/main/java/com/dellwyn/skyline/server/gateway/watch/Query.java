@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import java.util.List;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.api.PackedAnswer;
@@ -49,6 +51,9 @@ final class Query {
     private boolean isSuspended;
 
     private ByteString pendingChanges = ByteString.EMPTY;
+
+    /** The parts of the pending changes that the stream may have carried for another query. */
+    private List<BlockTable.Span> pendingSpans = List.of();
 
     /** Whether the pending changes begin with the source's first delta. */
     private boolean isFirstDeltaPending;
@@ -147,18 +152,19 @@ final class Query {
         }
     }
 
-    void onDelta(Opening opening, QueryDelta delta) {
+    void onDelta(Opening opening, QueryDelta delta, ResolvedDelta resolved) {
         if (opening == replacement && source != null) {
             closeOpening(source);
         }
         if (delta.getReset() || delta.getResumed()) {
-            setPendingChanges(delta.getChanges());
+            discardPendingChanges();
+            appendChanges(resolved);
             isFirstDeltaPending = true;
             isResetPending = delta.getReset();
             resetByteCount = Math.max(pendingChanges.size(), isResetPending ? 0 : resetByteCount);
             firstDeltaNanos = session.getRuntime().getMonotonicNs();
         } else {
-            setPendingChanges(pendingChanges.concat(delta.getChanges()));
+            appendChanges(resolved);
         }
         // Past this size, a new reset is cheaper than the backlog.
         boolean isOversized = pendingChanges.size() > 2L * resetByteCount + MIN_BACKLOG_LIMIT_BYTES;
@@ -268,6 +274,9 @@ final class Query {
     private void addChanges(FrameBatch batch, Opening opening, Cut cut, long nowNanos) {
         PackedAnswer.Builder answer =
                 PackedAnswer.newBuilder().setReset(isResetPending).setChanges(pendingChanges);
+        if (!pendingSpans.isEmpty()) {
+            session.blockTable.replaceSpans(answer, pendingSpans, batch, nowNanos);
+        }
         if (sentRevision != opening.answeredRevision) {
             sentRevision = opening.answeredRevision;
             heldToken = ResumeTokens.createToken(requireNonNull(opening.answeredDefinition), shardHash);
@@ -293,7 +302,20 @@ final class Query {
         replacement = null;
     }
 
+    private void appendChanges(ResolvedDelta delta) {
+        if (!delta.spans().isEmpty() && session.sharesBlocks()) {
+            pendingSpans = pendingSpans.isEmpty() ? new ArrayList<>() : pendingSpans;
+            for (BlockTable.Span span : delta.spans()) {
+                pendingSpans.add(new BlockTable.Span(pendingChanges.size() + span.offset(), span.block()));
+            }
+        }
+        setPendingChanges(pendingChanges.concat(delta.changes()));
+    }
+
     private void discardPendingChanges() {
+        if (!pendingSpans.isEmpty()) {
+            pendingSpans = List.of();
+        }
         setPendingChanges(ByteString.EMPTY);
         isFirstDeltaPending = false;
         isResetPending = false;

@@ -38,6 +38,10 @@ public final class WatchSession {
     /** The client library suspects a gateway after 400 ms of silence. */
     private static final long KEEPALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** Fewer queries seldom share a zone, and their client would hold the blocks for nothing. */
+    private static final int MIN_BLOCK_SHARING_QUERY_COUNT = 16;
+
+    final BlockTable blockTable = new BlockTable();
     boolean isWriteScheduled;
 
     private final WatchLoop loop;
@@ -179,6 +183,7 @@ public final class WatchSession {
         long splitByteCount =
                 sink.expandsChanges() ? Math.min(BATCH_SPLIT_BYTES, account.getWindowBytes()) : BATCH_SPLIT_BYTES;
         FrameBatch batch = new FrameBatch(services.freshness(), clientClock.estimateTimeMs(nowNanos));
+        blockTable.clearIfExpired(batch, nowNanos);
         while (!errors.isEmpty() && batch.getByteCount() < BATCH_SPLIT_BYTES) {
             errorByteCount -= errors.element().getSerializedSize();
             batch.addError(errors.remove());
@@ -220,6 +225,10 @@ public final class WatchSession {
 
     void onSuspended() {
         services.metrics().suspensions.increment();
+    }
+
+    boolean sharesBlocks() {
+        return queries.size() >= MIN_BLOCK_SHARING_QUERY_COUNT && sink.acceptsBlocks();
     }
 
     boolean isBlocked() {
