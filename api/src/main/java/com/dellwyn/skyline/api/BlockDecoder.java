@@ -57,7 +57,10 @@ public final class BlockDecoder {
             requireInRange("expanded size", byteCount, 0, MAX_ANSWER_BYTES);
         }
         parts.add(ownChanges.substring(offset));
-        return answer.toBuilder().clearBlockReferences().setChanges(ByteString.copyFrom(parts)).build();
+        return answer.toBuilder()
+                .clearBlockReferences()
+                .setChanges(ByteString.copyFrom(parts))
+                .build();
     }
 
     private static void requireInRange(String name, long value, int min, int max) {

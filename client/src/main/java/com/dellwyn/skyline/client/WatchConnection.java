@@ -38,7 +38,6 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     /** Confined to the receiver's executor. */
     final BlockDecoder blockDecoder = new BlockDecoder();
 
-
     private final Gateway gateway;
     private final EventLoops.Loop loop;
     private final ManagedChannel channel;
@@ -81,7 +80,8 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     void startCall() {
         gateway.addCall(cancelHandler);
         Metadata headers = new Metadata();
-        headers.put(Metadata.Key.of(BlockDecoder.HEADER_NAME, Metadata.ASCII_STRING_MARSHALLER), BlockDecoder.HEADER_VALUE);
+        headers.put(
+                Metadata.Key.of(BlockDecoder.HEADER_NAME, Metadata.ASCII_STRING_MARSHALLER), BlockDecoder.HEADER_VALUE);
         call.start(this, headers);
         call.request(PREFETCHED_MESSAGE_COUNT);
         syncClock();

@@ -3,9 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -65,15 +63,18 @@ final class ChangeLog {
     }
 
     /** Sends and clears the changes of all {@code logs}. Must precede the publication of the trucks and the owners. */
-    static void sendChanges(List<ChangeLog> logs, TruckOwners owners, Query[] queries, AnswerWriter writer, Parallelism parallelism) {
+    static void sendChanges(
+            List<ChangeLog> logs, TruckOwners owners, Query[] queries, AnswerWriter writer, Parallelism parallelism) {
         ChangeLog log = logs.getFirst();
         logs.subList(1, logs.size()).forEach(other -> other.moveTo(log));
         ChangeFanOut fanOut = new ChangeFanOut(log, owners, queries);
         int taskCount = Math.clamp(log.changeCount / MIN_CHANGES_PER_TASK, 1, MAX_TASK_COUNT);
-        parallelism.runAll(taskCount, task -> fanOut.sendChanges(
-                queries.length * task / taskCount,
-                queries.length * (task + 1) / taskCount,
-                task == 0 ? writer : new AnswerWriter(owners.trucks)));
+        parallelism.runAll(
+                taskCount,
+                task -> fanOut.sendChanges(
+                        queries.length * task / taskCount,
+                        queries.length * (task + 1) / taskCount,
+                        task == 0 ? writer : new AnswerWriter(owners.trucks)));
         log.clear();
     }
 

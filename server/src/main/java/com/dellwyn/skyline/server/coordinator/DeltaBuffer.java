@@ -1,15 +1,15 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import java.util.List;
-import java.util.ArrayList;
-import com.dellwyn.skyline.engine.zone.SharedChanges;
 import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.zone.AnswerSink;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.engine.zone.SharedChanges;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the changes of one query as its client will receive them, and logs those that a cut causes. */

@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Collects the next frame of one zone for one gateway. Thread-safe, because threads share a group of openings. */
 final class FrameBuilder {

@@ -10,15 +10,12 @@ import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.transport.BoundedSender;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,9 +88,8 @@ final class GatewayQueries {
     /** Sends the changes that led to the cut in {@code header}. */
     void publishCut(ZoneFrame header) {
         if (!openQueries.isEmpty() || !frame.isEmpty()) {
-            sender.send(ZoneFrames.newBuilder()
-                    .addFrames(frame.drainFrame(header))
-                    .build());
+            sender.send(
+                    ZoneFrames.newBuilder().addFrames(frame.drainFrame(header)).build());
         }
     }
 
@@ -148,10 +144,12 @@ final class GatewayQueries {
     private boolean tryAdmit(OpenQuery command, @Nullable ServedQuery replaced) {
         String refusal = budget.findRefusal(toParameters(command.getSpec()), replaced);
         if (refusal != null) {
-            frame.addDelta(QueryDelta.newBuilder()
-                    .setQueryKey(command.getQueryKey())
-                    .setRevision(command.getRevision())
-                    .setRefusal(refusal), List.of());
+            frame.addDelta(
+                    QueryDelta.newBuilder()
+                            .setQueryKey(command.getQueryKey())
+                            .setRevision(command.getRevision())
+                            .setRefusal(refusal),
+                    List.of());
         }
         return refusal == null;
     }

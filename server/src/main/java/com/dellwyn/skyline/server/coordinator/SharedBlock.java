@@ -23,7 +23,8 @@ final class SharedBlock {
             if (hasRemovals) {
                 encoder.addRemoval(id, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(id));
             } else {
-                encoder.addUpsert(id, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(id), changes.getProbability(index));
+                encoder.addUpsert(
+                        id, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(id), changes.getProbability(index));
             }
         }
         bytes = encoder.drain();

@@ -105,8 +105,8 @@ public final class GatewayRole implements AutoCloseable {
                     limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops, runtime::getMonotonicNs);
             ApiMetrics metrics = new ApiMetrics(registry);
             builder.decorator(metrics::serveTimed);
-            RequestAdmission admission =
-                    new RequestAdmission(() -> admin.getClusterLoad().getLag(), queries::measureLagNs, eventLoops, runtime, registry);
+            RequestAdmission admission = new RequestAdmission(
+                    () -> admin.getClusterLoad().getLag(), queries::measureLagNs, eventLoops, runtime, registry);
             new HttpApi(fleet, metrics, queries, admin, workers, admission, access, budget).addRoutes(builder);
             builder.service(
                     "/v1/watch",

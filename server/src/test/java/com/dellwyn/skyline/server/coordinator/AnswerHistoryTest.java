@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import java.util.HashMap;
-import com.dellwyn.skyline.engine.zone.SharedChanges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Fix;
@@ -9,12 +7,14 @@ import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.zone.Query;
+import com.dellwyn.skyline.engine.zone.SharedChanges;
 import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ResumePoint;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -171,7 +171,8 @@ final class AnswerHistoryTest {
         Map<QuerySpec, SharedChanges> removals = new HashMap<>();
         Map<QuerySpec, SharedChanges> upserts = new HashMap<>();
         for (ServedQuery served : evaluated.values()) {
-            served.buffer.onSharedChanges(removals.computeIfAbsent(served.spec, spec -> shareMembers(spec, sequence, 0)));
+            served.buffer.onSharedChanges(
+                    removals.computeIfAbsent(served.spec, spec -> shareMembers(spec, sequence, 0)));
             for (int index = SHARED_TRUCK_COUNT; index < TRUCK_COUNT; index++) {
                 boolean wasMember = isMember(served.spec, sequence, index);
                 if (wasMember && !isMember(served.spec, sequence + sequenceCount, index)) {
@@ -180,7 +181,8 @@ final class AnswerHistoryTest {
                     served.buffer.onUpsert(TRUCKS.get(index), 1);
                 }
             }
-            served.buffer.onSharedChanges(upserts.computeIfAbsent(served.spec, spec -> shareMembers(spec, sequence + sequenceCount, 1)));
+            served.buffer.onSharedChanges(
+                    upserts.computeIfAbsent(served.spec, spec -> shareMembers(spec, sequence + sequenceCount, 1)));
             served.buffer.onChangesComplete();
         }
         sequence += sequenceCount;

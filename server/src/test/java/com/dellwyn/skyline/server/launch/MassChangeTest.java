@@ -55,7 +55,10 @@ final class MassChangeTest {
                 awaitMembers(Set.of("dominant"));
                 long initialByteCount = stream.getReceivedByteCount();
 
-                client.applyUpdates(List.of(Update.newBuilder().setTruckId("dominant").setRemove(true).build()));
+                client.applyUpdates(List.of(Update.newBuilder()
+                        .setTruckId("dominant")
+                        .setRemove(true)
+                        .build()));
                 awaitMembers(trucks.stream().map(Update::getTruckId).collect(Collectors.toSet()));
                 client.applyUpdates(List.of(dominant));
                 awaitMembers(Set.of("dominant"));
@@ -90,7 +93,8 @@ final class MassChangeTest {
             if (answer.getReset()) {
                 members.clear();
             }
-            PackedChanges.decodeMembers(answer.getChanges(), members::remove, member -> members.add(member.getTruckId()));
+            PackedChanges.decodeMembers(
+                    answer.getChanges(), members::remove, member -> members.add(member.getTruckId()));
         }
 
         @Override

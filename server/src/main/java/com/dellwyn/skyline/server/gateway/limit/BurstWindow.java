@@ -81,7 +81,8 @@ final class BurstWindow {
         if (isIdle()) {
             capacity = minCapacity;
         }
-        minDelayNs = Math.min(lagNs.orElse(Long.MAX_VALUE), minDelayNs + (long) (MIN_DELAY_DRIFT * (nowNs - lastPollNs)));
+        minDelayNs =
+                Math.min(lagNs.orElse(Long.MAX_VALUE), minDelayNs + (long) (MIN_DELAY_DRIFT * (nowNs - lastPollNs)));
         lastPollNs = nowNs;
         isTimely = lagNs.orElse(0) - minDelayNs < MIN_SHRINK_QUEUEING_NS;
         long delayNs = 0;

@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.gateway.limit;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
 import io.grpc.Status;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.gateway.limit;
 
-import java.util.OptionalLong;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.UpdateResponse;
@@ -14,6 +13,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
@@ -51,7 +51,11 @@ public final class RequestAdmission {
 
     /** {@code lags} is control's assessment of the cluster, and {@code localLagsNs} the age of this gateway's cuts. */
     public RequestAdmission(
-            Supplier<Lag> lags, Supplier<OptionalLong> localLagsNs, ScheduledExecutorService timer, NodeRuntime runtime, MeterRegistry registry) {
+            Supplier<Lag> lags,
+            Supplier<OptionalLong> localLagsNs,
+            ScheduledExecutorService timer,
+            NodeRuntime runtime,
+            MeterRegistry registry) {
         this.localLagsNs = localLagsNs;
         this.timer = timer;
         this.runtime = runtime;
@@ -73,7 +77,8 @@ public final class RequestAdmission {
                 .thenApply(_ -> admitRequest(
                         refusedUpdateRequests,
                         () -> writers.admitUpdates(client, updateCount, runtime.getMonotonicNs())))
-                .thenCompose(delayNs -> runAfterDelay(context, delayNs, () -> runPaced(context, client, updateCount, call)));
+                .thenCompose(
+                        delayNs -> runAfterDelay(context, delayNs, () -> runPaced(context, client, updateCount, call)));
     }
 
     /** Throws RESOURCE_EXHAUSTED, or returns the result of {@code query}, which is cancelled when the request ends. */
@@ -84,11 +89,14 @@ public final class RequestAdmission {
         ClientKey client = ClientKey.fromRequest(context);
         OneShotBudget<ClientKey>.Permit permit =
                 admitRequest(refusedOneShots, () -> oneShots.admitQuery(client, runtime.getMonotonicNs()));
-        return runAfterDelay(context, permit.delayNs, () -> runAfterEvent(context, startOneShot(permit), () -> {
-                    CompletableFuture<SkylineResponse> answer = query.apply(request);
-                    var _ = context.log().whenComplete().thenRun(() -> answer.cancel(false));
-                    return answer;
-                }))
+        return runAfterDelay(
+                        context,
+                        permit.delayNs,
+                        () -> runAfterEvent(context, startOneShot(permit), () -> {
+                            CompletableFuture<SkylineResponse> answer = query.apply(request);
+                            var _ = context.log().whenComplete().thenRun(() -> answer.cancel(false));
+                            return answer;
+                        }))
                 .whenComplete((response, _) -> endOneShot(permit, request, response));
     }
 
@@ -107,7 +115,8 @@ public final class RequestAdmission {
                     }
                     refusedUpdateRequests.increment();
                     throw Status.RESOURCE_EXHAUSTED
-                            .withDescription("this client's updates arrive faster than answers can include them; retry later")
+                            .withDescription(
+                                    "this client's updates arrive faster than answers can include them; retry later")
                             .asRuntimeException();
                 })
                 .whenComplete((_, _) -> {
@@ -194,11 +203,10 @@ public final class RequestAdmission {
             ServiceRequestContext context, CompletableFuture<?> event, Supplier<CompletableFuture<T>> call) {
         return event.isDone()
                 ? event.thenCompose(_ -> call.get())
-                : event
-                        .thenComposeAsync(
-                                _ -> context.log().isComplete()
-                                        ? CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException())
-                                        : call.get(),
-                                runtime::startVirtualThread);
+                : event.thenComposeAsync(
+                        _ -> context.log().isComplete()
+                                ? CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException())
+                                : call.get(),
+                        runtime::startVirtualThread);
     }
 }

@@ -120,9 +120,12 @@ final class WriterThrottle<K> {
         if (writer.baselineFreeNs - nowNs > 0) {
             return false;
         }
-        double rate = Math.max(LIGHT_WRITER_SHARE * sharedMinRate, BASELINE_HEADROOM * Math.min(writer.activeRate, writer.computeBaseline()));
-        writer.baselineFreeNs =
-                nowNs + Math.max(writer.baselineFreeNs - nowNs, -BASELINE_CREDIT_NS) + (long) (1e9 * updateCount / rate);
+        double rate = Math.max(
+                LIGHT_WRITER_SHARE * sharedMinRate,
+                BASELINE_HEADROOM * Math.min(writer.activeRate, writer.computeBaseline()));
+        writer.baselineFreeNs = nowNs
+                + Math.max(writer.baselineFreeNs - nowNs, -BASELINE_CREDIT_NS)
+                + (long) (1e9 * updateCount / rate);
         return true;
     }
 
@@ -148,7 +151,8 @@ final class WriterThrottle<K> {
                 lag == Lag.LAG_MOST_ZONES || (lagTickCount > 0 && lagTickCount <= MAX_PARTIAL_LAG_TICK_COUNT);
         writers.values().removeIf(writer -> tickCount - writer.lastUseTick > IDLE_TICK_COUNT);
         writers.values().forEach(writer -> writer.measureRate(elapsedSeconds, tickCount));
-        // Also during a lag: a client that has left must not count as limited, nor keep a part of the shared minimum rate.
+        // Also during a lag: a client that has left must not count as limited, nor keep a part of the shared minimum
+        // rate.
         writers.values().stream()
                 .filter(writer -> tickCount - writer.lastUseTick > RELEASE_TICK_COUNT)
                 .forEach(Writer::removeLimit);

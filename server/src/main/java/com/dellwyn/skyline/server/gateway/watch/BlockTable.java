@@ -50,7 +50,8 @@ final class BlockTable {
                 ownParts.add(changes.substring(offset, span.offset()));
                 ownByteCount += span.offset() - offset;
                 offset = span.offset() + span.block().size();
-                answer.addBlockReferences(BlockReference.newBuilder().setOffset(ownByteCount).setIndex(index));
+                answer.addBlockReferences(
+                        BlockReference.newBuilder().setOffset(ownByteCount).setIndex(index));
             }
         }
         ownParts.add(changes.substring(offset));

@@ -258,7 +258,8 @@ final class CoordinatorLink {
     }
 
     private void addOpenCommand(Opening opening, long nowNanos) {
-        OpenQuery.Builder command = requestLatestRevision(opening).setAcceptsBlocks(true)
+        OpenQuery.Builder command = requestLatestRevision(opening)
+                .setAcceptsBlocks(true)
                 .addAllMinCut(opening.query.getMinCut().toList());
         opening.requestNanos = nowNanos;
         opening.resumePoint = opening.query.createResumePoint();

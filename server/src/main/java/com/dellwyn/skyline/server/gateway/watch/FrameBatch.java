@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import com.dellwyn.skyline.api.PackedFrames;
-import com.google.protobuf.ByteString;
 import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.PackedAnswer;
+import com.dellwyn.skyline.api.PackedFrames;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;

@@ -30,14 +30,12 @@ public final class PackedEncoder extends MessageEncoder {
             previousCut = frame.cut();
         }
         PackedFrames header = batch.createHeader(true);
-        if (frames.isEmpty()
-                || GRPC_PREFIX_BYTES + computePayloadBytes(header, frames) <= maxSharedBytes) {
+        if (frames.isEmpty() || GRPC_PREFIX_BYTES + computePayloadBytes(header, frames) <= maxSharedBytes) {
             output.accept(encodeMessage(header, frames));
             return;
         }
         for (int index = 0; index < frames.size(); index++) {
-            output.accept(
-                    encodeMessage(index == 0 ? header : batch.createHeader(false), List.of(frames.get(index))));
+            output.accept(encodeMessage(index == 0 ? header : batch.createHeader(false), List.of(frames.get(index))));
         }
     }
 

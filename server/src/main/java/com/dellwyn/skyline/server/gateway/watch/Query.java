@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import java.util.List;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.api.PackedAnswer;
@@ -10,6 +8,8 @@ import com.dellwyn.skyline.server.proto.ResumePoint;
 import com.dellwyn.skyline.server.proto.ResumeToken;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import java.util.OptionalLong;
 import com.dellwyn.skyline.api.ExplainRequest;
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.SkylineRequest;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;

@@ -37,7 +37,7 @@ class BurstWindowTest {
             nowMs = timeMs;
             if (timeMs % BurstWindow.POLL_INTERVAL.toMillis() == 0) {
                 int horizonMs = Math.min(oldestMs, timeMs - pipelineDelayMs);
-                long lagMs = timeMs - horizonMs + Math.floorMod(horizonMs, PROBE_INTERVAL_MS);
+                int lagMs = timeMs - horizonMs + Math.floorMod(horizonMs, PROBE_INTERVAL_MS);
                 window.onPoll(OptionalLong.of(lagMs * MILLISECOND_NS), timeMs * MILLISECOND_NS);
             }
             if (timeMs % (1_000 * REQUEST_SIZE / offeredRate) == 0) {

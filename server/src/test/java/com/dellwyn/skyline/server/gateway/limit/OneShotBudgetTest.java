@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.server.gateway.limit;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.StatusRuntimeException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,7 +41,9 @@ class OneShotBudgetTest {
 
     @Test
     void floodStartsFewQueriesAtFirstAndAllInTheEnd() {
-        var permits = IntStream.range(0, 100).mapToObj(_ -> budget.admitQuery("flood", 0)).toList();
+        var permits = IntStream.range(0, 100)
+                .mapToObj(_ -> budget.admitQuery("flood", 0))
+                .toList();
         var starts = permits.stream().map(permit -> permit.requestStart()).toList();
 
         assertThat(starts.stream().filter(start -> start.isDone()).count()).isEqualTo(8);

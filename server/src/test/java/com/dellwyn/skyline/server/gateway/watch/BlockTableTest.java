@@ -46,7 +46,10 @@ class BlockTableTest {
                 }
                 assertThat(decoded.equals(expected)).isTrue();
                 assertThat(messages.stream().mapToInt(message -> message.length).sum())
-                        .isLessThan(expected.values().stream().mapToInt(ByteString::size).sum() / 2);
+                        .isLessThan(expected.values().stream()
+                                        .mapToInt(ByteString::size)
+                                        .sum()
+                                / 2);
             }
         });
     }
@@ -55,7 +58,8 @@ class BlockTableTest {
     void corruptMessageIsRefusedWithItsFieldOrDecodes() {
         AtomicInteger refusedCount = new AtomicInteger();
         Fuzz.runSeeds(3_000, random -> {
-            byte[] message = encodeBatch(new BlockTable(), createFrame(random), 20, 0, random).getFirst();
+            byte[] message = encodeBatch(new BlockTable(), createFrame(random), 20, 0, random)
+                    .getFirst();
             try {
                 decodeMessage(new BlockDecoder(), Fuzz.corruptBytes(message, random), new HashMap<>());
             } catch (InvalidProtocolBufferException e) {
@@ -98,13 +102,18 @@ class BlockTableTest {
             expected.put("q" + index, ByteString.copyFrom(parts));
 
             ResolvedDelta resolved = ResolvedDelta.resolveBlocks(delta.build(), frame);
-            PackedAnswer.Builder answer = PackedAnswer.newBuilder().setQueryId("q" + index).setChanges(resolved.changes());
+            PackedAnswer.Builder answer =
+                    PackedAnswer.newBuilder().setQueryId("q" + index).setChanges(resolved.changes());
             table.replaceSpans(answer, resolved.spans(), batch, nowNs);
             batch.addAnswer(new Cut(new long[] {random.nextInt(3)}), answer.build());
         }
         List<byte[]> messages = new ArrayList<>();
-        new PackedEncoder().encodeBatch(batch, random.nextBoolean() ? 100 : 100_000, message ->
-                messages.add(Arrays.copyOfRange(message.bytes(), MessageEncoder.GRPC_PREFIX_BYTES, message.bytes().length)));
+        new PackedEncoder()
+                .encodeBatch(
+                        batch,
+                        random.nextBoolean() ? 100 : 100_000,
+                        message -> messages.add(Arrays.copyOfRange(
+                                message.bytes(), MessageEncoder.GRPC_PREFIX_BYTES, message.bytes().length)));
         return messages;
     }
 
@@ -114,6 +123,7 @@ class BlockTableTest {
         decoder.addBlocks(message);
         message.getFramesList().stream()
                 .flatMap(frame -> frame.getAnswersList().stream())
-                .forEach(answer -> changes.put(answer.getQueryId(), decoder.expandAnswer(answer).getChanges()));
+                .forEach(answer -> changes.put(
+                        answer.getQueryId(), decoder.expandAnswer(answer).getChanges()));
     }
 }
