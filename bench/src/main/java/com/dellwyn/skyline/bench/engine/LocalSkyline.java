@@ -92,7 +92,8 @@ final class LocalSkyline {
         criteria[slot] = TruckRecord.getCriteria(truck);
         minSquaredChords[slot] = Long.MAX_VALUE;
         maxSquaredChords[slot] = 0;
-        for (int fix = Candidate.measureFixes(truck, pickup, squaredChords, weights) - 1; fix >= 0; fix--) {
+        Candidate.measureFixes(truck, pickup, squaredChords, weights);
+        for (int fix = TruckRecord.getFixCount(truck) - 1; fix >= 0; fix--) {
             minSquaredChords[slot] = Math.min(minSquaredChords[slot], squaredChords[fix]);
             maxSquaredChords[slot] = Math.max(maxSquaredChords[slot], squaredChords[fix]);
         }

@@ -55,7 +55,12 @@ class PlantedFaultTest {
         stale count of a group ; zone/TruckOwners ; group.slots.size() != group.publishedCount ; false
         removal that outlives an upsert ; zone/AnswerWriter ; !isUpserted(removedSlots.getInt(position)) ; true
         unwatched member ; zone/ProofEvaluator ; isMember ? liveSquaredChords[rank] ; false ? liveSquaredChords[rank]
-        unwatched proof ; zone/PartProver ; Math.max(unlistedSquaredChord, nearestDominated) ; WatchTable.NONE
+        screen that takes ties for dominance ; zone/PickupScreen ; firstQuery, -RELATIVE_ERROR, ownKeys ; firstQuery, 9 * RELATIVE_ERROR, ownKeys
+        screen that counts each part of a rival ; zone/PickupScreen ; !splitRivals.contains(rivalOwner) ; true
+        arrival that a watch forgets ; zone/WatchTable ; watch.addRival(rivalPart) ; watch.hashCode()
+        watch trusted beyond its disc ; zone/Watch ; liveSquaredChord <= completeSquaredChord ; completeSquaredChord >= 0
+        fixes cached for other criteria ; zone/RivalFixCache ; newCriteria != criteria ; criteria == 0
+        unwatched proof ; zone/PartProver ; Math.max(unlistedSquaredChord, nearestDominated) ; Watch.NONE
         bound reused for a lower threshold ; zone/ProofEvaluator ; total < parameters.getCutoff() ; true
         large negligible share ; zone/PartProver ; NEGLIGIBLE_SHARE = 1e-13 ; NEGLIGIBLE_SHARE = 1e-4
         proofs assumed after a new build ; zone/AnswerTracker ; events == null || events.isRebuilt() ? null : events ; events

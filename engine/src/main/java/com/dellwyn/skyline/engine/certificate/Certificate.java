@@ -344,7 +344,7 @@ public final class Certificate {
         return !isPartial() && rivalCount > 1.5f * data[trailer + BASELINE] + 4;
     }
 
-    int getRivalSlot(int index) {
+    public int getRivalSlot(int index) {
         return (int) data[start + HEADER_SIZE + 3 * capacity + index];
     }
 

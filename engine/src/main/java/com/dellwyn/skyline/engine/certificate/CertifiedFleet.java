@@ -250,6 +250,10 @@ public final class CertifiedFleet {
         workers.getFirst().flush(closedQueue, openQueue);
     }
 
+    public boolean isWatching(int slot) {
+        return isWatching.get(slot);
+    }
+
     public void stopWatching(int slot) {
         isWatching.clear(slot);
     }

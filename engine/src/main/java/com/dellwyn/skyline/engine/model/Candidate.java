@@ -81,36 +81,47 @@ public final class Candidate {
     /** Returns the lowest squared chord from {@code pickup} to a fix. */
     public static long measureNearestFix(byte[] truck, Point pickup) {
         long nearest = Long.MAX_VALUE;
-        for (int index = 0; index < TruckRecord.getFixCount(truck); index++) {
-            Point point = getPoint(truck, index);
-            nearest = Math.min(nearest, pickup.computeSquaredChord(point.x(), point.y(), point.z()));
+        int offset = TruckRecord.getByteCount(truck);
+        for (int rest = maskFixes(truck); rest != 0; rest >>>= 1, offset += POINT_BYTES) {
+            // No branch: its outcome would be random.
+            long excess = measurePoint(truck, offset, pickup) - nearest;
+            nearest += excess & (excess >> 63);
         }
         return nearest;
     }
 
-    /** Fills the squared chord from {@code pickup} and the weight of each fix, and returns the fix count. */
-    public static int measureFixes(byte[] truck, Point pickup, long[] squaredChords, double[] weights) {
-        int fixCount = TruckRecord.getFixCount(truck);
+    /** Returns one bit per fix. The JIT does not unroll a loop over bits, which for so few iterations only adds branches. */
+    public static int maskFixes(byte[] truck) {
+        return -1 >>> (Integer.SIZE - TruckRecord.getFixCount(truck));
+    }
+
+    private static long measurePoint(byte[] truck, int offset, Point pickup) {
+        long pair = (long) Bytes.LONG.get(truck, offset);
+        return pickup.computeSquaredChord((int) pair, (int) (pair >> Integer.SIZE), (int) Bytes.INT.get(truck, offset + 8));
+    }
+
+    /** Fills the squared chord from {@code pickup} and the weight of each fix, and returns the sum of the weights. */
+    public static double measureFixes(byte[] truck, Point pickup, long[] squaredChords, double[] weights) {
         int offset = TruckRecord.getByteCount(truck);
-        for (int index = 0; index < fixCount; index++, offset += POINT_BYTES) {
-            squaredChords[index] = pickup.computeSquaredChord(
-                    (int) Bytes.INT.get(truck, offset), (int) Bytes.INT.get(truck, offset + 4), (int)
-                            Bytes.INT.get(truck, offset + 8));
-            weights[index] = TruckRecord.getWeight(truck, index);
+        int weightOffset = TruckRecord.getFixOffset(truck, 1) - Double.BYTES;
+        double totalWeight = 0;
+        for (int rest = maskFixes(truck), index = 0; rest != 0; rest >>>= 1, index++) {
+            double weight = (double) Bytes.DOUBLE.get(truck, weightOffset + index * TruckRecord.FIX_BYTES);
+            squaredChords[index] = measurePoint(truck, offset + index * POINT_BYTES, pickup);
+            weights[index] = weight;
+            totalWeight += weight;
         }
-        return fixCount;
+        return totalWeight;
     }
 
     /** Returns the weighted mean of the great-circle distances from {@code pickup} to the fixes. */
     public static double computeExpectedMiles(byte[] truck, Point pickup) {
         long[] squaredChords = new long[TruckRecord.getFixCount(truck)];
         double[] weights = new double[squaredChords.length];
-        measureFixes(truck, pickup, squaredChords, weights);
+        double totalWeight = measureFixes(truck, pickup, squaredChords, weights);
         double weightedMiles = 0;
-        double totalWeight = 0;
         for (int index = 0; index < weights.length; index++) {
             weightedMiles += weights[index] * Point.convertToMiles(squaredChords[index]);
-            totalWeight += weights[index];
         }
         return weightedMiles / totalWeight;
     }

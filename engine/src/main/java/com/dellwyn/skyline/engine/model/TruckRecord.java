@@ -18,7 +18,7 @@ public final class TruckRecord {
 
     private static final int FIX_TIME_OFFSET = 8;
     private static final int EQUIPMENT_LENGTH_OFFSET = 17;
-    private static final int FIX_BYTES = 16;
+    static final int FIX_BYTES = 16;
 
     static final int MAX_BYTE_COUNT = ID_OFFSET + 2 * Byte.MAX_VALUE + MAX_FIX_COUNT * FIX_BYTES;
 

@@ -65,8 +65,8 @@ final class BatchObserver implements CertifiedFleet.Listener {
 
     @Override
     public void onWatchedRivalChanged(int part, int rivalPart) {
-        markWatches(part, parts.getOwner(rivalPart), true);
-        markWatches(part, parts.getOwner(rivalPart), false);
+        markWatches(part, rivalPart, true);
+        markWatches(part, rivalPart, false);
     }
 
     @Override
@@ -106,10 +106,10 @@ final class BatchObserver implements CertifiedFleet.Listener {
         }
     }
 
-    private void markWatches(int part, int rivalOwner, boolean isPublished) {
-        byte[] rival = owners.findTruck(rivalOwner, isPublished, buffer);
+    private void markWatches(int part, int rivalPart, boolean isPublished) {
+        byte[] rival = owners.findTruck(parts.getOwner(rivalPart), isPublished, buffer);
         if (rival != null) {
-            stored.watches.markReached(part, parts.getOwner(part), rival, dirty);
+            stored.watches.markReached(part, parts.getOwner(part), rivalPart, rival, isPublished, dirty);
         }
     }
 }

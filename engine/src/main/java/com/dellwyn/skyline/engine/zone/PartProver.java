@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.engine.zone;
 
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Verdict;
@@ -35,6 +38,9 @@ final class PartProver implements TruckIndex.GroupVisitor {
     /** The rivals that the searches added to copies of certificates, which the stored certificates still lack. */
     final IntArrayList addedRivals = new IntArrayList();
 
+    /** The rivals that the last search applied but could not list, as far as a {@link Watch} holds them. */
+    final IntArrayList unlistedRivals = new IntArrayList();
+
     private final CertifiedFleet fleet;
     private final TruckTable rows;
     private final TruckOwners owners;
@@ -42,6 +48,10 @@ final class PartProver implements TruckIndex.GroupVisitor {
     private final int maxProofCount;
     private final Probability probability = new Probability();
     private final Frontier frontier = new Frontier();
+    private final RivalFixCache fixCache;
+    private final LongArrayList nearFixes = new LongArrayList();
+    private final IntArrayList consideredRivals = new IntArrayList();
+    private final BitSet isConsidered = new BitSet();
     private final IntArrayList undecidedRivals = new IntArrayList();
 
     /** The rivals that may dominate a live fix, but none that matters for the target. */
@@ -87,6 +97,7 @@ final class PartProver implements TruckIndex.GroupVisitor {
         this.parts = parts;
         this.maxProofCount = maxProofCount;
         rows = fleet.getTrucks();
+        fixCache = new RivalFixCache(owners, parts, maxProofCount);
     }
 
     /** Starts a proof with a copy of the certificate of {@code part}. Returns its bound, which is final once below {@code newTarget}. */
@@ -122,9 +133,10 @@ final class PartProver implements TruckIndex.GroupVisitor {
      * Continues a proof whose bound is positive and not below {@code newTarget} with the unlisted rivals, and adds those that
      * it applies to the copy while that has room. Returns a bound below {@code newTarget}, or else the exact share.
      */
-    double applyUnlistedRivals(QueryParameters parameters, double newTarget) {
+    double applyUnlistedRivals(QueryParameters parameters, @Nullable Watch watch, double newTarget) {
+        unlistedRivals.clear();
         target = newTarget;
-        unlistedSquaredChord = WatchTable.NONE;
+        unlistedSquaredChord = Watch.NONE;
         deferredRivals.clear();
         Search search = new Search(pickup, criteria);
         safeSquaredChord = safeSquaredChords.isEmpty() ? 0 : safeSquaredChords.getOrDefault(search, 0L);
@@ -133,31 +145,44 @@ final class PartProver implements TruckIndex.GroupVisitor {
         // Rivals of fixes that are far below the target would fill the list, and shorten no proof.
         setMinShare(Math.max(NEGLIGIBLE_SHARE, target / (2 * probability.getFixCount())));
         for (int position = decisiveRivals.size() - 1; position >= 0 && isUndecided(); position--) {
-            if (Criteria.isNoWorse(rows.getCriteria(decisiveRivals.getInt(position)), criteria)) {
-                considerRival(decisiveRivals.getInt(position));
-            }
+            considerIfRival(decisiveRivals.getInt(position));
         }
-        if (isUndecided()) {
-            searchRivals(parameters, FIRST_LEAF_COUNT);
+        for (int position = 0; watch != null && position < watch.rivals.length && isUndecided(); position++) {
+            considerIfRival(watch.rivals[position]);
         }
-        if (isUndecided() && frontier.isSampled()) {
-            searchRivals(parameters, Integer.MAX_VALUE);
+        if (watch != null && watch.completeSquaredChord != Watch.NONE) {
+            applyDeferredRivals();
         }
+        if (isUndecided() && (watch == null || !watch.hasAllRivals(liveSquaredChord))) {
+            searchRivals(parameters);
         if (isUndecided() && isLongSearch()) {
             safeSquaredChords.put(
                     search, Math.max(safeSquaredChord, Math.min(nearestReadSquaredChord, liveSquaredChord + 1)));
+}
         }
+        applyDeferredRivals();
+        return bound;
+    }
+
+    private void considerIfRival(int part) {
+        if (rows.contains(part) && Criteria.isNoWorse(rows.getCriteria(part), criteria)) {
+            considerRival(part);
+        }
+    }
+
+    private void applyDeferredRivals() {
         setMinShare(NEGLIGIBLE_SHARE);
         for (int position = 0; position < deferredRivals.size() && isUndecided(); position++) {
             considerRival(deferredRivals.getInt(position));
         }
-        return bound;
+        deferredRivals.clear();
     }
 
     /** Must precede each change of the trucks. */
     void forgetSearches() {
         safeSquaredChords.clear();
         decisiveRivals.clear();
+        fixCache.clear();
     }
 
     /** See {@link Probability#takeWork}. */
@@ -210,7 +235,50 @@ final class PartProver implements TruckIndex.GroupVisitor {
         neededSquaredChord = farthest < safeSquaredChord ? liveSquaredChord : farthest;
     }
 
-    private void searchRivals(QueryParameters parameters, int maxLeafCount) {
+    private void searchRivals(QueryParameters parameters) {
+        if (fixCache.tryCover(fleet.getIndex(), criteria, pickup, parameters.encloseChord(liveSquaredChord))) {
+            searchCache();
+            return;
+        }
+        searchIndex(parameters, FIRST_LEAF_COUNT);
+        if (isUndecided() && frontier.isSampled()) {
+            searchIndex(parameters, Integer.MAX_VALUE);
+        }
+        fixCache.addReads(readCount);
+    }
+
+    /** Takes the own fixes from the nearest on, since the rivals of one often leave the farther ones negligible. */
+    private void searchCache() {
+        for (long searched = -1; searched < liveSquaredChord && isUndecided(); ) {
+            searched = probability.measureNextFix(searched);
+            fixCache.collectFixes(pickup, searched, nearFixes);
+            long[] keys = nearFixes.elements();
+            int count = 0;
+            for (int position = 0; position < nearFixes.size(); position++) {
+                keys[count] = keys[position];
+                count += isConsidered.get((int) keys[position]) ? 0 : 1;
+            }
+            for (int from = 0; from < count && searched <= liveSquaredChord && isUndecided(); from += TruckIndex.MAX_GROUP_SIZE) {
+                int to = Math.min(count, from + TruckIndex.MAX_GROUP_SIZE);
+                Arrays.sort(keys, from, to);
+                for (int position = from; position < to && searched <= liveSquaredChord && isUndecided(); position++) {
+                    considerRivalOnce((int) keys[position]);
+                }
+            }
+        }
+        consideredRivals.forEach(isConsidered::clear);
+        consideredRivals.clear();
+    }
+
+    private void considerRivalOnce(int rival) {
+        if (!isConsidered.get(rival)) {
+            isConsidered.set(rival);
+            consideredRivals.add(rival);
+            considerRival(rival);
+        }
+    }
+
+    private void searchIndex(QueryParameters parameters, int maxLeafCount) {
         liveDisc = parameters.encloseChord(liveSquaredChord);
         TruckIndex index = fleet.getIndex();
         index.sampleDominators(frontier, criteria, index.getPlane().enclose(liveDisc), false, maxLeafCount);
@@ -239,6 +307,9 @@ final class PartProver implements TruckIndex.GroupVisitor {
             addedRivals.add(rival);
         } else {
             unlistedSquaredChord = Math.max(unlistedSquaredChord, nearestDominated);
+            if (unlistedRivals.size() < Watch.MAX_RIVAL_COUNT) {
+                unlistedRivals.add(rival);
+            }
         }
         if (!isListed || rows.isPart(rival)) {
             appliedOwners.add(rivalOwner);

@@ -40,7 +40,8 @@ final class Probability {
         criteria = TruckRecord.getCriteria(truck);
         // The lanes after the last fix would otherwise shrink to subnormal numbers, which are slow.
         Arrays.fill(unbeatenWeights, 0, fixCount, 0);
-        fixCount = Candidate.measureFixes(truck, pickup, chords, unbeatenWeights);
+        fixCount = TruckRecord.getFixCount(truck);
+        Candidate.measureFixes(truck, pickup, chords, unbeatenWeights);
         if (fixCount == 1) {
             // Trucks that differ only in this weight count as equal, so it must not change even the rounding.
             unbeatenWeights[0] = 1;
@@ -61,15 +62,15 @@ final class Probability {
 
     /** The same for {@code count} equal trucks. */
     void addRivals(byte[] rival, int count) {
-        int rivalFixCount = Candidate.measureFixes(rival, pickup, rivalChords, rivalWeights);
-        double rivalWeight = sumWeights(rivalWeights, rivalFixCount);
+        int rivalFixCount = TruckRecord.getFixCount(rival);
+        double rivalWeight = Candidate.measureFixes(rival, pickup, rivalChords, rivalWeights);
         work += rivalFixCount * (2 + fixCount / 8) + 8;
         // With equal static criteria, an equal distance is harmless too.
         long tieBreak = TruckRecord.getCriteria(rival) == criteria ? 1 : 0;
         for (int fix = 0; fix < fixCount; fix += DOUBLES.length()) {
             LongVector ownChords = LongVector.fromArray(LONGS, chords, fix);
             DoubleVector harmlessWeights = DoubleVector.zero(DOUBLES);
-            for (int rivalFix = 0; rivalFix < rivalFixCount; rivalFix++) {
+            for (int rest = Candidate.maskFixes(rival), rivalFix = 0; rest != 0; rest >>>= 1, rivalFix++) {
                 harmlessWeights = harmlessWeights.add(
                         rivalWeights[rivalFix],
                         ownChords.lt(rivalChords[rivalFix] + tieBreak).cast(DOUBLES));
@@ -117,6 +118,15 @@ final class Probability {
             }
         }
         return farthest;
+    }
+
+    /** Returns the least squared chord of a fix above {@code squaredChord}, or {@link Long#MAX_VALUE}. */
+    long measureNextFix(long squaredChord) {
+        long next = Long.MAX_VALUE;
+        for (int fix = 0; fix < fixCount; fix++) {
+            next = Math.min(next, chords[fix] > squaredChord ? chords[fix] : Long.MAX_VALUE);
+        }
+        return next;
     }
 
     int getFixCount() {

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
@@ -21,16 +22,20 @@ final class ProofEvaluator {
 
     private record Extension(int part, IntList rivals) {}
 
-    private record Watch(int part, Query query, long squaredChord) {}
+    private static final int MIN_SCREENED_COUNT = 4;
+
+    private record WatchChange(int part, Query query, @Nullable Watch watch) {}
 
     private final CertifiedFleet fleet;
     private final TruckOwners owners;
     private final PartTable parts;
     private final PartProver prover;
     private final WorkMeter meter;
+    private final PickupScreen screen;
+    private final int minScreenedCount;
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private final List<Extension> extensions = new ArrayList<>();
-    private final List<Watch> watches = new ArrayList<>();
+    private final List<WatchChange> watches = new ArrayList<>();
 
     // The loaded owner, by part.
     private final IntArrayList ownParts = new IntArrayList();
@@ -38,7 +43,9 @@ final class ProofEvaluator {
     private final double[] bounds = new double[TruckRecord.MAX_FIX_COUNT];
     private final long[] unlistedSquaredChords = new long[TruckRecord.MAX_FIX_COUNT];
     private final long[] liveSquaredChords = new long[TruckRecord.MAX_FIX_COUNT];
+    private final int[][] unlistedRivals = new int[TruckRecord.MAX_FIX_COUNT][];
     private int loadedOwner;
+    private boolean isScreened;
     private byte[] truck = buffer;
 
     /** The last evaluation of the loaded owner, whose total is exact unless it is below the cutoff of those parameters. */
@@ -51,6 +58,8 @@ final class ProofEvaluator {
         this.fleet = fleet;
         this.owners = owners;
         this.parts = parts;
+        screen = new PickupScreen(owners, parts, fleet.getTrucks());
+        minScreenedCount = Math.min(MIN_SCREENED_COUNT, limits.maxProofCount());
         prover = new PartProver(fleet, owners, parts, limits.maxProofCount());
     }
 
@@ -73,6 +82,29 @@ final class ProofEvaluator {
         }
     }
 
+    /** Bounds the loaded owner for all of {@code queries} at once, if they are enough to gain from that. */
+    void screenQueries(List<Query> queries) {
+        isScreened = !ownParts.isEmpty() && queries.size() >= minScreenedCount;
+        if (isScreened) {
+            screen.reset(truck, queries);
+            for (int rank = 0; rank < ownParts.size(); rank++) {
+                screen.addPart(ownParts.getInt(rank), truck, copies.get(rank));
+            }
+            meter.addWork(loadedOwner, WORK_PER_PROOF * queries.size());
+        }
+    }
+
+    /** Like {@link #evaluate}, for the query with {@code index} in the last {@link #screenQueries}. */
+    double evaluateScreened(Query query, int index) {
+        if (!isScreened || !screen.isExcluded(index)) {
+            return evaluate(query);
+        }
+        for (int rank = 0; rank < ownParts.size(); rank++) {
+            endWatch(ownParts.getInt(rank), query);
+        }
+        return 0;
+    }
+
     /** Returns the probability of the loaded owner if it is a member of {@code query}, and otherwise 0. */
     double evaluate(Query query) {
         QueryParameters parameters = query.parameters;
@@ -86,10 +118,14 @@ final class ProofEvaluator {
         }
         boolean isMember = total >= query.cutoff;
         for (int rank = 0; rank < ownParts.size(); rank++) {
-            long squaredChord =
-                    Math.max(unlistedSquaredChords[rank], isMember ? liveSquaredChords[rank] : WatchTable.NONE);
-            if (squaredChord != WatchTable.NONE || query.watchingParts.contains(ownParts.getInt(rank))) {
-                watches.add(new Watch(ownParts.getInt(rank), query, squaredChord));
+            int part = ownParts.getInt(rank);
+            long completeSquaredChord = isMember ? liveSquaredChords[rank] : Watch.NONE;
+            long squaredChord = Math.max(unlistedSquaredChords[rank], completeSquaredChord);
+            if (squaredChord != Watch.NONE) {
+                Watch watch = new Watch(query, squaredChord, completeSquaredChord, unlistedRivals[rank]);
+                watches.add(new WatchChange(part, query, watch));
+            } else {
+                endWatch(part, query);
             }
         }
         return isMember ? total : 0;
@@ -98,10 +134,16 @@ final class ProofEvaluator {
     /** Call it when no worker runs. */
     void flush(WatchTable table) {
         extensions.forEach(extension -> fleet.extendCertificate(extension.part(), extension.rivals()));
-        watches.forEach(watch -> table.setWatch(watch.part(), watch.query(), watch.squaredChord()));
+        watches.forEach(change -> table.setWatch(change.part(), change.query(), change.watch()));
         extensions.clear();
         watches.clear();
         prover.forgetSearches();
+    }
+
+    private void endWatch(int part, Query query) {
+        if (fleet.isWatching(part) && query.watchesByPart.containsKey(part)) {
+            watches.add(new WatchChange(part, query, null));
+        }
     }
 
     private boolean canReuseTotal(QueryParameters parameters) {
@@ -118,8 +160,8 @@ final class ProofEvaluator {
         for (int rank = 0; rank < ownParts.size(); rank++) {
             bounds[rank] = applyListedRivals(rank, query, isSplit ? 0 : cutoff);
             total += bounds[rank];
-            unlistedSquaredChords[rank] = WatchTable.NONE;
-            liveSquaredChords[rank] = WatchTable.NONE;
+            unlistedSquaredChords[rank] = Watch.NONE;
+            liveSquaredChords[rank] = Watch.NONE;
         }
         for (int rank = 0; rank < ownParts.size() && total >= cutoff; rank++) {
             if (bounds[rank] > 0 && copies.get(rank).isPartial()) {
@@ -129,7 +171,7 @@ final class ProofEvaluator {
                 double others = isSplit ? Math.max(0, total - bounds[rank]) : 0;
                 // The search stops just below the cutoff, so that the rounding of the sum cannot pass a bound off as
                 // exact.
-                total = others + prover.applyUnlistedRivals(query.parameters, cutoff - others - Math.ulp(1.0));
+                total = others + prover.applyUnlistedRivals(query.parameters, query.watchesByPart.get(ownParts.getInt(rank)), cutoff - others - Math.ulp(1.0));
                 recordSearch(rank);
             }
         }
@@ -141,6 +183,7 @@ final class ProofEvaluator {
 
     private void recordSearch(int rank) {
         unlistedSquaredChords[rank] = prover.getUnlistedSquaredChord();
+        unlistedRivals[rank] = prover.unlistedRivals.toIntArray();
         liveSquaredChords[rank] = prover.getLiveSquaredChord();
         if (!prover.addedRivals.isEmpty()) {
             extensions.add(new Extension(ownParts.getInt(rank), new IntArrayList(prover.addedRivals)));

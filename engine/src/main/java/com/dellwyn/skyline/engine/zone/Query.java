@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import com.dellwyn.skyline.engine.dense.DenseQuery;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
@@ -8,17 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A standing query of a {@link Zone}. Most of its answer is not stored: it follows from the certificates. */
 public final class Query {
-    /** Means over the load factors of the hash tables. */
+    /** The mean over the load factors of the hash table. */
     private static final int BYTES_PER_STORED_VALUE = 24;
-
-    private static final int BYTES_PER_WATCH = 48;
 
     final AnswerSink sink;
     /** The last sent probabilities of the members whose certificates are not sufficient, by owner. */
     final Int2DoubleOpenHashMap storedValues = new Int2DoubleOpenHashMap(0);
 
-    /** The parts that have a watch for this query in the {@link WatchTable}. */
-    final IntOpenHashSet watchingParts = new IntOpenHashSet(0);
+    /** Changed only by {@link #replaceWatch}. */
+    final Int2ObjectOpenHashMap<Watch> watchesByPart = new Int2ObjectOpenHashMap<>(0);
+
+    private long watchBytes;
 
     /** Null while the query is not open. */
     @Nullable
@@ -51,7 +52,15 @@ public final class Query {
 
     /** Returns the heap usage of the stored values and the watches. */
     long countBytes() {
-        return (long) storedValues.size() * BYTES_PER_STORED_VALUE + (long) watchingParts.size() * BYTES_PER_WATCH;
+        return (long) storedValues.size() * BYTES_PER_STORED_VALUE + watchBytes;
+    }
+
+    /** Sets or removes the watch of {@code part}, and returns the previous one. */
+    @Nullable
+    Watch replaceWatch(int part, @Nullable Watch watch) {
+        Watch previous = watch == null ? watchesByPart.remove(part) : watchesByPart.put(part, watch);
+        watchBytes += (watch == null ? 0L : watch.byteCount) - (previous == null ? 0 : previous.byteCount);
+        return previous;
     }
 
     boolean isOpen() {

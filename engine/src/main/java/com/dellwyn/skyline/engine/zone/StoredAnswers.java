@@ -91,13 +91,19 @@ final class StoredAnswers {
 
     private void evaluateOwner(int from, int to, Query[] queries, ProofEvaluator evaluator, List<Change> changes) {
         int owner = dirty.getOwner(from);
-        evaluator.loadOwner(owner);
+        List<Query> dirtyQueries = new ArrayList<>();
         for (int position = from, index = 0; position < to; position++) {
             for (index = Math.max(index, dirty.getFirstQuery(position)); index < dirty.getEndQuery(position); index++) {
-                double value = evaluator.evaluate(queries[index]);
-                if (isChange(queries[index].storedValues.get(owner), value)) {
-                    changes.add(new Change(queries[index], owner, value));
-                }
+                dirtyQueries.add(queries[index]);
+            }
+        }
+        evaluator.loadOwner(owner);
+        evaluator.screenQueries(dirtyQueries);
+        for (int index = 0; index < dirtyQueries.size(); index++) {
+            Query query = dirtyQueries.get(index);
+            double value = evaluator.evaluateScreened(query, index);
+            if (isChange(query.storedValues.get(owner), value)) {
+                changes.add(new Change(query, owner, value));
             }
         }
     }
