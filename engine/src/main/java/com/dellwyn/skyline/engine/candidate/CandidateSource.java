@@ -34,6 +34,7 @@ public final class CandidateSource<S> {
     private static final int ANTIPODAL_FACE = FacePoint.FACE_COUNT / 2;
 
     private static final int SUMMARY_SAMPLE_COUNT = 32;
+    private static final int RECORDS_PER_TASK = 4_096;
 
     /** Receives sealed batches. */
     public interface Sink<S> {
@@ -257,12 +258,27 @@ public final class CandidateSource<S> {
     private LocalPruner obtainPruner(LocalPruner.Key key) {
         if (!holdsCandidates) {
             holdsCandidates = true;
-            for (int slot = 0; slot < pendingRecords.length; slot++) {
-                putCandidate(slot, pendingRecords[slot]);
-            }
+            storePendingRecords();
             pendingRecords = new byte[0][];
         }
         return pruners.computeIfAbsent(key, _ -> new LocalPruner(key, trucks, parallelism));
+    }
+
+    /** A new leader's first batch waits for this, so threads share the trigonometry, and the store is allocated once. */
+    private void storePendingRecords() {
+        byte[] @Nullable [] records = pendingRecords;
+        parallelism.runAll(Math.ceilDiv(records.length, RECORDS_PER_TASK), task -> {
+            int end = Math.min(records.length, (task + 1) * RECORDS_PER_TASK);
+            for (int slot = task * RECORDS_PER_TASK; slot < end; slot++) {
+                if (records[slot] != null) {
+                    records[slot] = Candidate.fromRecord(records[slot]);
+                }
+            }
+        });
+        trucks.reserveIfEmpty(records);
+        for (int slot = 0; slot < records.length; slot++) {
+            trucks.put(slot, records[slot]);
+        }
     }
 
     private void putCandidate(int slot, byte @Nullable [] record) {

@@ -97,7 +97,8 @@ public final class Candidate {
 
     private static long measurePoint(byte[] truck, int offset, Point pickup) {
         long pair = (long) Bytes.LONG.get(truck, offset);
-        return pickup.computeSquaredChord((int) pair, (int) (pair >> Integer.SIZE), (int) Bytes.INT.get(truck, offset + 8));
+        return pickup.computeSquaredChord(
+                (int) pair, (int) (pair >> Integer.SIZE), (int) Bytes.INT.get(truck, offset + 8));
     }
 
     /** Fills the squared chord from {@code pickup} and the weight of each fix, and returns the sum of the weights. */

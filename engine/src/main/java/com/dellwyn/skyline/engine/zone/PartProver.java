@@ -1,8 +1,5 @@
 package com.dellwyn.skyline.engine.zone;
 
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.BitSet;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Verdict;
@@ -16,9 +13,12 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the share of one part's fixes in its owner's probability at one pickup: first by the listed rivals, and then, for
@@ -155,10 +155,10 @@ final class PartProver implements TruckIndex.GroupVisitor {
         }
         if (isUndecided() && (watch == null || !watch.hasAllRivals(liveSquaredChord))) {
             searchRivals(parameters);
-        if (isUndecided() && isLongSearch()) {
-            safeSquaredChords.put(
-                    search, Math.max(safeSquaredChord, Math.min(nearestReadSquaredChord, liveSquaredChord + 1)));
-}
+            if (isUndecided() && isLongSearch()) {
+                safeSquaredChords.put(
+                        search, Math.max(safeSquaredChord, Math.min(nearestReadSquaredChord, liveSquaredChord + 1)));
+            }
         }
         applyDeferredRivals();
         return bound;
@@ -258,7 +258,9 @@ final class PartProver implements TruckIndex.GroupVisitor {
                 keys[count] = keys[position];
                 count += isConsidered.get((int) keys[position]) ? 0 : 1;
             }
-            for (int from = 0; from < count && searched <= liveSquaredChord && isUndecided(); from += TruckIndex.MAX_GROUP_SIZE) {
+            for (int from = 0;
+                    from < count && searched <= liveSquaredChord && isUndecided();
+                    from += TruckIndex.MAX_GROUP_SIZE) {
                 int to = Math.min(count, from + TruckIndex.MAX_GROUP_SIZE);
                 Arrays.sort(keys, from, to);
                 for (int position = from; position < to && searched <= liveSquaredChord && isUndecided(); position++) {

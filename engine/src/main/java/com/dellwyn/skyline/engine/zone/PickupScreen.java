@@ -130,10 +130,14 @@ final class PickupScreen {
     }
 
     private void computeKeys(int from, int to, int firstQuery, float error, float[] keys) {
-        FloatVector pickupX = FloatVector.fromArray(FLOATS, pickupXs, firstQuery).mul(-2);
-        FloatVector pickupY = FloatVector.fromArray(FLOATS, pickupYs, firstQuery).mul(-2);
-        FloatVector pickupZ = FloatVector.fromArray(FLOATS, pickupZs, firstQuery).mul(-2);
-        FloatVector pickupError = pickupX.abs().add(pickupY.abs()).add(pickupZ.abs()).mul(error);
+        FloatVector pickupX =
+                FloatVector.fromArray(FLOATS, pickupXs, firstQuery).mul(-2);
+        FloatVector pickupY =
+                FloatVector.fromArray(FLOATS, pickupYs, firstQuery).mul(-2);
+        FloatVector pickupZ =
+                FloatVector.fromArray(FLOATS, pickupZs, firstQuery).mul(-2);
+        FloatVector pickupError =
+                pickupX.abs().add(pickupY.abs()).add(pickupZ.abs()).mul(error);
         for (int fix = from; fix < to; fix++) {
             float x = fixes.xs[fix];
             float y = fixes.ys[fix];
@@ -155,9 +159,11 @@ final class PickupScreen {
             FloatVector factor = FloatVector.zero(FLOATS);
             for (int fix = from; fix < to; fix++) {
                 FloatVector rivalKey = FloatVector.fromArray(FLOATS, rivalKeys, (fix - from) * WIDTH);
-                factor = factor.add(FloatVector.broadcast(FLOATS, fixes.weights[fix]).blend(0f, rivalKey.lt(ownKey)));
+                factor = factor.add(
+                        FloatVector.broadcast(FLOATS, fixes.weights[fix]).blend(0f, rivalKey.lt(ownKey)));
             }
-            FloatVector survival = FloatVector.fromArray(FLOATS, survivals, offset).mul(factor).add(MIN_SURVIVAL);
+            FloatVector survival =
+                    FloatVector.fromArray(FLOATS, survivals, offset).mul(factor).add(MIN_SURVIVAL);
             survival.intoArray(survivals, offset);
             bound = bound.add(survival);
         }

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.engine.zone;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
@@ -24,7 +23,8 @@ final class ProofEvaluator {
 
     private static final int MIN_SCREENED_COUNT = 4;
 
-    private record WatchChange(int part, Query query, @Nullable Watch watch) {}
+    private record WatchChange(
+            int part, Query query, @Nullable Watch watch) {}
 
     private final CertifiedFleet fleet;
     private final TruckOwners owners;
@@ -171,7 +171,11 @@ final class ProofEvaluator {
                 double others = isSplit ? Math.max(0, total - bounds[rank]) : 0;
                 // The search stops just below the cutoff, so that the rounding of the sum cannot pass a bound off as
                 // exact.
-                total = others + prover.applyUnlistedRivals(query.parameters, query.watchesByPart.get(ownParts.getInt(rank)), cutoff - others - Math.ulp(1.0));
+                total = others
+                        + prover.applyUnlistedRivals(
+                                query.parameters,
+                                query.watchesByPart.get(ownParts.getInt(rank)),
+                                cutoff - others - Math.ulp(1.0));
                 recordSearch(rank);
             }
         }

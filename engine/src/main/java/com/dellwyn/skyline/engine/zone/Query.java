@@ -1,10 +1,9 @@
 package com.dellwyn.skyline.engine.zone;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import com.dellwyn.skyline.engine.dense.DenseQuery;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A standing query of a {@link Zone}. Most of its answer is not stored: it follows from the certificates. */

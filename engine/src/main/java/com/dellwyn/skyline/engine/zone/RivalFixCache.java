@@ -71,8 +71,10 @@ final class RivalFixCache {
             return false;
         }
         float radius = REGION_GROWTH * (disc.radius() + Ball.MARGIN);
-        Ball newRegion = disc.withRadius(region == null ? radius : Math.max(radius, region.computeChord(disc) + region.radius()));
-        int rivalCount = index.searchDominators(frontier, criteria, index.getPlane().enclose(newRegion), false);
+        Ball newRegion = disc.withRadius(
+                region == null ? radius : Math.max(radius, region.computeChord(disc) + region.radius()));
+        int rivalCount =
+                index.searchDominators(frontier, criteria, index.getPlane().enclose(newRegion), false);
         if (rivalCount > Math.min(readCount, MAX_RIVAL_COUNT)) {
             nextReadCount = Math.max(rivalCount, readCount + readCount / 2);
             return false;
@@ -100,7 +102,8 @@ final class RivalFixCache {
             long lanes = matchWithin(first, x, y, z, limit * limit) & Species.maskLanes(fixes.count - first);
             for (; lanes != 0; lanes &= lanes - 1) {
                 int lane = Long.numberOfTrailingZeros(lanes);
-                result.add((long) Float.floatToRawIntBits(squaredChords[lane]) << Integer.SIZE | partsByFix.getInt(first + lane));
+                result.add((long) Float.floatToRawIntBits(squaredChords[lane]) << Integer.SIZE
+                        | partsByFix.getInt(first + lane));
             }
         }
     }

@@ -1,13 +1,12 @@
 package com.dellwyn.skyline.engine.zone;
 
-import org.jspecify.annotations.Nullable;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
-import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Watch}es of a zone, by part and by query. Reads and calls of {@link #markReached} may be concurrent. */
 final class WatchTable {
