@@ -110,6 +110,11 @@
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
       </dependency>
+      <dependency>
+        <groupId>com.github.marschall</groupId>
+        <artifactId>memoryfilesystem</artifactId>
+        <version>2.8.2</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

@@ -79,7 +79,6 @@
     <dependency>
       <groupId>com.github.marschall</groupId>
       <artifactId>memoryfilesystem</artifactId>
-      <version>2.8.2</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
@@ -99,6 +98,22 @@
       </resource>
     </resources>
     <plugins>
+      <plugin>
+        <!-- The simulation of whole clusters is in bench, beside the history checker. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>**/simulation/*</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>

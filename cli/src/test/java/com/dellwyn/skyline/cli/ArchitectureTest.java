@@ -11,20 +11,32 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.security.SecureRandom;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Timer;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 final class ArchitectureTest {
     private static final String ROOT = "com.dellwyn.skyline.";
     private static final String ENGINE = ROOT + "engine..";
+    private static final Pattern UNSIMULATED_METHODS = Pattern.compile(String.join(
+            "|",
+            "java.lang.System.(nanoTime|currentTimeMillis).*",
+            "java.time.*[.](now|system).*",
+            "java.lang.Thread.(<init>|sleep|startVirtualThread).*",
+            "java.lang.Math.random.*",
+            "java.util.UUID.randomUUID.*",
+            "java.util.(Splittable)?Random.<init>[(][)]",
+            "java.util.concurrent.Executors.new(?!.*ThreadFactory).*",
+            "java.util.concurrent.CompletableFuture.(orTimeout|completeOnTimeout|delayedExecutor).*",
+            "java.util.concurrent.CompletableFuture.[a-zA-Z]+Async(?!.*Executor).*",
+            ".*[.](withDeadlineAfter|parallelStream|parkNanos)[(].*"));
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("com.dellwyn.skyline");
@@ -67,26 +79,28 @@ final class ArchitectureTest {
     }
 
     @Test
-    void simulatedComponentsTakeTimeAndThreadsFromTheRuntime() {
+    void serverTakesClocksRandomnessAndThreadsFromTheRuntime() {
+        // The simulation replaces the launcher, the credentials and the sockets.
         noClasses()
                 .that()
-                .resideInAnyPackage(
-                        ROOT + "server.replication..", ROOT + "server.partition..", ROOT + "server.control..")
+                .resideInAPackage(ROOT + "server..")
+                .and()
+                .resideOutsideOfPackages(
+                        ROOT + "server.runtime..",
+                        ROOT + "server.node..",
+                        ROOT + "server.launch..",
+                        ROOT + "server.security..")
+                .and()
+                .haveNameNotMatching(".*[.]transport[.](PeerNetwork|PeerConnection|EventLoops)([$].*)?")
                 .should()
-                .callMethod(System.class, "nanoTime")
-                .orShould()
-                .callMethod(System.class, "currentTimeMillis")
-                .orShould()
-                .callMethod(Instant.class, "now")
-                .orShould()
-                .callMethod(Thread.class, "sleep", long.class)
-                .orShould()
-                .callMethod(Thread.class, "sleep", Duration.class)
-                .orShould()
-                .callMethod(Thread.class, "startVirtualThread", Runnable.class)
+                .accessTargetWhere(DescribedPredicate.describe(
+                        "is a system clock, timer, generator or thread",
+                        access -> UNSIMULATED_METHODS
+                                .matcher(access.getTarget().getFullName())
+                                .matches()))
                 .orShould()
                 .dependOnClassesThat()
-                .belongToAnyOf(Thread.Builder.class, ThreadLocalRandom.class, SecureRandom.class)
+                .belongToAnyOf(Thread.Builder.class, ThreadLocalRandom.class, SecureRandom.class, Timer.class)
                 .check(CLASSES);
     }
 

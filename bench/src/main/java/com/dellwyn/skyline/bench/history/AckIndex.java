@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** The applied updates by partition and sequence, for questions about what a cut includes. */
-final class AckIndex {
+public final class AckIndex {
     /** The time of an acknowledgement that did not happen. It leaves room for additions. */
     static final long NEVER_NS = Long.MAX_VALUE / 2;
 
@@ -22,7 +22,7 @@ final class AckIndex {
     private final Map<long[], Long> missingAckTimesNs =
             new MapMaker().weakKeys().concurrencyLevel(64).makeMap();
 
-    AckIndex(History history) {
+    public AckIndex(History history) {
         int partitionCount = history.getPartitionCount();
         sequences = new long[partitionCount][];
         earliestAckNs = new long[partitionCount][];
@@ -35,7 +35,7 @@ final class AckIndex {
     }
 
     /** Returns the time of the earliest acknowledgement that {@code cut} does not include. */
-    long findEarliestMissingAckNs(long[] cut) {
+    public long findEarliestMissingAckNs(long[] cut) {
         return missingAckTimesNs.computeIfAbsent(cut, this::searchEarliestMissingAckNs);
     }
 

@@ -144,6 +144,8 @@ public final class FaultInjector {
             case SLOW_CPU -> {
                 process.setMaxWakeDelay(simulation.drawDuration(5, 300));
                 scheduleRepair(() -> process.setMaxWakeDelay(Duration.ofNanos(100_000)));
+                process.getCpu().setSlowdownFactor(simulation.drawElement(List.of(10, 100)));
+                scheduleRepair(() -> process.getCpu().setSlowdownFactor(1));
             }
         }
     }

@@ -101,6 +101,7 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
                         method.getBareMethodName(),
                         message.toString().replaceAll("payload: .*|\\s+", " "));
             }
+            client.getCpu().startTransfer(message);
             network.observer.onRequest(client.getNodeId(), serverNodeId, message);
             requests.send(() -> notifyServer(listener -> listener.onMessage(message)));
         }
@@ -144,7 +145,7 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
         server.runAction(() -> {
             ServerSide call = new ServerSide();
             if (definition == null) {
-                call.close(Status.UNIMPLEMENTED, new Metadata());
+                call.close(Status.UNAVAILABLE.withDescription("the port of this service is not open"), new Metadata());
             } else {
                 serverListener = definition.getServerCallHandler().startCall(call, headers);
                 serverListener.onReady();
@@ -204,8 +205,11 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
         public void sendHeaders(Metadata headers) {}
 
         @Override
-        public void sendMessage(R message) {
+        public void sendMessage(R response) {
             if (!isServerClosed) {
+                @SuppressWarnings("unchecked") // The filter keeps the type.
+                R message = (R) network.responseFilter.apply(response);
+                requireNonNull(server).getCpu().startTransfer(message);
                 responses.send(() -> client.runAction(() -> {
                     ClientCall.Listener<R> listener = clientListener;
                     if (listener != null) {

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Carries the gRPC calls of simulated processes. See {@link SimulatedCall} for what a fault does to a call. */
@@ -30,6 +31,7 @@ public final class SimulatedNetwork {
     final Simulation simulation;
     final Set<SimulatedCall<?, ?>> openCalls = new LinkedHashSet<>();
     Observer observer = (_, _, _) -> {};
+    UnaryOperator<Object> responseFilter = UnaryOperator.identity();
 
     private final Map<Integer, Server> servers = new HashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
@@ -42,6 +44,11 @@ public final class SimulatedNetwork {
 
     public void setObserver(Observer observer) {
         this.observer = observer;
+    }
+
+    /** Replaces each response with another of its type, to plant a defect. */
+    public void setResponseFilter(UnaryOperator<Object> filter) {
+        responseFilter = filter;
     }
 
     public void setMaxLatency(Duration latency) {

@@ -29,6 +29,7 @@ public final class SimulatedProcess implements NodeRuntime {
 
     private final Simulation simulation;
     private final int nodeId;
+    private final SimulatedCpu cpu;
     private final long monotonicOffsetNs;
     private final long clockSkewNs;
     private final Queue<Runnable> deferredActions = new ArrayDeque<>();
@@ -41,12 +42,18 @@ public final class SimulatedProcess implements NodeRuntime {
     };
 
     private long maxWakeDelayNs = 100_000;
+    private long cpuClockNs;
+
+    /** The part of the running thread's cost that {@link #getThreadCpuNs} has not reported. */
+    private long unreportedCostNs;
+
     private boolean alive = true;
     private boolean paused;
 
     public SimulatedProcess(Simulation simulation, int nodeId) {
         this.simulation = simulation;
         this.nodeId = nodeId;
+        cpu = new SimulatedCpu(simulation);
         monotonicOffsetNs = simulation.getRandom().nextLong(1L << 40, 1L << 50);
         clockSkewNs = simulation.getRandom().nextLong(MAX_CLOCK_SKEW_NS);
         virtualThreads = createThreadFactory("task", Thread.NORM_PRIORITY);
@@ -58,6 +65,10 @@ public final class SimulatedProcess implements NodeRuntime {
 
     public int getNodeId() {
         return nodeId;
+    }
+
+    public SimulatedCpu getCpu() {
+        return cpu;
     }
 
     public boolean isAlive() {
@@ -110,14 +121,17 @@ public final class SimulatedProcess implements NodeRuntime {
         return START_TIME.plusNanos(simulation.getTimeNs() + clockSkewNs);
     }
 
+    /** A run takes effect in one instant, so each reading reports half of its remaining cost. */
     @Override
     public long getThreadCpuNs() {
-        return 0;
+        unreportedCostNs /= 2;
+        cpuClockNs += unreportedCostNs;
+        return cpuClockNs;
     }
 
     @Override
     public int getCoreCount() {
-        return 2;
+        return cpu.getCoreCount();
     }
 
     @Override
@@ -133,11 +147,15 @@ public final class SimulatedProcess implements NodeRuntime {
     @Override
     public ThreadFactory createThreadFactory(String threadName, int priority) {
 
+        long meanRunNs = SimulatedCpu.getMeanRunNs(threadName);
         return task -> {
             // A generator per thread, because an executor interrupts its threads in the order of their identity hashes.
             RandomGenerator delays = new SplittableRandom(getRandom().nextLong());
             Thread thread = ThreadDriver.createThread(
-                    continuation -> schedule(delays.nextLong(maxWakeDelayNs), continuation), task);
+                    continuation -> schedule(
+                            delays.nextLong(maxWakeDelayNs),
+                            () -> runOnCpu(cpu.drawCostNs(delays, meanRunNs), priority, continuation)),
+                    task);
             thread.setName(THREAD_PREFIX + nodeId + "-" + threadName);
             thread.setUncaughtExceptionHandler(
                     (_, failure) -> simulation.reportViolation(thread.getName() + " ended with " + failure, failure));
@@ -199,6 +217,17 @@ public final class SimulatedProcess implements NodeRuntime {
     @Override
     public Deadline createDeadline(Duration timeout) {
         return Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS, ticker);
+    }
+
+    private void runOnCpu(long costNs, int priority, Runnable continuation) {
+        if (costNs == 0) {
+            continuation.run();
+        } else {
+            schedule(cpu.startRun(costNs, priority), () -> {
+                unreportedCostNs = costNs;
+                continuation.run();
+            });
+        }
     }
 
     @CanIgnoreReturnValue

@@ -92,7 +92,7 @@ final class QueryRouter {
             viewVersion = latestVersion;
             invalidateRoutes();
         }
-        for (Map.Entry<Integer, CoordinatorLink> entry : Map.copyOf(links).entrySet()) {
+        for (Map.Entry<Integer, CoordinatorLink> entry : new HashMap<>(links).entrySet()) {
             CoordinatorLink link = entry.getValue();
             link.maintain(elapsedNanos);
             if (link.getIdleNanos() > IDLE_LINK_TIMEOUT_NANOS) {

@@ -1,7 +1,8 @@
-package com.dellwyn.skyline.server.simulation.cluster;
+package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.io.IOException;
@@ -11,13 +12,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Replaces all replicas by way of snapshots, as fast as the cluster permits, and then reads the whole change feed. */
 final class FeedRetentionTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final int PARTITION_COUNT = 2;
 
     @Test
     void feedSurvivesTheDrainOfEveryReplica() {
@@ -27,10 +27,9 @@ final class FeedRetentionTest {
 
     /** A directory at the path of the first feed segment keeps the new replicas of partition 0 from copying it. */
     private static void drainAllReplicas(Simulation simulation) {
-        SimulatedCluster cluster =
-                new SimulatedCluster(simulation, new ClusterNode.Settings(6, PARTITION_COUNT, 600, 32));
-        FleetWorkload workload = startAndWriteTrucks(simulation, cluster);
-        ClusterNode gateway = cluster.listServingNodes().getFirst();
+        ClusterRun run = startAndWriteTrucks(simulation, 6);
+        SimulatedCluster cluster = run.cluster;
+        ClusterNode gateway = cluster.getNode(1);
         List<Integer> drainedIds = gateway.views.get().getReplicaNodeIds(0);
         List<Path> blockedSegments = cluster.machines.stream()
                 .filter(machine -> !drainedIds.contains(machine.getNodeId()))
@@ -63,29 +62,23 @@ final class FeedRetentionTest {
                 () -> Collections.disjoint(drainedIds, gateway.views.get().getReplicaNodeIds(0))
                         ? cluster.findPendingWork()
                         : "a drained node has a replica");
-        checkFeeds(simulation, cluster, workload);
+        checkFeeds(run);
     }
 
-    private static FleetWorkload startAndWriteTrucks(Simulation simulation, SimulatedCluster cluster) {
-        FleetWorkload workload = new FleetWorkload(simulation, 10, PARTITION_COUNT);
-        cluster.start();
+    private static ClusterRun startAndWriteTrucks(Simulation simulation, int nodeCount) {
+        ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(nodeCount), new Violations());
+        run.cluster.start();
         for (int round = 0; round < 100; round++) {
-            var unused = workload.writeTrucks(cluster.listServingNodes().getFirst().fleet, workload.trucks);
+            run.requests.writeUpdates(IntStream.range(0, 10)
+                    .mapToObj(run.clients.generator::createFullUpdate)
+                    .toList());
             simulation.runFor(Duration.ofMillis(100));
         }
-        return workload;
+        return run;
     }
 
-    private static void checkFeeds(Simulation simulation, SimulatedCluster cluster, FleetWorkload workload) {
-        ClusterNode gateway = cluster.listServingNodes().getFirst();
-        CompletableFuture<Void> read = CompletableFuture.runAsync(
-                () -> {
-                    while (!workload.readFeeds(gateway.fleet)) {
-                        simulation.log("the read of the feeds is repeated");
-                    }
-                },
-                gateway.process::startVirtualThread);
-        simulation.requireWithin(TIMEOUT, "no feed", () -> read.isDone() ? null : "the read fails");
-        read.join();
+    private static void checkFeeds(ClusterRun run) {
+        run.checkHistory(true);
+        assertThat(run.clients.violations.getDescriptions()).isEmpty();
     }
 }

@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.server.simulation.cluster;
+package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,12 +12,12 @@ final class ReadinessTest {
     @Test
     void nodeWhoseStoredViewAssignsNoReplicaIsReadyOnlyAfterControlHasAnswered() {
         SeedRunner.runSeed(1, simulation -> {
-            SimulatedCluster cluster = new SimulatedCluster(simulation, new ClusterNode.Settings(7, 1, 600, 256));
+            SimulatedCluster cluster =
+                    new SimulatedCluster(simulation, new ClusterSettings(7, 1, 600, 256, 2, 0, Duration.ofMillis(1)));
             cluster.start();
             SimulatedMachine machine = cluster.machines.getLast();
             int nodeId = machine.getNodeId();
-            assertThat(cluster.listServingNodes().getLast().views.get().getReplicaNodeIds(0))
-                    .doesNotContain(nodeId);
+            assertThat(cluster.getNode(nodeId).views.get().getReplicaNodeIds(0)).doesNotContain(nodeId);
 
             machine.stop(false);
             for (int peerId = 1; peerId < nodeId; peerId++) {
@@ -26,7 +26,7 @@ final class ReadinessTest {
             machine.start();
             simulation.runFor(Duration.ofSeconds(3));
 
-            assertThat(cluster.listServingNodes()).hasSize(7);
+            assertThat(cluster.getNode(nodeId).agent.getJoined()).isDone();
             assertThat(cluster.hasRejoined(nodeId)).isFalse();
             cluster.network.healLinks();
             simulation.requireWithin(Duration.ofSeconds(30), "no rejoin", cluster::findPendingWork);

@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.server.simulation.cluster;
+package com.dellwyn.skyline.bench.simulation.cluster;
 
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
@@ -11,74 +11,93 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The machines of a cluster of {@link ClusterNode}s. */
 final class SimulatedCluster {
     private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
 
+    final ClusterSettings settings;
     final SimulatedNetwork network;
     final List<SimulatedMachine> machines = new ArrayList<>();
 
     private final Simulation simulation;
-    private final ClusterNode.Settings settings;
     private final Map<Integer, ClusterNode> nodes = new TreeMap<>();
 
-    SimulatedCluster(Simulation simulation, ClusterNode.Settings settings) {
+    SimulatedCluster(Simulation simulation, ClusterSettings settings) {
         this.simulation = simulation;
         this.settings = settings;
         network = new SimulatedNetwork(simulation);
+        network.setMaxLatency(settings.maxLatency());
         simulation.log("%s", settings);
-        for (int nodeId = 1; nodeId <= settings.nodeCount(); nodeId++) {
-            machines.add(new SimulatedMachine(simulation, network, nodeId, this::startNode));
-        }
     }
 
-    /** Starts all nodes, and runs until they have founded the cluster. */
+    /** Starts the initial nodes, and runs until they have founded the cluster. */
     void start() {
-        machines.forEach(SimulatedMachine::start);
+        while (machines.size() < settings.nodeCount()) {
+            addNode();
+        }
         simulation.requireWithin(START_TIMEOUT, "no cluster", this::findPendingWork);
     }
 
-    List<ClusterNode> listServingNodes() {
-        return nodes.values().stream().filter(ClusterNode::isServing).toList();
+    void addNode() {
+        machines.add(new SimulatedMachine(simulation, network, machines.size() + 1, this::runNode));
+        machines.getLast().start();
+    }
+
+    ClusterNode getNode(int nodeId) {
+        return Objects.requireNonNull(nodes.get(nodeId));
     }
 
     boolean hasRejoined(int nodeId) {
-        ClusterNode node = nodes.get(nodeId);
-        return node != null && node.process.isAlive() && node.agent.getAdmin().hasRejoined();
+        return testNode(machines.get(nodeId - 1), ClusterNode::hasRejoined);
+    }
+
+    boolean testAllNodes(Predicate<ClusterNode> condition) {
+        return machines.stream().allMatch(machine -> testNode(machine, condition));
+    }
+
+    StateView getLatestView() {
+        return nodes.values().stream()
+                .map(node -> node.views.get())
+                .max(Comparator.comparingLong(StateView::getVersion))
+                .orElseThrow();
     }
 
     /** Returns null if every node is ready, and every group has three voters and is not moving. */
     @Nullable
     String findPendingWork() {
         for (SimulatedMachine machine : machines) {
-            if (machine.isShuttingDown() || !hasRejoined(machine.getNodeId())) {
+            if (!testNode(machine, ClusterNode::isReady)) {
                 return "node " + machine.getNodeId() + " is not ready";
             }
         }
-        StateView view = nodes.values().stream()
-                .map(node -> node.views.get())
-                .max(Comparator.comparingLong(StateView::getVersion))
-                .orElseThrow();
+        StateView view = getLatestView();
         for (int groupId = ReplicaHost.CONTROL_GROUP_ID; groupId < settings.partitionCount(); groupId++) {
             GroupPlacement group = view.getPlacement(groupId);
             if (group.getMovingSinceVersion() != 0
                     || StateView.getVoterNodeIds(group).size() != 3) {
-                return "a group is at " + group.toString().replace('\n', ' ');
+                return "group " + groupId + " is moving or lacks a voter, with voters "
+                        + StateView.getVoterNodeIds(group);
             }
         }
         return null;
     }
 
-    private void startNode(SimulatedMachine machine) {
+    private boolean testNode(SimulatedMachine machine, Predicate<ClusterNode> condition) {
+        ClusterNode node = nodes.get(machine.getNodeId());
+        return node != null && !machine.isShuttingDown() && condition.test(node);
+    }
+
+    /** A node that exits ends this thread with an exception, which is a violation. */
+    private void runNode(SimulatedMachine machine) {
         ClusterNode node = new ClusterNode(machine, network, settings);
         nodes.put(machine.getNodeId(), node);
+        node.start();
         machine.setShutdownHook(node::shutDown);
-        var unused = node.agent.getFailure().exceptionally(failure -> {
-            simulation.reportViolation("node " + machine.getNodeId() + " exits: " + failure, failure);
-            return null;
-        });
+        node.agent.getFailure().join();
     }
 }

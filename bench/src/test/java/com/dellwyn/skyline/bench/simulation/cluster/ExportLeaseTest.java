@@ -1,4 +1,4 @@
-package com.dellwyn.skyline.server.simulation.cluster;
+package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,10 +15,10 @@ final class ExportLeaseTest {
     @Test
     void exportsOfAKilledGatewayExpireAndAnIdleExportOfALiveGatewayContinues() {
         SeedRunner.runSeed(1, simulation -> {
-            SimulatedCluster cluster = new SimulatedCluster(simulation, new ClusterNode.Settings(3, 3, 600, 256));
+            SimulatedCluster cluster = new SimulatedCluster(simulation, ClusterSettings.createSmall(3));
             cluster.start();
-            Fleet killedGateway = cluster.listServingNodes().getFirst().fleet;
-            Fleet liveGateway = cluster.listServingNodes().getLast().fleet;
+            Fleet killedGateway = cluster.getNode(1).getFleet();
+            Fleet liveGateway = cluster.getNode(3).getFleet();
             Fleet.Export idleExport =
                     runUntilDone(simulation, liveGateway.openExport()).join();
             for (int index = 1; index < MAX_EXPORT_COUNT; index++) {

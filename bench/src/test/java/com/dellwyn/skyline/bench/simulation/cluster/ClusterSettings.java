@@ -1,0 +1,48 @@
+package com.dellwyn.skyline.bench.simulation.cluster;
+
+import com.dellwyn.skyline.server.node.NodeConfig;
+import com.dellwyn.skyline.server.proto.ControlPolicy;
+import com.dellwyn.skyline.server.proto.NodeSettings;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** The configuration and the hardware that the nodes of one simulated cluster share. */
+record ClusterSettings(
+        int nodeCount,
+        int partitionCount,
+        int replacementDelaySeconds,
+        int snapshotIntervalEntries,
+        int coreCount,
+        double cpuCostFactor,
+        Duration maxLatency) {
+    /** The lowest value that a configuration accepts, so that a small fleet has several zones. */
+    static final int ZONE_TRUCK_LIMIT = 100;
+
+    private static final int SEED_NODE_COUNT = 3;
+
+    /** Returns settings with two partitions and frequent snapshots. */
+    static ClusterSettings createSmall(int nodeCount) {
+        return new ClusterSettings(nodeCount, 2, 600, 32, 2, 0, Duration.ofMillis(1));
+    }
+
+    NodeConfig createConfig(int nodeId, Path dataDirectory) {
+        NodeSettings.Builder settings = NodeSettings.newBuilder()
+                .setNodeId(nodeId)
+                .setDataDir(dataDirectory.toString())
+                .setPeerAddress(formatPeerAddress(nodeId))
+                .setInitialNodeCount(nodeCount)
+                .setPartitionCount(partitionCount)
+                .setPolicy(ControlPolicy.newBuilder()
+                        .setZoneTruckLimit(ZONE_TRUCK_LIMIT)
+                        .setReplacementDelaySeconds(replacementDelaySeconds));
+        for (int seedId = 1; seedId <= SEED_NODE_COUNT; seedId++) {
+            settings.putSeeds(seedId, formatPeerAddress(seedId));
+        }
+        return new NodeConfig(settings.build(), dataDirectory);
+    }
+
+    /** The simulated network routes by node id, and opens no socket. */
+    private static String formatPeerAddress(int nodeId) {
+        return "127.0.0." + nodeId + ":7401";
+    }
+}

@@ -1,0 +1,175 @@
+package com.dellwyn.skyline.bench.simulation.cluster;
+
+import com.dellwyn.skyline.bench.history.AckIndex;
+import com.dellwyn.skyline.bench.history.History;
+import com.dellwyn.skyline.bench.history.Promise;
+import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.server.simulation.SimulatedMachine;
+import com.dellwyn.skyline.server.simulation.Simulation;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Injects one event into a healthy cluster, and bounds what it costs writes and queries. No query may need a reset. */
+final class SingleEventScenario {
+    enum Kind {
+        KILL(1_000, 2_000),
+        POWER_LOSS(1_000, 2_000),
+        PAUSE(2_000, 3_000),
+        ISOLATION(2_000, 3_000),
+        RESTART(1_000, 1_000),
+        DRAIN(1_000, 1_000),
+        ADD(1_000, 1_000),
+        /** A node restarts with any disk while another has been dead for long enough to be no voter. */
+        SECOND_RESTART(1_000, 2_000);
+
+        final long maxWriteMs;
+        final long maxAnswerAgeMs;
+
+        Kind(long maxWriteMs, long maxAnswerAgeMs) {
+            this.maxWriteMs = maxWriteMs;
+            this.maxAnswerAgeMs = maxAnswerAgeMs;
+        }
+    }
+
+    /** Control removes a voter that has been silent for 10 s, and may first have to elect a leader. */
+    private static final Duration SUSPENSION_TIME = Duration.ofSeconds(14);
+
+    /** With the latency limit, writes resume within 5 s of the start. */
+    private static final Duration REJOIN_TIME = Duration.ofSeconds(4);
+
+    final ClusterRun run;
+
+    private final Simulation simulation;
+    private final Kind kind;
+
+    /** The nodes whose gateways do not serve throughout the event. */
+    private final Set<Integer> affectedNodeIds = new HashSet<>();
+
+    SingleEventScenario(Simulation simulation, Kind kind, Violations violations) {
+        this.simulation = simulation;
+        this.kind = kind;
+        ClusterSettings settings = new ClusterSettings(
+                simulation.getRandom().nextInt(kind == Kind.DRAIN ? 4 : 3, 7),
+                simulation.getRandom().nextInt(3, 9),
+                600,
+                4_096,
+                simulation.drawElement(List.of(2, 4)),
+                1,
+                simulation.drawDuration(0.2, 2));
+        run = new ClusterRun(simulation, settings, violations);
+    }
+
+    void runPhases() {
+        run.startLoad(Duration.ofMillis(80));
+        long healthyNs = simulation.getTimeNs();
+        simulation.runFor(simulation.drawDuration(3_000, 12_000));
+        run.clients.history.healthyIntervals.add(new History.Interval(healthyNs, simulation.getTimeNs()));
+        SimulatedMachine victim = simulation.drawElement(run.cluster.machines);
+        affectedNodeIds.addAll(List.of(victim.getNodeId(), run.cluster.machines.size() + 1));
+        injectEvent(victim);
+        long startNs = simulation.getTimeNs();
+        simulation.runFor(simulation.drawDuration(3_500, 7_000));
+        History.Interval event = new History.Interval(startNs, simulation.getTimeNs());
+        simulation.log("all faults end");
+        run.cluster.network.healLinks();
+        victim.getProcess().setPaused(false);
+        run.cluster.machines.forEach(SimulatedMachine::start);
+        run.awaitRecovery();
+        boolean isPlanned = kind == Kind.RESTART || kind == Kind.DRAIN || kind == Kind.ADD;
+        History.Interval bounded = isPlanned ? new History.Interval(startNs, simulation.getTimeNs()) : event;
+        checkResets();
+        run.checkHistory(true);
+        checkWrites(bounded);
+        checkAnswerAges(bounded);
+    }
+
+    private void injectEvent(SimulatedMachine victim) {
+        simulation.log("fault %s at node %d", kind, victim.getNodeId());
+        List<SimulatedMachine> others =
+                run.cluster.machines.stream().filter(other -> other != victim).toList();
+        switch (kind) {
+            case KILL -> victim.stop(false);
+            case POWER_LOSS -> victim.stop(true);
+            case PAUSE -> victim.getProcess().setPaused(true);
+            case ISOLATION ->
+                others.forEach(other -> {
+                    run.cluster.network.blockLink(victim.getNodeId(), other.getNodeId());
+                    run.cluster.network.blockLink(other.getNodeId(), victim.getNodeId());
+                });
+            case RESTART -> victim.restart();
+            case DRAIN -> run.requests.drainNode(victim.getNodeId());
+            case ADD -> run.cluster.addNode();
+            case SECOND_RESTART -> {
+                victim.backUpDisk();
+                SimulatedMachine deadMachine = simulation.drawElement(others);
+                affectedNodeIds.add(deadMachine.getNodeId());
+                deadMachine.stop(true);
+                simulation.runFor(SUSPENSION_TIME);
+                victim.stop(false);
+                if (simulation.drawBoolean(0.7)) {
+                    victim.loseDisk();
+                }
+                victim.start();
+                simulation.runFor(REJOIN_TIME);
+            }
+        }
+        if (kind == Kind.ISOLATION) {
+            // A client that could still reach the gateway would wait for 3 s of stale frames before it leaves.
+            run.watchers.stream()
+                    .filter(watcher -> watcher.getGatewayId() == victim.getNodeId())
+                    .forEach(watcher -> simulation.schedule(
+                            WatchClient.SILENCE_TIMEOUT_NS, () -> watcher.closeConnection("the gateway is isolated")));
+        }
+    }
+
+    private void checkWrites(History.Interval interval) {
+        for (RequestLoad.WriteCall call : run.requests.writeCalls) {
+            if (!affectedNodeIds.contains(call.gatewayId())
+                    && call.sentNs() > interval.startNs()
+                    && call.sentNs() < interval.endNs()) {
+                long latencyMs = TimeUnit.NANOSECONDS.toMillis(call.endNs() - call.sentNs());
+                run.clients.checkPromise(
+                        Promise.AVAILABILITY,
+                        call.isAcknowledged() && latencyMs <= kind.maxWriteMs,
+                        "after %s, a write %s after %d ms on node %d at %s",
+                        kind,
+                        call.isAcknowledged() ? "succeeded" : "failed",
+                        latencyMs,
+                        call.gatewayId(),
+                        History.formatSeconds(call.endNs()));
+            }
+        }
+    }
+
+    /** An answer's age is the time since the first acknowledgement that it lacks, within {@code interval}. */
+    private void checkAnswerAges(History.Interval interval) {
+        AckIndex acks = new AckIndex(run.clients.history);
+        for (History.QueryTrace query : run.clients.history.queries) {
+            for (int index = 1; index < query.frames().size(); index++) {
+                long startNs = Math.max(
+                        interval.startNs(),
+                        acks.findEarliestMissingAckNs(
+                                query.frames().get(index - 1).cut()));
+                long endNs =
+                        Math.min(interval.endNs(), query.frames().get(index).receivedNs());
+                long ageMs = TimeUnit.NANOSECONDS.toMillis(endNs - startNs);
+                if (ageMs > kind.maxAnswerAgeMs) {
+                    run.clients.violations.addViolation(
+                            Promise.RECOVERY,
+                            endNs,
+                            "after %s, an answer is %d ms old in %s".formatted(kind, ageMs, query.name()));
+                }
+            }
+        }
+    }
+
+    private void checkResets() {
+        if (kind != Kind.SECOND_RESTART) {
+            run.clients.history.restarts.forEach(reset -> run.clients.violations.addViolation(
+                    Promise.RECOVERY, reset.timeNs(), "after %s, a reset of %s".formatted(kind, reset.queryName())));
+        }
+    }
+}

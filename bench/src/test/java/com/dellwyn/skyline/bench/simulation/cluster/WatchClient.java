@@ -1,0 +1,150 @@
+package com.dellwyn.skyline.bench.simulation.cluster;
+
+import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.PackedAnswer;
+import com.dellwyn.skyline.api.PackedFrame;
+import com.dellwyn.skyline.api.PackedFrames;
+import com.dellwyn.skyline.api.SkylineGrpc;
+import com.dellwyn.skyline.api.WatchCommand;
+import com.dellwyn.skyline.bench.history.Promise;
+import com.dellwyn.skyline.server.simulation.Simulation;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream of standing queries, by the protocol of docs/api.md. It moves to the next gateway when the stream ends, is
+ * silent, or stays stale.
+ */
+final class WatchClient {
+    private static final Duration TICK = Duration.ofMillis(50);
+
+    /** A gateway writes at least every 200 ms plus one flush interval. */
+    static final long SILENCE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(800);
+
+    private static final long STALENESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    final Map<String, WatchedQuery> queries = new LinkedHashMap<>();
+
+    private final ClientHost clients;
+    private final Simulation simulation;
+    private final String name;
+    private final boolean canResume;
+    private int gatewayId;
+    private boolean isStopped;
+    private @Nullable Connection connection;
+
+    /** Without {@code canResume}, the client reconnects with {@code min_cut}. */
+    WatchClient(ClientHost clients, int gatewayId, int queryCount, boolean canResume) {
+        this.clients = clients;
+        this.gatewayId = gatewayId;
+        this.canResume = canResume;
+        simulation = clients.simulation;
+        name = "client-" + gatewayId;
+        for (int index = 0; index < queryCount; index++) {
+            String queryId = name + "/query-" + index;
+            queries.put(queryId, new WatchedQuery(clients, queryId));
+        }
+        openConnection();
+        simulation.repeat(TICK.multipliedBy(2), this::onTick);
+    }
+
+    int getGatewayId() {
+        return gatewayId;
+    }
+
+    void moveRandomQuery() {
+        WatchCommand move =
+                simulation.drawElement(List.copyOf(queries.values())).createMove();
+        if (connection != null) {
+            connection.call.sendMessage(move);
+        }
+    }
+
+    /** Ends the stream. The next tick opens another. */
+    void closeConnection(String cause) {
+        if (connection != null) {
+            simulation.log("%s leaves gateway %d: %s", name, gatewayId, cause);
+            connection.call.cancel(cause, null);
+            connection = null;
+            queries.values().forEach(query -> query.trace.disconnectTimesNs().add(simulation.getTimeNs()));
+        }
+    }
+
+    void stop() {
+        isStopped = true;
+        closeConnection("the run ends");
+    }
+
+    private void onTick() {
+        if (isStopped) {
+            return;
+        }
+        if (connection == null) {
+            gatewayId = gatewayId % clients.cluster.machines.size() + 1;
+            openConnection();
+        } else if (simulation.getTimeNs() - connection.lastMessageNs > SILENCE_TIMEOUT_NS) {
+            closeConnection("the stream is silent");
+        } else if (simulation.getTimeNs() - connection.lastFreshNs > STALENESS_TIMEOUT_NS) {
+            closeConnection("the stream is stale");
+        }
+    }
+
+    private void openConnection() {
+        Connection opened = new Connection();
+        connection = opened;
+        opened.call.start(opened, new Metadata());
+        queries.values().forEach(query -> opened.call.sendMessage(query.createSubscribe(canResume)));
+    }
+
+    private final class Connection extends ClientCall.Listener<PackedFrames> {
+        final ClientCall<WatchCommand, PackedFrames> call =
+                clients.getChannel(gatewayId).newCall(SkylineGrpc.getWatchPackedMethod(), CallOptions.DEFAULT);
+        long lastMessageNs = simulation.getTimeNs();
+        long lastFreshNs = simulation.getTimeNs();
+        private long[] cut = new long[clients.history.getPartitionCount()];
+
+        @Override
+        public void onMessage(PackedFrames message) {
+            if (connection != this) {
+                return;
+            }
+            lastMessageNs = simulation.getTimeNs();
+            for (PackedFrame frame : message.getFramesList()) {
+                cut = cut.clone();
+                for (int partition = 0; partition < frame.getCutDeltaCount(); partition++) {
+                    cut[partition] += frame.getCutDelta(partition);
+                }
+                lastFreshNs = frame.getStale() ? lastFreshNs : lastMessageNs;
+                for (PackedAnswer answer : frame.getAnswersList()) {
+                    Objects.requireNonNull(queries.get(answer.getQueryId())).applyAnswer(answer, cut, frame.getStale());
+                }
+            }
+            for (Error error : message.getErrorsList()) {
+                clients.checkPromise(
+                        Promise.API_RULES,
+                        error.getCode().equals("UNAVAILABLE"),
+                        "%s got %s: %s",
+                        error.getQueryId(),
+                        error.getCode(),
+                        error.getMessage());
+                closeConnection(error.getMessage());
+            }
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            if (connection == this) {
+                closeConnection(status.getCode().name());
+            }
+        }
+    }
+}
