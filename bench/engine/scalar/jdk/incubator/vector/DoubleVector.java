@@ -38,4 +38,16 @@ public record DoubleVector(double lane) implements Vector<Double> {
     public DoubleVector div(Vector<Double> other) {
         return div(((DoubleVector) other).lane);
     }
+
+    public DoubleVector abs() {
+        return new DoubleVector(Math.abs(lane));
+    }
+
+    public VectorMask<Double> lt(double other) {
+        return new VectorMask<>(lane < other);
+    }
+
+    public DoubleVector blend(double other, VectorMask<Double> mask) {
+        return new DoubleVector(mask.isSet() ? other : lane);
+    }
 }

@@ -62,4 +62,32 @@ public record IntVector(int lane) implements Vector<Integer> {
     public <F> Vector<F> convert(VectorOperators.Conversion<Integer, F> conversion, int part) {
         return (Vector<F>) new FloatVector(lane);
     }
+
+    public IntVector add(int other) {
+        return new IntVector(lane + other);
+    }
+
+    public IntVector sub(int other) {
+        return new IntVector(lane - other);
+    }
+
+    public IntVector mul(int other) {
+        return new IntVector(lane * other);
+    }
+
+    public IntVector min(int other) {
+        return new IntVector(Math.min(lane, other));
+    }
+
+    public IntVector selectFrom(Vector<Integer> table) {
+        return (IntVector) table;
+    }
+
+    public IntVector blend(Vector<Integer> other, VectorMask<Integer> mask) {
+        return new IntVector(mask.isSet() ? ((IntVector) other).lane : lane);
+    }
+
+    public VectorMask<Integer> compare(VectorOperators.Comparison operator, int other) {
+        return new VectorMask<>(operator.compareLanes(Integer.compare(lane, other), 0));
+    }
 }

@@ -43,4 +43,41 @@ public record LongVector(long lane) implements Vector<Long> {
     public DoubleVector reinterpretAsDoubles() {
         return new DoubleVector(Double.longBitsToDouble(lane));
     }
+
+    public void intoArray(long[] array, int offset) {
+        array[offset] = lane;
+    }
+
+    public LongVector sub(long other) {
+        return new LongVector(lane - other);
+    }
+
+    public LongVector add(Vector<Long> other) {
+        return add(((LongVector) other).lane);
+    }
+
+    public LongVector mul(Vector<Long> other) {
+        return new LongVector(lane * ((LongVector) other).lane);
+    }
+
+    public LongVector max(Vector<Long> other) {
+        return new LongVector(Math.max(lane, ((LongVector) other).lane));
+    }
+
+    public LongVector blend(long other, VectorMask<Long> mask) {
+        return new LongVector(mask.isSet() ? other : lane);
+    }
+
+    public long reduceLanes(VectorOperators.Associative operator) {
+        return lane;
+    }
+
+    public VectorMask<Long> compare(VectorOperators.Comparison operator, long other) {
+        return new VectorMask<>(operator.compareLanes(Long.compare(lane, other), 0));
+    }
+
+    public LongVector lanewise(VectorOperators.Binary operator, long other) {
+        long shiftedRight = operator == VectorOperators.ASHR ? lane >> other : lane >>> other;
+        return new LongVector(operator == VectorOperators.LSHL ? lane << other : shiftedRight);
+    }
 }

@@ -82,6 +82,8 @@ class PlantedFaultTest {
         event beyond the prefix ; dense/RivalEvents ; position < prefix ; position <= prefix
         ignored end of the prefix ; dense/TruckWorker ; pairs.getPrefix(row) - 1 ; pairs.getPrefix(row) - 2
         witness by its centre ; dense/RivalSearch ; + rival.radius < gap ; < gap
+        witness against the centre only ; dense/WitnessSet ; distance - own.radius - 1 ; distance
+        witness that outlives its cloud ; dense/RivalEvents ; truck.witnesses.removeWitness(position) ; false
         witness counted twice ; dense/PairProver ; truck.pairs.getSearchedFixes(row) != 0 ; false
         ignored arrival ; dense/RivalEvents ; if (after != null) { ; if (after != null && before != null) {
         ignored change to equal criteria ; dense/RivalEvents ; (before.criteria == own.criteria) == (after.criteria == own.criteria) ; true

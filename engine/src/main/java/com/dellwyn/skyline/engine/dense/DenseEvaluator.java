@@ -10,7 +10,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +37,9 @@ public final class DenseEvaluator {
     private static final int MAX_IDLE_BATCH_COUNT = 300;
 
     private static final int BYTE_SAMPLE_SIZE = 1_024;
-    private static final int MAX_WORKER_COUNT = 12;
-    private static final int TRUCKS_PER_GROUP = 256;
-    private static final int MIN_GROUPS_PER_WORKER = 2;
+
+    /** Tasks are short, so that the other zones on the same threads wait little even while this one lags. */
+    private static final int TRUCKS_PER_TASK = 512;
 
     /** Receives a changed entry of an answer. A probability of 0 is a removal. */
     public interface EntryConsumer {
@@ -49,7 +52,11 @@ public final class DenseEvaluator {
     private final Parallelism parallelism;
     private final CloudCache clouds;
     private final QueryTable queries = new QueryTable();
-    private final List<TruckWorker> workers = new ArrayList<>();
+    private final Deque<TruckWorker> idleWorkers = new ConcurrentLinkedDeque<>();
+
+    /** By task, so that the order of results does not depend on the threads. */
+    private final List<ResultLog> logs = new ArrayList<>(List.of(new ResultLog()));
+
     private final SiteSet sites = new SiteSet();
     private final DenseFleet fleet = new DenseFleet();
     private final IntArrayList newHandles = new IntArrayList();
@@ -66,11 +73,10 @@ public final class DenseEvaluator {
         this.index = index;
         this.parallelism = parallelism;
         clouds = new CloudCache(store);
-        addWorker();
     }
 
     public DenseWork getWork() {
-        return workers.stream().map(TruckWorker::getWork).reduce(DenseWork.NONE, DenseWork::add);
+        return idleWorkers.stream().map(TruckWorker::getWork).reduce(DenseWork.NONE, DenseWork::add);
     }
 
     /** Returns the heap size of all dense state, extrapolated from a sample of the trucks. */
@@ -103,7 +109,7 @@ public final class DenseEvaluator {
      */
     public int applyChanges(IntList changedSlots, IntFunction<byte @Nullable []> previousTrucks) {
         fleet.removeReleasedTrucks(truck -> {
-            workers.getFirst().endMemberships(truck);
+            truck.visitMemberships(queries, handle -> logs.getFirst().addResult(handle, truck.slot, 0));
             sites.removeTruck(truck);
         });
         isRecordChanged.clear();
@@ -115,6 +121,10 @@ public final class DenseEvaluator {
             changedSlots.forEach(isRecordChanged::set);
             ChangeSet changes = new ChangeSet(changedSlots, previousTrucks, clouds);
             changes.changes.forEach(change -> fleet.markChanged(change.slot()));
+            // A batch costs at most a rebuild: beyond this, the events of each truck would take more than its products.
+            if (3 * changes.changes.size() > index.getTrucks().getTruckCount() + 64) {
+                fleet.order.forEach(truck -> truck.isValid = false);
+            }
             prepareTrucks();
             shareTrucks((worker, truck) -> worker.applyChanges(truck, changes, isRecordChanged.get(truck.slot)));
         }
@@ -211,8 +221,8 @@ public final class DenseEvaluator {
         newHandles.add(query.handle);
     }
 
-    private void addWorker() {
-        workers.add(new TruckWorker(new RivalSearch(index, rowSlots, clouds, maxListSize), clouds, queries));
+    private TruckWorker createWorker() {
+        return new TruckWorker(new RivalSearch(index, rowSlots, clouds, maxListSize), clouds, queries);
     }
 
     private void prepareTrucks() {
@@ -232,24 +242,23 @@ public final class DenseEvaluator {
 
     private void collectResults() {
         byteCount = countBytes();
-        results = ResultLog.drainLogs(
-                workers.stream().map(worker -> worker.results).toList(), queries.getHandleLimit());
+        results = ResultLog.drainLogs(logs, queries.getHandleLimit());
     }
 
-    /** Runs {@code step} for each truck. Workers take groups in turns, since costly trucks cluster. */
+    /** Runs {@code step} for each truck. */
     private void shareTrucks(BiConsumer<TruckWorker, DenseTruck> step) {
-        int groupCount = Math.ceilDiv(fleet.order.size(), TRUCKS_PER_GROUP);
-        int workerCount = Math.clamp(groupCount / MIN_GROUPS_PER_WORKER, 1, MAX_WORKER_COUNT);
-        while (workers.size() < workerCount) {
-            addWorker();
+        int taskCount = Math.ceilDiv(fleet.order.size(), TRUCKS_PER_TASK);
+        while (logs.size() < taskCount) {
+            logs.add(new ResultLog());
         }
-        parallelism.runAll(workerCount, task -> {
-            for (int group = task; group < groupCount; group += workerCount) {
-                int end = Math.min(fleet.order.size(), (group + 1) * TRUCKS_PER_GROUP);
-                for (int position = group * TRUCKS_PER_GROUP; position < end; position++) {
-                    step.accept(workers.get(task), fleet.order.get(position));
-                }
+        parallelism.runAll(taskCount, task -> {
+            TruckWorker worker = Objects.requireNonNullElseGet(idleWorkers.pollFirst(), this::createWorker);
+            worker.results = logs.get(task);
+            int end = Math.min(fleet.order.size(), (task + 1) * TRUCKS_PER_TASK);
+            for (int position = task * TRUCKS_PER_TASK; position < end; position++) {
+                step.accept(worker, fleet.order.get(position));
             }
+            idleWorkers.addFirst(worker);
         });
     }
 }

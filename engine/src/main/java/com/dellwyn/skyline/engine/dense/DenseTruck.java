@@ -1,15 +1,16 @@
 package com.dellwyn.skyline.engine.dense;
 
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one dense truck. While it is valid, each query has a pair, is excluded by the ring sums, or excludes the
+ * The state of one dense truck. While it is valid, each query has a pair, is excluded by the ring sums or a witness, or excludes the
  * truck by its limits on the criteria.
  */
 final class DenseTruck {
     /** Of the truck's objects, its cloud, and its terms as a rival, apart from what grows with the number of tiles. */
-    private static final int FIXED_BYTE_COUNT = 320;
+    private static final int FIXED_BYTE_COUNT = 480;
 
     private static final int BYTES_PER_FIX = 40;
 
@@ -17,6 +18,7 @@ final class DenseTruck {
     final RivalList rivals = new RivalList();
     final PairTable pairs = new PairTable();
     final RingSums sums = new RingSums();
+    final WitnessSet witnesses = new WitnessSet();
 
     /** False if the truck must be rebuilt. The pairs then only name the queries that hold it as a member. */
     boolean isValid;
@@ -64,6 +66,16 @@ final class DenseTruck {
         hasSearchedPairs = false;
         sums.clear();
         pairs.clear();
+        witnesses.clear(newCloud);
+    }
+
+    /** Visits the handle of each query that has the truck as a member. */
+    void visitMemberships(QueryTable queries, IntConsumer visitor) {
+        for (int row = 0; row < pairs.size; row++) {
+            if (pairs.isMember(row) && queries.contains(pairs.getHandle(row))) {
+                visitor.accept(pairs.getHandle(row));
+            }
+        }
     }
 
     void removeRetiredPairs(QueryTable queries) {

@@ -171,7 +171,11 @@ final class ExactProduct {
         // With equal static criteria, only a strictly nearer fix dominates.
         rival.computeSquaredChords(pickup, rival.criteria == criteria ? 0 : -1, rivalChords);
         for (int fix = 0; fix < fixCount; fix += 4 * LONGS.length()) {
-            sumFourVectors(rival, ownChords, fix);
+            if (fixCount - fix > 2 * LONGS.length()) {
+                sumFourVectors(rival, ownChords, fix);
+            } else {
+                sumTwoVectors(rival, ownChords, fix);
+            }
         }
     }
 
@@ -198,6 +202,21 @@ final class ExactProduct {
         sums1.intoArray(harmlessWeights, fix + step);
         sums2.intoArray(harmlessWeights, fix + 2 * step);
         sums3.intoArray(harmlessWeights, fix + 3 * step);
+    }
+
+    private void sumTwoVectors(Cloud rival, long[] ownChords, int fix) {
+        LongVector chords0 = LongVector.fromArray(LONGS, ownChords, fix);
+        LongVector chords1 = LongVector.fromArray(LONGS, ownChords, fix + LONGS.length());
+        LongVector sums0 = LongVector.broadcast(LONGS, Cloud.WEIGHT_SCALE);
+        LongVector sums1 = sums0;
+        for (int rivalFix = 0; rivalFix < rival.fixCount; rivalFix++) {
+            LongVector chord = LongVector.broadcast(LONGS, rivalChords[rivalFix]);
+            LongVector weight = LongVector.broadcast(LONGS, rival.getScaledWeight(rivalFix));
+            sums0 = sums0.sub(weight, chord.lt(chords0));
+            sums1 = sums1.sub(weight, chord.lt(chords1));
+        }
+        sums0.intoArray(harmlessWeights, fix);
+        sums1.intoArray(harmlessWeights, fix + LONGS.length());
     }
 
     private void applyFactors(boolean divides) {

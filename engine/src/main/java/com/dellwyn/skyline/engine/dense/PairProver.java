@@ -98,7 +98,7 @@ final class PairProver {
             Cloud rival = slot == RivalList.GAP ? null : clouds.getCloud(slot);
             if (rival != null && rival.mayLieWithin(reach, pickup.x(), pickup.y(), pickup.z())) {
                 product.applyRival(rival, false);
-                if (product.factorCount % 2 == 0 && product.computeProbability() < STOP_SHARE * request.cutoff()) {
+                if (prefix % 2 == 0 && product.computeProbability() < STOP_SHARE * request.cutoff()) {
                     break;
                 }
             }

@@ -109,8 +109,8 @@ final class PairTable {
         if (rows.length > 4 * (size + 4) * ROW_SIZE) {
             rows = Arrays.copyOf(rows, (size + size / 2) * ROW_SIZE);
         }
-        if (survivals.length > 2 * survivalEnd + 128) {
-            survivals = Arrays.copyOf(survivals, survivalEnd + survivalEnd / 4);
+        if (survivals.length > 4 * survivalEnd + 128) {
+            survivals = Arrays.copyOf(survivals, 2 * survivalEnd);
         }
     }
 

@@ -4,9 +4,9 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
-/** One worker's new probabilities, which arise truck by truck. A probability of 0 ends a membership. */
+/** One task's new probabilities, which arise truck by truck. A probability of 0 ends a membership. */
 final class ResultLog {
-    private static final int RETAINED_CAPACITY = 1 << 15;
+    private static final int RETAINED_CAPACITY = 1 << 11;
 
     /** The results of all workers by handle. Those of handle h are at [offsets[h], offsets[h + 1]). */
     @SuppressWarnings("ArrayRecordComponent") // Results are never compared or modified.

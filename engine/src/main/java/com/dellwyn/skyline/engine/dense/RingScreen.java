@@ -27,7 +27,7 @@ final class RingScreen {
     /** Returns the columns x, y, z and weight of the fixes, relative to {@code origin}. The last is padded with zeros. */
     static float[] convertFixes(Cloud cloud, Point origin) {
         int count = cloud.fixCount;
-        float[] fixes = new float[3 * count + FLOATS.loopBound(count + FLOATS.length() - 1)];
+        float[] fixes = new float[3 * count + Math.ceilDiv(count, FLOATS.length()) * FLOATS.length()];
         for (int fix = 0; fix < count; fix++) {
             fixes[fix] = (float) (cloud.getX(fix) - origin.x());
             fixes[count + fix] = (float) (cloud.getY(fix) - origin.y());

@@ -24,6 +24,9 @@ final class RivalEvents {
     /** In ascending order of position, and each departure before its arrival. */
     private final List<Event> events = new ArrayList<>();
 
+    /** Whether the last events changed the ring sums or the witnesses. */
+    boolean hasNewBounds;
+
     /** The events so far. */
     long eventCount;
 
@@ -31,6 +34,7 @@ final class RivalEvents {
     boolean collectEvents(DenseTruck truck, ChangeSet changeSet) {
         Cloud own = truck.getCloud();
         events.clear();
+        hasNewBounds = false;
         matches.clear();
         changeSet.collectRivals(own, truck.watchedRadius, matches);
         for (int match = 0; match < matches.size(); match++) {
@@ -112,7 +116,9 @@ final class RivalEvents {
     private void addEvent(DenseTruck truck, Cloud rival, int position, boolean arrives) {
         if (position >= 0 && position < RingSums.SUMMED_COUNT) {
             truck.sums.applyRival(rival, arrives);
+            hasNewBounds = true;
         }
+        hasNewBounds |= truck.witnesses.removeWitness(position);
         if (position >= 0 || truck.hasSearchedPairs) {
             events.add(new Event(rival, position >= 0 ? position : UNLISTED, arrives));
         }

@@ -11,7 +11,8 @@ final class TruckWorker {
     /** Bounds the drift of a stored product to 1e-11. */
     private static final int MAX_EVENT_COUNT = 50_000;
 
-    final ResultLog results = new ResultLog();
+    /** The log of the current task. */
+    ResultLog results = new ResultLog();
 
     private final CloudCache clouds;
     private final QueryTable queries;
@@ -75,28 +76,14 @@ final class TruckWorker {
         }
     }
 
-    /** Logs a probability of 0 for each query that has {@code truck} as a member. */
-    void endMemberships(DenseTruck truck) {
-        collectMemberships(truck.pairs);
-        formerMemberships.forEach(handle -> results.addResult(handle, truck.slot, 0));
-    }
-
-    private void collectMemberships(PairTable pairs) {
-        formerMemberships.clear();
-        for (int row = 0; row < pairs.size; row++) {
-            if (pairs.isMember(row) && queries.contains(pairs.getHandle(row))) {
-                formerMemberships.add(pairs.getHandle(row));
-            }
-        }
-    }
-
     private void rebuildTruck(DenseTruck truck) {
         truck.isValid = queries.getQueryCount() > 0;
         if (!truck.isValid) {
             return;
         }
         rebuildCount++;
-        collectMemberships(truck.pairs);
+        formerMemberships.clear();
+        truck.visitMemberships(queries, formerMemberships::add);
         markHandles(formerMemberships);
         truck.setCloud(clouds.getCloud(truck.slot));
         search.listRivals(truck);
@@ -117,19 +104,28 @@ final class TruckWorker {
     private void screenQueries(DenseTruck truck, List<TilePickups> pickups) {
         truck.sums.extendSums(truck.getSite().tiles, truck.rivals, clouds);
         screen.screenQueries(truck, pickups, screenedHandles);
+        int keptCount = 0;
+        for (int index = 0; index < screenedHandles.size(); index++) {
+            int handle = screenedHandles.getInt(index);
+            if (!truck.witnesses.tryFindWitness(
+                    truck.getCloud(), queries.getRequest(handle).pickup(), truck.rivals, clouds)) {
+                screenedHandles.set(keptCount++, handle);
+            }
+        }
+        screenedHandles.size(keptCount);
     }
 
     /** A pair that the sums now exclude stays until an event affects it. */
     private void updatePairs(DenseTruck truck, boolean isRecordChanged) {
         PairTable pairs = truck.pairs;
         int firstPosition = events.getFirstPosition();
-        boolean hasNewSums = firstPosition < RingSums.SUMMED_COUNT;
-        screenQueries(truck, hasNewSums ? truck.getSite().allPickups : List.of());
+
+        screenQueries(truck, events.hasNewBounds ? truck.getSite().allPickups : List.of());
         markHandles(screenedHandles);
         prover.product.startTruck(truck.getCloud());
         for (int row = pairs.size - 1; row >= 0; row--) {
             int handle = pairs.getHandle(row);
-            boolean isExcluded = !unmarkHandle(handle) && hasNewSums;
+            boolean isExcluded = !unmarkHandle(handle) && events.hasNewBounds;
             if (!queries.contains(handle)) {
                 pairs.removePair(row);
                 continue;

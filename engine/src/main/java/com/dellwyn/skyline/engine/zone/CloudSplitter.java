@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.geometry.Ball;
+import com.dellwyn.skyline.engine.geometry.Box;
 import com.dellwyn.skyline.engine.geometry.Direction;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.index.Frontier;
@@ -25,6 +26,7 @@ final class CloudSplitter implements TruckIndex.GroupVisitor {
     private static final float CLUSTER_SHARE = 0.25f;
 
     private static final int SAMPLE_COUNT = 24;
+    private static final int MAX_LEAF_COUNT = 64;
 
     /** The least ratio of narrow neighbours to wide ones. */
     private static final int MIN_NARROW_RATIO = 2;
@@ -101,11 +103,21 @@ final class CloudSplitter implements TruckIndex.GroupVisitor {
     /** Estimates the neighbours from a sample of those that the index returns. */
     private boolean coversNarrowClouds(Ball ball, int clusterCount, TruckIndex index) {
         int minCount = minNeighboursPerPart * clusterCount;
-        int matchCount = index.searchDominators(
-                frontier, Criteria.WORST, index.getPlane().enclose(ball), false);
-        if (matchCount < minCount) {
-            return false;
+        Box box = index.getPlane().enclose(ball);
+        int matchCount = index.sampleDominators(frontier, Criteria.WORST, box, false, MAX_LEAF_COUNT);
+        if (frontier.isSampled()) {
+            // A full search for each truck of a port would be quadratic.
+            if (matchCount >= SAMPLE_COUNT && countNarrowClouds(ball, index) < 0) {
+                return false;
+            }
+            matchCount = index.searchDominators(frontier, Criteria.WORST, box, false);
         }
+        return matchCount >= minCount
+                && (long) countNarrowClouds(ball, index) * matchCount >= (long) minCount * sample.size();
+    }
+
+    /** Samples the last search, and returns the number of narrow clouds that meet {@code ball}, or -1 if many are wide. */
+    private int countNarrowClouds(Ball ball, TruckIndex index) {
         sample.clear();
         frontier.sampleResult(SAMPLE_COUNT);
         index.visitDominatorGroups(frontier, Criteria.WORST, this);
@@ -120,7 +132,6 @@ final class CloudSplitter implements TruckIndex.GroupVisitor {
                 wideCount += isNarrow ? 0 : 1;
             }
         }
-        return narrowCount >= MIN_NARROW_RATIO * wideCount
-                && (long) narrowCount * matchCount >= (long) minCount * sample.size();
+        return narrowCount >= MIN_NARROW_RATIO * wideCount ? narrowCount : -1;
     }
 }
