@@ -127,3 +127,11 @@ profiles of `--scale 0.24 --zones 6 --partitions 10` with seed 32, old and new a
 | All | engines without moves | 3.75, 3.35 | 3.31, 3.48 |
 
 The last cell is within the noise of 10%. A closed truck that moves now tries its previous witnesses before it searches; that was not measured apart.
+
+## Roofline on `metro`
+
+Counted per update in the zones, at scale 0.125 with 4 zones and 5 partitions: 3.1 builds with 2.6 rings and 146 rows, 61 index hits, and 21.5 certificates read, of which 10.8 change.
+With 45 blocks per search that is an estimated 1,500 cache lines, or 21 µs if all miss and overlap. The zones take 50 to 55 µs. Half of the searches are for trucks that no pickup reaches.
+
+No gain beyond the noise of 7% in single concurrent runs, and not kept: prefetching the Bloom filters of all hits, partial certificates for shorter lists (5 to 8% fewer events),
+and a least reach of 10 km in partitions (on `metro`, their cores fell from 0.156 to 0.138, and the zones' rose from 0.387 to 0.425).

@@ -67,10 +67,34 @@ and a least reach of 1,500 m in partitions gained nothing.
 
 The sweep of seeds 1 to 200 has a median of 125 µs per update. 14 draws cost more than five times that, the worst that finished 15 times, and 40, 147 and 200 did not finish in 30 s of CPU time. These three
 and the worst have clouds of a kilometre or more among many pickups: each change of a listed rival proves its truck again for every pickup, and a member searches the index again. Strong trucks that get most updates are the other cause.
-A next step is to add the rival that reaches a watched disc to the list, which would spare that search.
 
 Loading partitions and zones at scale 0.2 takes 8 s of CPU time instead of 22 on `metro`. On `anticorrelated` it takes 6.3 s instead of 5.1, and in a cold JVM 16 instead of 12; those
 figures include the change of the zone's assembler. A first answer there takes 1.3 ms, as before.
+
+## Wide clouds among many pickups
+
+Counted per update on six of the worst draws: 390 to 1,900 dirty pairs, of which 1 to 9% were members. On seed 200 the searches read 128,000 trucks and applied 920,
+because the index knows only the balls around clouds. Zone cores of `--workload random --scale 0.02 --partitions 8 --zones 4 --intervals 3,4` under a profiler, on a shared machine:
+
+| version | seed 200 | 40 | 147 | 22 | 104 |
+| --- | --- | --- | --- | --- | --- |
+| Before, two runs | 15.4, 15.5 | 2.2, 2.9 | 3.2, 3.7 | 1.8, 1.9 | 0.9 |
+| A float bound for 16 pickups at a time, and a cache of the rivals' fixes for one truck's searches | 6.1 | 1.8 | 2.4 | 1.8 | 1.0 |
+| Also watches that keep their unlisted rivals, and one loop for a rival's distances and weights | 4.1 | 1.8 | 3.0 | 1.6 | 1.0 |
+
+Only seed 200 is clearly outside the noise. In its profiles, the bound cut the listed rivals from 11 to 5 s, the cache the searches from 77 to 21 s, and the watches those to 4 s.
+The bound gains less than its width: an owner has only 9 to 38 dirty pairs on average, and decoding its list takes a third of the time.
+Seeds 22, 104 and 147 update strong trucks, which changes 80 to 200 certificates per update instead of 10. Nothing here addresses that.
+
+The sweep before and after these changes together with the [ring sums](dense-overlap.md) of dense trucks. Each row is one machine of 8 EPYC vCPUs with six workers. No answer was wrong.
+
+| seeds | median, µs per update | over five times the median, with timeouts | timeouts |
+| --- | --- | --- | --- |
+| 1 to 200 | 111, 115 | 18, 17 | 3, 2 |
+| 1 to 200 | 121, 118 | 17, 15 | 3, 2 |
+| 1001 to 1200 | 111, 120 | 15, 13 | 4, 2 |
+
+Seeds 40, 200, 1020 and 1107 still time out, and 147 costs 23 to 26 times the median.
 
 ## Wrong guesses and failures
 
