@@ -17,11 +17,11 @@ times. The work counts are exact. Unless a row names a benchmark, it is the eval
 
 | option | result | verdict |
 | --- | --- | --- |
-| Exact sums of the rivals' weight in 32 rings around each tile, updated per changed rival | 1.9 cores in a planar C++ model, with about 4 million pairs. Its rings and tiles fit one port; a distant pickup or a second port needs others, and each tile costs 3 MB. | Not built |
-| Bounds with headroom, for cells of a quadtree and for single pairs | 5.5 to 7.4 cores, 13 million pairs, 1.1 GB. Nothing in it depends on the scale or on where the pickups are. | Chosen |
+| Exact sums of the rivals' weight in 32 rings around each tile, updated per changed rival | 1.9 cores in a planar C++ model, with about 4 million pairs. Its rings and tiles fit one port; a distant pickup or a second port needs others, and each tile costs 3 MB. | Chosen second; see [Ring sums](#ring-sums) |
+| Bounds with headroom, for cells of a quadtree and for single pairs | 5.5 to 7.4 cores, 13 million pairs, 1.1 GB. Nothing in it depends on the scale or on where the pickups are. | Built first, then replaced |
 | Radii around each fix, by direction, for any pickup | By an estimate, 2.5 times fewer pairs for trucks with over 64 rivals | Not built |
 
-The ring sums are probably the better design for the pickups inside one port. A cell's bound must give up twice the cell's radius,
+The sections up to Admission describe the first design. A cell's bound must give up twice the cell's radius,
 so a truck with 200 rivals has a mean ceiling of 0.2 although its mean probability is 0.005, and every query below that needs a pair
 proof. Ring sums screen each pickup again without reading a rival.
 
@@ -86,3 +86,43 @@ In process, scale 1.0 took 34 cores in its 40 zones at a tick of 100 ms, before 
 
 A query at 1e-6 has 25,000 members there and takes about 0.2 cores. Evaluating it once to learn that takes a second, so the cost is estimated
 from the fixes of the clouds around the pickup, times the logarithm of the threshold. That gives 0.17 cores for this case.
+
+## Ring sums
+
+Three additions make the model general. Trucks form *sites*, each with its own tiles. A pickup joins the tile in which a sample of fixes loses
+the least radius. The tile of a distant pickup lies near the site, since the triangle inequality is tight for all pickups behind a tile.
+
+Figures are cores of ticks plus moves, in process, on a shared AMD EPYC with AVX-512, where equal runs differed by 30%:
+`bench/engine/run --workload overlap --scale 0.005 --port-pickups 1000 --zones 1 --partitions 4 --zone-tick-ms 200`.
+
+| change | runs | ticks | moves | CPU seconds to load and open |
+| --- | --- | --- | --- | --- |
+| First design | 6 | 3.6 to 4.3 | 1.8 to 2.3 | 108 to 113 |
+| Ring sums and stored partial products | 1 | 2.3 | 1.4 | 91 |
+| Delegation from an index sample, with a benchmark that batches openings and moves as a coordinator does (not separated) | 3 | 1.7 to 2.1 | 0.6 to 0.9 | 15 to 20 |
+| The same with AVX2 | 1 | 2.7 | 1.0 | 26 |
+| 25,000 trucks | 1 | 0.7 | 0.3 | 11 |
+| 100,000 trucks | 2 | 4.3 to 4.8 | 1.4 to 1.5 | 31 to 41 |
+| 25 pickups; certificates took 0.62, 0.10 and 8.5 | 2 | 0.35 to 0.44 | 0.03 to 0.05 | 6 to 7 |
+| 10,000 pickups, 1 s tick | 1 | 9.3 | 2.9 | 118 |
+
+Twice the trucks take 2.1 times the factors, and 1.9 to 2.9 times the CPU time. Summing 64, 128 or 256 rivals gave 6.3, 5.8 and 5.6 million
+factors/s, and a tile slack of 0.2, 0.3 or 0.4 gave 5.8, 6.3 and 6.8. Their times were within the noise.
+
+At scale 1.0 (seed 21123, 40 zones, one run each), ticks plus moves took 14.6 + 6.8 cores with the first design, 12.1 + 4.6 with ring sums and
+batched moves, and 10.4 + 3.3 with witnesses for the pickups outside the port.
+
+### The cluster still does not hold `overlap`
+
+| scale 1.0, seed 21123, one run each | freshness p99 | opening | verified / wrong | notes |
+| --- | --- | --- | --- | --- |
+| 4 machines of 8 vCPUs, before witnesses and short tasks | 32 s | 33 s | 17 / 0 | 26 refetches and 5 failed queries. Two of the port's zones shared a node. |
+| One machine of 32 vCPUs | 19 s | 34 s | 10 / 0 | The load average reached 85 with other work. 4 queries failed. |
+| 7 machines of 8 vCPUs | 23 s | 95 s | 1 / 0 | 19,504 disconnects and 4,900 updates/s on 8 cores, for an unknown reason. One zone's ticks took 1 to 1.6 s with their queue. |
+
+- Zones are divided by truck count, so their boundaries tend to cross the port, and each of three zones then repeats the work per truck. Moving dividers
+  out of compact clusters did not prevent that in the first run. The zone map may have been fixed before the port's trucks arrived.
+- The cloud splitter searched the whole port for each of its trucks, on the zone's own thread: a fifth of one node's evaluator time while zones loaded. It now samples first.
+- An opening or a move reads all 50,000 trucks, which is bound by memory latency. A column of bounds per tile would spare most of that.
+- Replaced arrays of products reach the old generation, and the first run had pauses of up to 400 ms.
+- Some queries never advanced in these runs. The cause was not found.
