@@ -29,3 +29,6 @@ gateway pool. Traffic passes through tunnels that use each machine's core.
 During the second load on 48 machines, partition nodes were 83 to 100% busy, with 10 to 25% steal and only 39 to 46% in the JVM. Each sent 7,600 to
 10,800 TCP segments a second, and about 2,200 when idle. The suspected cause is the router's early flush: every new truck is redirected, a redirect
 flushes to all nodes after 1 ms, and each reply starts another flush.
+
+**Failed:** sending redirects only at the tick among more than 8 partition nodes. In one run on 47 machines the initial fleet timed out again, so that
+is not the whole cause. Its segments were not counted. The drivers keep 200,000 updates outstanding, and control redrew the regions during the first load; neither was isolated.
