@@ -92,3 +92,28 @@ with three nodes and the driver on one 8-vCPU VM. That VM was saturated, and the
 difference, and are not in the product. With scale 0.3 and 40 partitions on the same VM, writes took 0.9 to 15 s. No run had a violation
 of durability or exactness, and every run had violations of `listing` and `rejoin_freshness`. Two more runs ended without a verdict: the VM's
 ephemeral ports overlap the launcher's range, and a restarted node found its port taken.
+
+## Whole clusters
+
+The cluster simulation had no zones, and the zone simulation modelled gateways, partitions and control. The new one runs
+`BackendRoles`, `ControlAgent` and `QueryService` unchanged. It is in `bench`, so that it shares the history checker and the oracle with
+the fault benchmark. It replaces `ClusterScenario` and `FailoverScenario`. `ZoneScenario` stays, because only it holds the
+absence of resets in the test suite. docs/simulation.md has the counts.
+
+| finding | state |
+| --- | --- |
+| A seed replayed in one JVM but not in another: the gateway iterated over `Map.copyOf`, whose order is salted per JVM. | Fixed. Two JVMs then gave one hash for 12 seeds. The replay test uses one JVM, and cannot see this kind. |
+| A query keeps an old cut for 5 s or more after all nodes have rejoined. Both traced seeds had a power loss and a restart within 200 ms. The likely cause is a half-open stream, while the new process answers pings. | Open; see the trials below. |
+| After a pause, answers were up to 3.9 s old, and after a power loss over 2 s, in 23 of 360 single events. | With the shared liveness service, and other changes between the two runs: 1 of 10,042. |
+| Resets after an isolation, a kill or a planned move | Open, not diagnosed |
+| The checker matches a change that leaves a truck absent with the wrong update, and its search stops at the first local optimum. | In the one history that was read, an unacknowledged removal explains the feed. Removable trucks now get no partial updates. Other reports concern trucks without removals, and are open. |
+
+Trials against the old cuts, none of them in the product.
+
+| change | seeds with `rejoin_freshness` |
+| --- | --- |
+| None | 999 of 23,676 (4.2%) |
+| An empty message each second from a coordinator to each partition node | 4, against 4 without it, in equal wall time |
+| An empty message every 500 ms from a gateway to each coordinator | 4 of 360 (1.1%) |
+
+The model overstates this fault: each call has its own connection, and a machine can restart in 30 ms.
