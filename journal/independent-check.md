@@ -102,3 +102,29 @@ The failure model did not exclude this case, and now does.
 ## Not checked
 
 Scales above 0.1; separate machines, packet loss and delay; TLS; `explain`; `--force-recovery-without`; the feed's 10 minutes and a tombstone's 24 hours.
+
+## The repeat at 07c8b65
+
+Another model that wrote none of the system ran the history checker, once per seed. At most two runs shared 16 vCPUs of a machine with other load.
+Each had 8 partitions and scale 0.05; `overlap` had scale 0.01 and 1,000 trucks at the port. The runs at 07c8b65 cover every injected fault kind.
+
+| commit | seed | workload, nodes | faults | count | acknowledged updates | answers compared | failed verdicts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| f12eeb0 | 991101 | `metro`, 3 | `random` | 14 | 1,103,266 | 1,370 | **`durability` 1, `exactness` 1, `api_rules` 3**, `rejoin_freshness` 1,107, `listing` 4 |
+| f12eeb0 | 991102 | `anticorrelated`, 4 | disks, `pause,partition,overlap` | 8 | 836,553 | 1,014 | `listing` 14 |
+| 07c8b65 | 992101 | `anticorrelated`, 3 | `random` | 14 | 1,106,915 | 1,426 | `listing` 418 |
+| 07c8b65 | 992102 | `metro`, 6 | control | 5 | 762,564 | 608 | `listing` 972 |
+| 07c8b65 | 992103 | `overlap`, 5 | `kill,region-loss,node-loss` | 3 | 116,231 | 524 | `listing` 10 |
+
+**Seed 991101 is open.** Its five safety violations concern one truck, `reordered-178`, whose versions 1 to 9 committed at one sequence after the `overlap` fault.
+The probable cause is `TruckCheck`'s greedy search, which matched versions 4 and 6 to later updates of equal content. The stored feed has version 15 at the
+sequence that the reported update's acknowledgement names. Version 9 follows the rules if version 6 comes from the applied update that the search left unmatched.
+The sent updates were not kept, so no complete replay proves this, and the check of that truck ended at version 9.
+
+Changed tests since 6a6d40f that are less strict:
+
+- `ClusterSimulationTest` runs 4 and 4 seeds instead of 10 and 12, with 20 s of faults instead of 30 s, and no longer checks `confirmSequences` directly.
+  It now checks answers too, but ignores the `listing`, `freshness`, `rejoin_freshness` and `recovery` verdicts.
+- `LinkHealthTest` expects a stream timeout of 10 s instead of 700 ms. The liveness service's tests cover the detection of a lost peer.
+
+Not checked: draining and adding nodes, memory admission at its limit, power loss, upgrades, restores of backups, scales above 0.05, and the list above.
