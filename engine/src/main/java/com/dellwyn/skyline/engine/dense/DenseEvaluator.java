@@ -8,12 +8,11 @@ import com.dellwyn.skyline.engine.storage.TruckStore;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +51,7 @@ public final class DenseEvaluator {
     private final Parallelism parallelism;
     private final CloudCache clouds;
     private final QueryTable queries = new QueryTable();
-    private final Deque<TruckWorker> idleWorkers = new ConcurrentLinkedDeque<>();
+    private final Deque<TruckWorker> idleWorkers = new ArrayDeque<>();
 
     /** By task, so that the order of results does not depend on the threads. */
     private final List<ResultLog> logs = new ArrayList<>(List.of(new ResultLog()));
@@ -221,8 +220,14 @@ public final class DenseEvaluator {
         newHandles.add(query.handle);
     }
 
-    private TruckWorker createWorker() {
-        return new TruckWorker(new RivalSearch(index, rowSlots, clouds, maxListSize), clouds, queries);
+    private synchronized TruckWorker acquireWorker() {
+        return idleWorkers.isEmpty()
+                ? new TruckWorker(new RivalSearch(index, rowSlots, clouds, maxListSize), clouds, queries)
+                : idleWorkers.removeFirst();
+    }
+
+    private synchronized void releaseWorker(TruckWorker worker) {
+        idleWorkers.addFirst(worker);
     }
 
     private void prepareTrucks() {
@@ -252,13 +257,13 @@ public final class DenseEvaluator {
             logs.add(new ResultLog());
         }
         parallelism.runAll(taskCount, task -> {
-            TruckWorker worker = Objects.requireNonNullElseGet(idleWorkers.pollFirst(), this::createWorker);
+            TruckWorker worker = acquireWorker();
             worker.results = logs.get(task);
             int end = Math.min(fleet.order.size(), (task + 1) * TRUCKS_PER_TASK);
             for (int position = task * TRUCKS_PER_TASK; position < end; position++) {
                 step.accept(worker, fleet.order.get(position));
             }
-            idleWorkers.addFirst(worker);
+            releaseWorker(worker);
         });
     }
 }

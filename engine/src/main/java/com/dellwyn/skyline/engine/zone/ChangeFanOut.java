@@ -1,10 +1,9 @@
 package com.dellwyn.skyline.engine.zone;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,20 +32,24 @@ final class ChangeFanOut {
     }
 
     private final ChangeLog log;
-    private final TruckOwners owners;
     private final Query[] queries;
     private final byte[][] ids;
     private final IntervalIndex intervals;
     private final @Nullable SharedNode[] sharedNodes;
-    private final Map<Integer, Group> groups = new ConcurrentHashMap<>();
+    private final Int2ObjectOpenHashMap<Group> groups = new Int2ObjectOpenHashMap<>();
 
     ChangeFanOut(ChangeLog log, TruckOwners owners, Query[] queries) {
         this.log = log;
-        this.owners = owners;
         this.queries = queries;
         ids = log.copyIds(owners.trucks);
         intervals = log.indexRanges(queries.length);
         sharedNodes = new SharedNode[intervals.getInnerNodeCount()];
+        for (int entry = 0; entry < ids.length; entry++) {
+            int owner = log.getOwner(entry);
+            if (TruckOwners.isGroup(owner) && !groups.containsKey(owner)) {
+                groups.put(owner, new Group(owners.listSlots(owner, true), owners.trucks));
+            }
+        }
     }
 
     /** Serves the queries with an index in [firstQuery, endQuery). Several threads may serve disjoint ranges. */
@@ -114,7 +117,7 @@ final class ChangeFanOut {
                 consumer.acceptChange(owner, ids[entry], log.getValue(entry));
                 continue;
             }
-            Group group = groups.computeIfAbsent(owner, _ -> new Group(owners.listSlots(owner, true), owners.trucks));
+            Group group = groups.get(owner);
             for (int rank = 0; rank < group.slots.length; rank++) {
                 consumer.acceptChange(group.slots[rank], group.ids[rank], log.getValue(entry));
             }
