@@ -93,6 +93,7 @@
  * @property {number} id
  * @property {string} url
  * @property {string[]} roles
+ * @property {string[]} idle_roles
  * @property {string} site
  * @property {boolean} alive
  * @property {boolean} draining
