@@ -106,7 +106,12 @@ absence of resets in the test suite. docs/simulation.md has the counts.
 | A query keeps an old cut for 5 s or more after all nodes have rejoined. Both traced seeds had a power loss and a restart within 200 ms. The likely cause is a half-open stream, while the new process answers pings. | Open; see the trials below. |
 | After a pause, answers were up to 3.9 s old, and after a power loss over 2 s, in 23 of 360 single events. | With the shared liveness service, and other changes between the two runs: 1 of 10,042. |
 | Resets after an isolation, a kill or a planned move | Open, not diagnosed |
-| The checker matches a change that leaves a truck absent with the wrong update, and its search stops at the first local optimum. | In the one history that was read, an unacknowledged removal explains the feed. Removable trucks now get no partial updates. Other reports concern trucks without removals, and are open. |
+| The checker matches a change that leaves a truck absent with the wrong update, and its search stops at the first local optimum. | In the one history that was read, an unacknowledged removal explains the feed. Removable trucks now get no partial updates. |
+
+The 48 reports about truck histories were replayed with a backtracking search over all assignments of updates to changes, under the checker's own rules.
+46 have a replay without any violation, including both of `durability`. Seeds 11,443,139 and 11,563,072 drew a longitude on a rounding tie, such as -116.55807155,
+which the server rounds half-even as documented and `ModelTruck` rounds up. `TruckCheck` does not have that search yet. The report of seed 991101 in
+[independent-check.md](independent-check.md) looks like a wrong match too, but its updates were not kept, so it is not proved to be one.
 
 Trials against the old cuts, none of them in the product.
 
