@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "bench",
         description = "Run an open-loop load, and verify sampled answers against an oracle.",
-        subcommands = MergeCommand.class)
+        subcommands = {MergeCommand.class, CheckTruckCommand.class})
 public final class BenchCommand implements Callable<Integer> {
     private final UnaryOperator<Transport> transportDecorator;
 

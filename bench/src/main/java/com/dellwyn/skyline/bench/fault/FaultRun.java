@@ -4,6 +4,7 @@ import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.History.Interval;
 import com.dellwyn.skyline.bench.history.HistoryChecker;
 import com.dellwyn.skyline.bench.history.Promise;
+import com.dellwyn.skyline.bench.history.TruckHistory;
 import com.dellwyn.skyline.bench.transport.Endpoints;
 import com.dellwyn.skyline.bench.workload.Workload;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
@@ -11,6 +12,8 @@ import com.dellwyn.skyline.server.launch.LocalCluster;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,6 +33,7 @@ public final class FaultRun {
     private static final long SETTLE_MS = 2_000;
 
     private static final long HEALTHY_MS = 4_000;
+    private static final int MAX_SAVED_TRUCK_COUNT = 20;
 
     /**
      * The faults repeat in the order of {@code kinds} until {@code duration} has passed, and each runs at least once.
@@ -185,16 +189,30 @@ public final class FaultRun {
         load.finishLoad();
     }
 
-    private FaultReport checkHistory(long startNs) {
+    private FaultReport checkHistory(long startNs) throws IOException {
         logEvent("checking the history");
         var checker = new HistoryChecker(history, load.feed, load.violations);
-        checker.checkHistory();
+        saveTrucks(checker.checkHistory());
         var report = new FaultReport(history, load.violations, checker);
         if (faults.isEmpty()) {
             report.addObservedOutages(startNs);
         }
         faults.forEach(report::addFault);
         return report;
+    }
+
+    /** The files outlive the run, also if the cluster's directory does not. */
+    private void saveTrucks(List<TruckHistory> trucks) throws IOException {
+        if (trucks.isEmpty()) {
+            return;
+        }
+        Path directory = Files.createTempDirectory("skyline-violations-");
+        for (int index = 0; index < Math.min(trucks.size(), MAX_SAVED_TRUCK_COUNT); index++) {
+            Path file = directory.resolve("truck-%d.json".formatted(index));
+            trucks.get(index).writeFile(file);
+            logEvent("saved the history of truck %s; replay it with: skyline bench check-truck %s"
+                    .formatted(trucks.get(index).truckId(), file));
+        }
     }
 
     private void addRecoveryFailure(String description) {

@@ -52,6 +52,14 @@ public final class History {
             return PackedRecords.unpackUpdate(packedUpdate);
         }
 
+        UpdateResult toResult() {
+            UpdateResult.Builder result = UpdateResult.newBuilder()
+                    .setPartition(partition)
+                    .setSequence(sequence)
+                    .setApplied(isApplied);
+            return (error == null ? result : result.setError(error)).build();
+        }
+
         public boolean isAcknowledged() {
             return error == null;
         }

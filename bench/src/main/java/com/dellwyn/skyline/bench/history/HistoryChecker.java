@@ -23,29 +23,34 @@ public final class HistoryChecker {
         frameCheck = new FrameCheck(history, violations);
     }
 
-    public void checkHistory() {
-        checkTrucks();
+    /** Returns the histories of the trucks that have a violation. */
+    public List<TruckHistory> checkHistory() {
+        List<TruckHistory> failedTrucks = checkTrucks();
         new AnswerCheck(feed, violations, history.getPartitionCount()).checkAnswers(history);
         history.queries.parallelStream().forEach(frameCheck::checkQuery);
+        return failedTrucks;
     }
 
     public long countHandoffs() {
         return feed.countHandoffs();
     }
 
-    private void checkTrucks() {
+    private List<TruckHistory> checkTrucks() {
         Map<String, List<Write>> writes = history.writes.stream()
                 .collect(Collectors.groupingBy(write -> write.parseUpdate().getTruckId()));
         Map<String, List<Read>> reads = history.reads.stream().collect(Collectors.groupingBy(Read::truckId));
         Set<String> truckIds = new HashSet<>(feed.getTruckIds());
         truckIds.addAll(writes.keySet());
         truckIds.addAll(reads.keySet());
-        truckIds.parallelStream()
-                .forEach(truckId -> TruckCheck.checkTruck(
+        long maxExpiredSentNs = history.getTimeNs() - history.positionTtl.toNanos();
+        return truckIds.parallelStream()
+                .map(truckId -> new TruckHistory(
+                        truckId,
                         feed.getEntries(truckId),
                         writes.getOrDefault(truckId, List.of()),
                         reads.getOrDefault(truckId, List.of()),
-                        history.getTimeNs() - history.positionTtl.toNanos(),
-                        violations));
+                        maxExpiredSentNs))
+                .filter(truck -> !TruckCheck.checkTruck(truck, violations))
+                .toList();
     }
 }

@@ -3,8 +3,10 @@ package com.dellwyn.skyline.bench.history;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.bench.oracle.Units;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The reference model of the update rules for one truck. Immutable. It shares no code with the server. */
@@ -102,14 +104,29 @@ final class ModelTruck {
         if (!exists() || other == null) {
             return !exists() && other == null;
         }
-        return isEqual(getSource(PRICE).getPricePerMile(), other.getPricePerMile(), 1e3)
-                && isEqual(getSource(RATING).getRating(), other.getRating(), 1e2)
-                && isEqual(getSource(HOURS).getHoursLeft(), other.getHoursLeft(), 1e2)
+        return isEqual(getSource(PRICE).getPricePerMile(), other.getPricePerMile(), Units.PRICE_DECIMALS)
+                && isEqual(getSource(RATING).getRating(), other.getRating(), Units.RATING_DECIMALS)
+                && isEqual(getSource(HOURS).getHoursLeft(), other.getHoursLeft(), Units.HOURS_DECIMALS)
                 && getSource(EQUIPMENT).getEquipment().equals(other.getEquipment())
                 && (sources[AVAILABLE] == null || getSource(AVAILABLE).getAvailable())
                         == (!other.hasAvailable() || other.getAvailable())
                 && isExpired == other.getExpired()
                 && areFixesEqual(getSource(FIXES).getFixesList(), other.getFixesList());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object object) {
+        return object instanceof ModelTruck other
+                && fullUpdateTimeMs == other.fullUpdateTimeMs
+                && removalTimeMs == other.removalTimeMs
+                && isExpired == other.isExpired
+                && appliedCount == other.appliedCount
+                && Arrays.equals(sources, other.sources);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(Arrays.hashCode(sources), fullUpdateTimeMs, removalTimeMs, isExpired, appliedCount);
     }
 
     private boolean exists() {
@@ -148,8 +165,8 @@ final class ModelTruck {
         for (int index = 0; index < fixes.size(); index++) {
             Fix fix = fixes.get(index);
             Fix other = others.get(index);
-            if (!isEqual(fix.getLat(), other.getLat(), 1e7)
-                    || !isEqual(fix.getLon(), other.getLon(), 1e7)
+            if (!isEqual(fix.getLat(), other.getLat(), Units.DEGREE_DECIMALS)
+                    || !isEqual(fix.getLon(), other.getLon(), Units.DEGREE_DECIMALS)
                     || Math.abs(getWeight(fix) / total - getWeight(other) / otherTotal) > WEIGHT_TOLERANCE) {
                 return false;
             }
@@ -161,8 +178,7 @@ final class ModelTruck {
         return fix.hasWeight() ? fix.getWeight() : 1;
     }
 
-    /** The recorded updates hold whole stored units, so no value is near a rounding tie. */
-    private static boolean isEqual(double value, double other, double unitsPerOne) {
-        return Math.round(value * unitsPerOne) == Math.round(other * unitsPerOne);
+    private static boolean isEqual(double value, double other, int decimalCount) {
+        return Units.round(value, decimalCount) == Units.round(other, decimalCount);
     }
 }

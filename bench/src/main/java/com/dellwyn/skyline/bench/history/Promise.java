@@ -22,7 +22,9 @@ public enum Promise {
     /** A partition that keeps a majority applies updates before the fault is healed. */
     AVAILABILITY,
     /** No node crashes, and the whole service returns after a fault is healed. */
-    RECOVERY;
+    RECOVERY,
+    /** The search for a replay of a truck's feed exhausted its budget, so that truck is neither proved right nor wrong. */
+    UNDECIDED;
 
     @Override
     public String toString() {

@@ -5,12 +5,12 @@ import java.math.RoundingMode;
 import java.util.Locale;
 
 /** Conversions from API values to stored units and to integer Cartesian coordinates. */
-final class Units {
-    static final int PRICE_DECIMALS = 3;
-    static final int RATING_DECIMALS = 2;
-    static final int HOURS_DECIMALS = 2;
+public final class Units {
+    public static final int PRICE_DECIMALS = 3;
+    public static final int RATING_DECIMALS = 2;
+    public static final int HOURS_DECIMALS = 2;
+    public static final int DEGREE_DECIMALS = 7;
 
-    private static final int DEGREE_DECIMALS = 7;
     private static final double[] POWERS_OF_TEN = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7};
     private static final double EARTH_RADIUS_CM = 637_100_880;
     private static final double CM_PER_MILE = 160_934.4;
@@ -18,7 +18,7 @@ final class Units {
     private Units() {}
 
     /** Rounds the shortest decimal form of {@code value} half-even, and returns it in units of 10^-decimalCount. */
-    static int round(double value, int decimalCount) {
+    public static int round(double value, int decimalCount) {
         long nearest = Math.round(value * POWERS_OF_TEN[decimalCount]);
         if (nearest / POWERS_OF_TEN[decimalCount] == value) {
             return Math.toIntExact(nearest);
