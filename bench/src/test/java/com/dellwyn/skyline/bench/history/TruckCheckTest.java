@@ -44,16 +44,16 @@ final class TruckCheckTest {
     @Test
     void findsAcknowledgedUpdatesWhoseChangesAreLost() {
         assertDetected((truck, random) -> {
-            Write write = drawElement(truck.writes(), random);
-            return write.isApplied() && truck.entries().removeIf(entry -> entry.sequence() == write.sequence());
+            Write write = drawAppliedWrite(truck, random);
+            return truck.entries().removeIf(entry -> entry.sequence() == write.sequence());
         });
     }
 
     @Test
     void findsMoreAcknowledgementsThanChangesAtOneSequence() {
         assertDetected((truck, random) -> {
-            Write write = drawElement(truck.writes(), random);
-            return write.isApplied() && truck.writes().add(write);
+            Write write = drawAppliedWrite(truck, random);
+            return truck.writes().add(write);
         });
     }
 
@@ -240,6 +240,10 @@ final class TruckCheckTest {
                                 .setTruck(record)
                                 .setVersion(entry.version())
                                 .build());
+    }
+
+    private static Write drawAppliedWrite(TruckHistory truck, Random random) {
+        return drawElement(truck.writes().stream().filter(Write::isApplied).toList(), random);
     }
 
     private static <T> T drawElement(List<T> elements, Random random) {
