@@ -112,6 +112,16 @@ public final class EngineBenchmark {
             description = "After each interval, the number of partitions that change leader.")
     int leaderChangeCount;
 
+    @Option(
+            names = "--warm-followers",
+            description = "The next leaders of --leader-changes keep their certificates during each interval.")
+    boolean hasWarmFollowers;
+
+    @Option(
+            names = "--standbys",
+            description = "After each interval, the number of zones whose passive and active standbys are compared.")
+    int standbyCount;
+
     @Option(names = "--samples", description = "The queries of naive and single, or the zones of size.")
     int sampleCount = 16;
 
@@ -165,6 +175,7 @@ public final class EngineBenchmark {
         requireRange("--verify-interval-ms", verifyIntervalMs, 1, 3_600_000);
         requireRange("--recompute-ticks", recomputeTickCount, 0, 1_000);
         requireRange("--leader-changes", leaderChangeCount, 0, partitionCount);
+        requireRange("--standbys", standbyCount, 0, zoneCount);
         requireRange("--samples", sampleCount, 1, 200);
         Arrays.stream(intervalSeconds).forEach(seconds -> requireRange("--intervals", seconds, 1, 3_600));
         Workload workload = new Workload(kind, scale, seed, variants, hotspotSize, portPickupCount, 0, 1);
@@ -216,7 +227,10 @@ public final class EngineBenchmark {
     private void runSteady(Workload workload) {
         SteadyRun run = new SteadyRun(workload, createSettings());
         for (int seconds : intervalSeconds) {
+            run.startWarmFollowers(hasWarmFollowers ? leaderChangeCount : 0);
+            List<StandbyRun> standbys = run.startStandbys(standbyCount);
             printResult(run.runTicks(seconds * 1000 / zoneTickMs));
+            standbys.forEach(standby -> printResult(standby.measureStandbys(zoneTickMs)));
             if (leaderChangeCount > 0) {
                 printResult(run.replaceLeaders(leaderChangeCount));
             }

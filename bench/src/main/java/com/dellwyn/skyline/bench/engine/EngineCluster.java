@@ -9,14 +9,17 @@ import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -24,9 +27,13 @@ import java.util.stream.IntStream;
  * tick. The subscription of a stream is the index of its zone, and the sequence of an entry is its virtual time in ms.
  */
 final class EngineCluster implements Upstream {
+    /** It gets no inventory, so its source keeps certificates and no stream. */
+    private static final int FOLLOWER_SUBSCRIPTION = -1;
+
     private final TileMap zoneMap;
     private final List<Tile> tiles;
     private final List<CandidateSource<Integer>> sources = new ArrayList<>();
+    private final List<CandidateSource<Integer>> followers = new ArrayList<>();
     private final List<Zone> zones = new ArrayList<>();
     private final List<Queue<CandidateBatch>> pendingBatches = new ArrayList<>();
     private final List<Queue<Runnable>> pendingInventories = new ArrayList<>();
@@ -41,6 +48,7 @@ final class EngineCluster implements Upstream {
     private final long[][] publishedCuts;
 
     private final LongAdder snapshotByteCount = new LongAdder();
+    private final Map<Integer, Consumer<ZoneLogEntry>> logListeners = new HashMap<>();
     private long term;
 
     /** Returns once each zone has published its first cut. Adds the CPU time of that load to {@code loadTimer}. */
@@ -69,16 +77,17 @@ final class EngineCluster implements Upstream {
     void replaceLeaders(PartitionedFleet fleet, int count, CpuTimer partitionTimer, CpuTimer zoneTimer) {
         term++;
         for (int partition = 0; partition < count; partition++) {
-            var source = new CandidateSource<>(
-                    sequences[partition], fleet.copyRecords(partition), Map.of(), new BatchSink(partition, term));
+            var source = partition < followers.size() ? followers.get(partition) : createSource(fleet, partition, term);
             IntStream.range(0, zones.size())
                     .forEach(zone -> source.subscribe(zone, tiles.get(zone), "", () -> filters[zone]));
+            source.unsubscribe(FOLLOWER_SUBSCRIPTION);
             if (partition < sources.size()) {
                 sources.set(partition, source);
             } else {
                 sources.add(source);
             }
         }
+        followers.clear();
         // The first round has the announcements, and the second the snapshots.
         for (int round = 0; round < 2 || !zones.stream().allMatch(Zone::isConsistent); round++) {
             partitionTimer.timeTasks(sources.size(), partition -> {
@@ -89,8 +98,29 @@ final class EngineCluster implements Upstream {
         }
     }
 
+    /**
+     * Gives the first {@code count} partitions a follower that keeps its certificates, and leads after the next
+     * {@link #replaceLeaders}. The server has no such followers; see journal/takeover.md.
+     */
+    void startWarmFollowers(PartitionedFleet fleet, int count) {
+        for (int partition = 0; partition < count; partition++) {
+            CandidateSource<Integer> follower = createSource(fleet, partition, term + 1);
+            follower.subscribe(FOLLOWER_SUBSCRIPTION, tiles.getFirst(), "", () -> FilterSet.EMPTY);
+            follower.sealBatches();
+            followers.add(follower);
+        }
+    }
+
     List<Zone> getZones() {
         return zones;
+    }
+
+    Tile getTile(int zoneIndex) {
+        return tiles.get(zoneIndex);
+    }
+
+    void setLogListener(int zoneIndex, Consumer<ZoneLogEntry> listener) {
+        logListeners.put(zoneIndex, listener);
     }
 
     Zone findZone(Point pickup) {
@@ -133,15 +163,13 @@ final class EngineCluster implements Upstream {
     void tickPartitions(long sequence, List<PartitionedFleet.Entry> entries, CpuTimer timer) {
         timer.timeTasks(sources.size(), partition -> {
             applyInventories(partition);
-            CandidateSource<Integer> source = sources.get(partition);
-            PartitionedFleet.Entry entry = entries.get(partition);
-            if (!entry.slots().isEmpty()) {
+            if (!entries.get(partition).slots().isEmpty()) {
                 sequences[partition] = sequence;
-                source.applyEntry(
-                        sequence, entry.slots().toIntArray(), entry.records().toArray(new byte[0][]), Map.of());
             }
-            source.sealBatches();
+            tickSource(sources.get(partition), sequence, entries.get(partition));
         });
+        timer.timeTasks(
+                followers.size(), partition -> tickSource(followers.get(partition), sequence, entries.get(partition)));
     }
 
     /**
@@ -153,9 +181,11 @@ final class EngineCluster implements Upstream {
 
             pendingBatches.get(index).forEach(zone.getAssembler()::receiveBatch);
             pendingBatches.get(index).clear();
-            long[] cut = zone.advanceCut();
-            if (cut != null) {
-                publishedCuts[index] = cut;
+            ZoneLogEntry entry = zone.getAssembler().assembleCut();
+            if (entry != null) {
+                zone.applyEntry(entry);
+                publishedCuts[index] = entry.cut();
+                logListeners.getOrDefault(index, _ -> {}).accept(entry);
             }
             if (zone.isConsistent() && !zone.getAssembler().isRefetching() && !isCutCurrent(zone)) {
                 throw new AssertionError("zone %d has no refetch, but its cut is %s instead of %s"
@@ -181,6 +211,19 @@ final class EngineCluster implements Upstream {
         throw new IllegalStateException("stream " + stream + " exceeded the zone's queue limit; use more partitions");
     }
 
+    private CandidateSource<Integer> createSource(PartitionedFleet fleet, int partition, long sourceTerm) {
+        return new CandidateSource<>(
+                sequences[partition], fleet.copyRecords(partition), Map.of(), new BatchSink(partition, sourceTerm));
+    }
+
+    private static void tickSource(CandidateSource<Integer> source, long sequence, PartitionedFleet.Entry entry) {
+        if (!entry.slots().isEmpty()) {
+            source.applyEntry(
+                    sequence, entry.slots().toIntArray(), entry.records().toArray(new byte[0][]), Map.of());
+        }
+        source.sealBatches();
+    }
+
     private void applyInventories(int partition) {
         pendingInventories.get(partition).forEach(Runnable::run);
         pendingInventories.get(partition).clear();
@@ -203,6 +246,9 @@ final class EngineCluster implements Upstream {
                 long generation,
                 Map<Integer, Long> dependencies,
                 byte[] changes) {
+            if (zone == FOLLOWER_SUBSCRIPTION) {
+                return;
+            }
             snapshotByteCount.add(kind == CandidateBatch.Kind.SNAPSHOT ? changes.length : 0);
             pendingBatches
                     .get(zone)

@@ -77,6 +77,10 @@ final class StandingQuery implements AnswerSink {
         fleet.verifyAnswerAtCut(request, members, cluster.getPublishedCut(zone));
     }
 
+    QueryParameters getParameters() {
+        return SimulatedQuery.toParameters(request);
+    }
+
     boolean isCutCurrent() {
         return cluster.isCutCurrent(zone);
     }

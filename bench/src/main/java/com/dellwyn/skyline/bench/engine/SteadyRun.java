@@ -93,11 +93,30 @@ final class SteadyRun {
         queries.stream().limit(SAMPLED_QUERY_COUNT).forEach(sampledQueries::add);
     }
 
+    void startWarmFollowers(int count) {
+        cluster.startWarmFollowers(fleet, count);
+    }
+
     LeaderChangeResult replaceLeaders(int count) {
         long firstByteCount = cluster.countSnapshotBytes();
         cluster.replaceLeaders(fleet, count, partitionTimer, zoneTimer);
         return new LeaderChangeResult(
                 partitionTimer.drainSeconds(), zoneTimer.drainSeconds(), cluster.countSnapshotBytes() - firstByteCount);
+    }
+
+    /** Starts to record the logs of {@code count} zones, at even intervals of their indices. */
+    List<StandbyRun> startStandbys(int count) {
+        List<Zone> zones = cluster.getZones();
+        return IntStream.range(0, count)
+                .map(index -> (2 * index + 1) * zones.size() / (2 * count))
+                .mapToObj(index -> new StandbyRun(
+                        cluster,
+                        index,
+                        queries.stream()
+                                .map(StandingQuery::getParameters)
+                                .filter(query -> cluster.findZone(query.pickup()).equals(zones.get(index)))
+                                .toList()))
+                .toList();
     }
 
     void disableEvents() {

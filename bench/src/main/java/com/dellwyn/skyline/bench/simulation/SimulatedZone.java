@@ -63,7 +63,7 @@ final class SimulatedZone {
             successor.engine.replayEntry(entry);
             successor.verifyEntry(entry);
             if (random.nextInt(4) == 0) {
-                successor.engine.getAssembler().advanceStreams();
+                successor.engine.getAssembler().startStreams();
             }
         }
         return successor;
@@ -83,6 +83,9 @@ final class SimulatedZone {
     }
 
     void advanceCut() {
+        if (random.nextInt(8) == 0) {
+            engine.getAssembler().startStreams();
+        }
         ZoneLogEntry entry = engine.getAssembler().assembleCut();
         if (entry != null) {
             engine.applyEntry(entry);

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.assembly;
 
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.storage.TruckStore;
+import com.dellwyn.skyline.engine.stream.Inventory;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
@@ -35,11 +36,13 @@ final class CandidateStore {
         void onTruckChanged(int slot, byte @Nullable [] truck);
     }
 
+    private final TruckStore publishedTrucks;
     private final Listener listener;
     private final Int2IntOpenCustomHashMap slotsById = new Int2IntOpenCustomHashMap(new IdStrategy());
     private final Int2ObjectOpenHashMap<Long2ObjectMap<byte[]>> extraCopies = new Int2ObjectOpenHashMap<>();
     private final IntArrayList freeSlots = new IntArrayList();
     private final IntArrayList idHashes = new IntArrayList();
+    private final LongArrayList digests = new LongArrayList();
     private final LongArrayList origins = new LongArrayList();
     private final LongArrayList publishedOrigins = new LongArrayList();
     private final BitSet isChanged = new BitSet();
@@ -47,7 +50,6 @@ final class CandidateStore {
     /** The last copy of each changed slot. A slot without an origin keeps its id until the cut is published. */
     private Int2ObjectLinkedOpenHashMap<byte[]> changedTrucks = new Int2ObjectLinkedOpenHashMap<>();
 
-    private TruckStore publishedTrucks;
     private byte[] probe = {};
     private int probeHash;
 
@@ -64,11 +66,6 @@ final class CandidateStore {
 
     static int getPartition(long origin) {
         return (int) (origin >> 32);
-    }
-
-    /** Replaces the store of the published trucks with an equal one. */
-    void setPublishedTrucks(TruckStore trucks) {
-        publishedTrucks = trucks;
     }
 
     int getSlotLimit() {
@@ -93,11 +90,11 @@ final class CandidateStore {
         return isChanged.get(slot) ? changedTrucks.get(slot) : publishedTrucks.readTruck(slot, buffer);
     }
 
-    /** The same for the copy of one origin. */
-    byte[] readCopy(int slot, long origin, byte[] buffer) {
+    /** Returns the digest of the copy of {@code origin}, without reading the published trucks. */
+    long getDigest(int slot, long origin) {
         return origins.getLong(slot) == origin
-                ? readTruck(slot, buffer)
-                : extraCopies.get(slot).get(origin);
+                ? digests.getLong(slot)
+                : Inventory.computeDigest(extraCopies.get(slot).get(origin));
     }
 
     /** Adds the copy of an origin that holds none, and returns the truck's slot. */
@@ -124,6 +121,7 @@ final class CandidateStore {
     void replaceCopy(int slot, long origin, byte[] truck) {
         if (origins.getLong(slot) == origin) {
             markChanged(slot, truck);
+            digests.set(slot, Inventory.computeDigest(truck));
             listener.onTruckChanged(slot, truck);
         } else {
             extraCopies.computeIfAbsent(slot, _ -> new Long2ObjectArrayMap<>()).put(origin, truck);
@@ -196,6 +194,7 @@ final class CandidateStore {
         }
         origins.set(slot, truck == null ? NO_ORIGIN : origin);
         publishedOrigins.set(slot, origins.getLong(slot));
+        digests.set(slot, truck == null ? 0 : Inventory.computeDigest(truck));
         listener.onTruckChanged(slot, truck);
     }
 
@@ -223,6 +222,7 @@ final class CandidateStore {
 
     private int appendSlot() {
         idHashes.add(0);
+        digests.add(0);
         origins.add(NO_ORIGIN);
         publishedOrigins.add(NO_ORIGIN);
         return origins.size() - 1;

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.engine.assembly;
 
-import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.Inventory;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
@@ -46,10 +45,9 @@ final class PartitionMirror implements SlotChanges.Visitor {
     byte[] startStream(long generation) {
         oldestGeneration = Math.min(oldestGeneration, generation);
         Inventory inventory = new Inventory(zoneSlots.size());
-        byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
         Int2IntMaps.fastForEach(zoneSlots, entry -> {
             long origin = CandidateStore.packOrigin(partition, entry.getIntKey());
-            inventory.addTruck(entry.getIntKey(), store.readCopy(entry.getIntValue(), origin, buffer));
+            inventory.addEntry(entry.getIntKey(), store.getDigest(entry.getIntValue(), origin));
         });
         return inventory.encode();
     }

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +48,6 @@ public final class ZoneAssembler {
     }
 
     private final Area area;
-    private final TruckStore publishedTrucks;
     private final Upstream upstream;
     private final BatchQueues queues;
     private final ZoneFeedback feedback;
@@ -67,11 +68,10 @@ public final class ZoneAssembler {
     private int referenceTruckCount;
     private long refetchCount;
 
-    /** The caller applies each entry, assembled or restored, to {@code publishedTrucks} before its next call. */
+    /** The caller applies each entry, assembled or restored, to {@code publishedTrucks} before the next {@link #assembleCut}. */
     public ZoneAssembler(
             Area area, int partitionCount, Settings settings, TruckStore publishedTrucks, Upstream upstream) {
         this.area = area;
-        this.publishedTrucks = publishedTrucks;
         this.upstream = upstream;
         queues = new BatchQueues(partitionCount);
         feedback = new ZoneFeedback(area, settings.filterDepth());
@@ -91,6 +91,9 @@ public final class ZoneAssembler {
             throw new IllegalStateException(
                     "a zone of %d partitions cannot restore a cut of %d, or after its first stream"
                             .formatted(streams.length, entry.cut().length));
+        }
+        if (store.getSlotLimit() == 0) {
+            selectReference(entry.trucks());
         }
         store.reserveSlots(entry.slots().length);
         // An origin may pass from one slot to another.
@@ -112,19 +115,6 @@ public final class ZoneAssembler {
         isRestoring = true;
     }
 
-    /**
-     * Restores {@code entries}, of which the first is a checkpoint, with a private copy of their trucks. Until
-     * {@link #assembleCut}, another thread may therefore apply them to the published trucks.
-     */
-    public void restoreCopy(List<ZoneLogEntry> entries) {
-        ZoneTable copy = new ZoneTable(0);
-        for (ZoneLogEntry entry : entries) {
-            restoreEntry(entry);
-            copy.applyEntry(entry);
-        }
-        store.setPublishedTrucks(copy.trucks);
-    }
-
     /** Queues a batch for {@link #assembleCut}. The batches of one stream must arrive in order and without gaps. */
     public void receiveBatch(CandidateBatch batch) {
         StreamId stream = batch.stream();
@@ -141,17 +131,37 @@ public final class ZoneAssembler {
 
     /** Applies the queued batches that form a closed cut, sends feedback, and returns the next entry if there is one. */
     public @Nullable ZoneLogEntry assembleCut() {
-        store.setPublishedTrucks(publishedTrucks);
-        if (!exchangeMessages(true)) {
+        if (isRestoring && Arrays.stream(streams).anyMatch(Objects::nonNull)) {
+            isRestoring = false;
+            store.collectFreeSlots();
+        }
+        hasUncheckedBatches |=
+                queues.releaseBatches(batch -> mirrors[batch.stream().partition()].applyBatch(batch));
+        if (store.getTruckCount() > 2 * referenceTruckCount) {
+            reviewReference();
+        }
+        boolean isSupported = false;
+        if (hasUncheckedBatches && queues.isComplete()) {
+            hasUncheckedBatches = false;
+            isSupported = checkSupport();
+        } else {
+            feedback.updateFilters();
+        }
+        sendFeedback();
+        if (!isSupported) {
             return null;
         }
         publishedCut = queues.copyCut();
         return store.drainChanges(publishedCut);
     }
 
-    /** Does what {@link #assembleCut} does, but leaves the changes for its next call. */
-    public void advanceStreams() {
-        exchangeMessages(false);
+    /**
+     * Updates and sends the filters, and answers the announcements, but applies no batch. Like {@link #restoreEntry} it
+     * does not read the published trucks, so another thread may apply the restored entries to those meanwhile.
+     */
+    public void startStreams() {
+        feedback.updateFilters();
+        sendFeedback();
     }
 
     /** Returns an entry that leads from no trucks to the last entry's, or null before the first. */
@@ -192,29 +202,6 @@ public final class ZoneAssembler {
         return feedback.getSuspensionCount();
     }
 
-    /** Returns whether a cut is due and supported, which is tested only if it {@code mayPublish}. */
-    private boolean exchangeMessages(boolean mayPublish) {
-        if (isRestoring && !awaitsInventory.isEmpty()) {
-            isRestoring = false;
-            store.collectFreeSlots();
-        }
-        hasUncheckedBatches |=
-                queues.releaseBatches(batch -> mirrors[batch.stream().partition()].applyBatch(batch));
-        if (store.getTruckCount() > 2 * referenceTruckCount) {
-            reviewReference();
-        }
-        boolean isDue = mayPublish && hasUncheckedBatches && queues.isComplete();
-        if (isDue) {
-            hasUncheckedBatches = false;
-        } else {
-            feedback.updateFilters();
-        }
-        boolean isSupported = isDue && checkSupport();
-        loadOrder.advanceWave(queues::hasSnapshot);
-        sendFeedback();
-        return isSupported;
-    }
-
     private boolean checkSupport() {
         boolean wasRefetching = feedback.isRefetching();
         boolean isSupported = feedback.checkSupport(Arrays.stream(mirrors)
@@ -225,29 +212,44 @@ public final class ZoneAssembler {
         return isSupported;
     }
 
-    /** Moves the reference of the filters' distances to the median of the trucks inside the zone. */
     private void reviewReference() {
         referenceTruckCount = store.getTruckCount();
         int step = referenceTruckCount / REFERENCE_SAMPLE_COUNT + 1;
-        List<Ball> sample = store.streamSlots()
+        if (tryMoveReference(store.streamSlots()
                 .filter(slot -> slot % step == 0)
-                .mapToObj(slot -> Candidate.getBall(store.readTruck(slot, buffer)))
-                .filter(ball -> area.measureDepth(ball.x(), ball.y(), ball.z()) >= 0)
+                .mapToObj(slot -> Candidate.getBall(store.readTruck(slot, buffer))))) {
+            store.streamSlots().forEach(slot -> feedback.putTruck(slot, store.readTruck(slot, buffer)));
+        }
+    }
+
+    /** Precedes the first restored truck, so that each filter key is computed once. */
+    private void selectReference(byte[] @Nullable [] trucks) {
+        referenceTruckCount = trucks.length;
+        int step = trucks.length / REFERENCE_SAMPLE_COUNT + 1;
+        tryMoveReference(IntStream.range(0, trucks.length / step)
+                .mapToObj(index -> trucks[index * step])
+                .filter(Objects::nonNull)
+                .map(Candidate::getBall));
+    }
+
+    /**
+     * Moves the reference of the filters' distances to the median of the {@code balls} inside the zone, unless it is near
+     * that. If it returns true, every candidate must be put again.
+     */
+    private boolean tryMoveReference(Stream<Ball> balls) {
+        List<Ball> sample = balls.filter(ball -> area.measureDepth(ball.x(), ball.y(), ball.z()) >= 0)
                 .toList();
         if (sample.isEmpty()) {
-            return;
+            return false;
         }
         Direction median = Direction.normalize(
                 findMedian(sample, Ball::x), findMedian(sample, Ball::y), findMedian(sample, Ball::z));
         if (feedback.getReference().computeChord(median.x(), median.y(), median.z())
-                > MIN_REFERENCE_SHIFT * area.getRadius()) {
-            feedback.replaceReference(median);
-            putAllTrucks();
+                <= MIN_REFERENCE_SHIFT * area.getRadius()) {
+            return false;
         }
-    }
-
-    private void putAllTrucks() {
-        store.streamSlots().forEach(slot -> feedback.putTruck(slot, store.readTruck(slot, buffer)));
+        feedback.replaceReference(median);
+        return true;
     }
 
     private static double findMedian(List<Ball> balls, ToDoubleFunction<Ball> coordinate) {
@@ -256,6 +258,7 @@ public final class ZoneAssembler {
 
     /** The filters precede the inventories, so that each snapshot uses them. */
     private void sendFeedback() {
+        loadOrder.advanceWave(queues::hasSnapshot);
         FilterSet filters = feedback.getFilters();
         Map<Long, FilterSet> previousFilters = sentFilters;
         IdentityHashMap<FilterSet, byte[]> differences = new IdentityHashMap<>();

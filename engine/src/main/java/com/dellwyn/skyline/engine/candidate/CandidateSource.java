@@ -11,7 +11,9 @@ import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
+import com.dellwyn.skyline.engine.stream.Inventory;
 import com.dellwyn.skyline.engine.stream.PartitionSummary;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -83,6 +85,10 @@ public final class CandidateSource<S> {
     private byte[] @Nullable [] pendingRecords;
 
     private final TruckStore trucks = new TruckStore();
+
+    /** By slot of {@code trucks}, so that comparing an inventory reads no record. */
+    private long[] digests = {};
+
     private boolean holdsCandidates;
     private long sequence;
     private boolean hasUnsealedProgress;
@@ -210,7 +216,8 @@ public final class CandidateSource<S> {
                                         .toList(),
                                 inventories.stream()
                                         .map(PendingInventory::entries)
-                                        .toList()));
+                                        .toList(),
+                                digests));
         pendingInventories.clear();
     }
 
@@ -267,11 +274,13 @@ public final class CandidateSource<S> {
     /** A new leader's first batch waits for this, so threads share the trigonometry, and the store is allocated once. */
     private void storePendingRecords() {
         byte[] @Nullable [] records = pendingRecords;
+        digests = new long[records.length];
         parallelism.runAll(Math.ceilDiv(records.length, RECORDS_PER_TASK), task -> {
             int end = Math.min(records.length, (task + 1) * RECORDS_PER_TASK);
             for (int slot = task * RECORDS_PER_TASK; slot < end; slot++) {
                 if (records[slot] != null) {
                     records[slot] = Candidate.fromRecord(records[slot]);
+                    digests[slot] = Inventory.computeDigest(records[slot]);
                 }
             }
         });
@@ -284,6 +293,10 @@ public final class CandidateSource<S> {
     private void putCandidate(int slot, byte @Nullable [] record) {
         byte[] truck = record == null ? null : Candidate.fromRecord(record);
         trucks.put(slot, truck);
+        if (truck != null) {
+            digests = LongArrays.grow(digests, slot + 1);
+            digests[slot] = Inventory.computeDigest(truck);
+        }
         for (LocalPruner pruner : pruners.values()) {
             pruner.putTruck(slot, truck);
         }

@@ -41,15 +41,15 @@ final class CandidateStream {
 
     /**
      * Starts the stream with the trucks in {@code reachingSlots}, and sends the slots in which those that are not hidden
-     * differ from the zone's encoded {@code inventory}. Calls for different streams may be concurrent.
+     * differ from the zone's encoded {@code inventory}. {@code digests} are by slot. Calls for different streams may be concurrent.
      */
-    void writeSnapshot(BitSet reachingSlots, byte[] inventory) {
+    void writeSnapshot(BitSet reachingSlots, byte[] inventory, long[] digests) {
         reachingSlots.stream().forEach(slot -> isShipped.set(slot, !hidden.tryHide(slot, readTruck(slot))));
         BitSet isMissing = (BitSet) isShipped.clone();
         Inventory.decode(inventory, (slot, digest) -> {
             if (!isShipped.get(slot)) {
                 changes.addEmpty(slot);
-            } else if (digest == Inventory.computeDigest(readTruck(slot))) {
+            } else if (digest == digests[slot]) {
                 isMissing.clear(slot);
             }
         });

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.candidate;
 
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.Scope;
 import com.dellwyn.skyline.engine.geometry.Area;
@@ -13,12 +14,12 @@ import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.storage.TruckStore;
+import it.unimi.dsi.fastutil.floats.FloatArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,9 @@ final class LocalPruner {
     /** The changed trucks that are or were scattered. */
     private final IntOpenHashSet scatteredChanges = new IntOpenHashSet();
 
+    /** By slot, the radius of a ball around the truck that contains its reach. It spares most reads of certificates. */
+    private float[] reachRadii;
+
     private int sweepSlot;
     private double sweepCredit;
 
@@ -79,12 +83,12 @@ final class LocalPruner {
             putTruck(slot, trucks.contains(slot) ? trucks.readTruck(slot, buffer) : null);
         }
         sweepCredit = 0;
-        fleet.recertify(Collections.nCopies(CertifiedFleet.MAX_WORKER_COUNT, CertifiedFleet.Listener.NONE), false);
+        reachRadii = new float[table.getSlotLimit()];
+        fleet.recertify(Collections.nCopies(CertifiedFleet.MAX_WORKER_COUNT, new FirstBuildListener()), false);
         isUnreported.clear();
         scatteredChanges.clear();
         for (int slot = table.findNextSlot(0); slot >= 0; slot = table.findNextSlot(slot + 1)) {
-            fleet.getCertificates().load(slot, certificate);
-            reachesSeveralZones.set(slot, certificate.getReach() >= 1);
+            reachesSeveralZones.set(slot, reachRadii[slot] >= 1);
         }
     }
 
@@ -138,7 +142,7 @@ final class LocalPruner {
     }
 
     /** Adds streams, and writes the snapshot of each for its inventory. The fleet must be between batches. */
-    void addStreams(List<CandidateStream> newStreams, List<byte[]> inventories) {
+    void addStreams(List<CandidateStream> newStreams, List<byte[]> inventories, long[] digests) {
         StreamSet newSet = new StreamSet();
         newStreams.forEach(newSet::addStream);
         newStreams.forEach(streams::addStream);
@@ -149,7 +153,7 @@ final class LocalPruner {
         parallelism.runAll(newStreams.size(), index -> {
             BitSet slots = BitSet.valueOf(reachingSlots[index]);
             slots.or(isScattered);
-            newStreams.get(index).writeSnapshot(slots, inventories.get(index));
+            newStreams.get(index).writeSnapshot(slots, inventories.get(index), digests);
         });
     }
 
@@ -175,6 +179,8 @@ final class LocalPruner {
         boolean isPresent = table.contains(slot);
         if (isPresent) {
             fleet.getCertificates().load(slot, certificate);
+            reachRadii = FloatArrays.grow(reachRadii, slot + 1);
+            reachRadii[slot] = measureReachRadius(slot, certificate);
         }
         streams.selectStreams(extent, streamIndices);
         int zoneCount = 0;
@@ -196,8 +202,16 @@ final class LocalPruner {
         Certificate loaded = new Certificate();
         Prefetcher taskPrefetcher = new Prefetcher();
         IntArrayList indices = new IntArrayList();
-        IntArrayList slots = IntArrayList.toList(
-                IntStream.range(firstSlot, firstSlot + SLOTS_PER_TASK).filter(table::contains));
+        IntArrayList slots = new IntArrayList();
+        for (int slot = table.findNextSlot(firstSlot);
+                slot >= 0 && slot < firstSlot + SLOTS_PER_TASK;
+                slot = table.findNextSlot(slot + 1)) {
+            assert isReachRadiusCurrent(slot, loaded) : "the reach radius of slot " + slot + " is too small";
+            newStreams.selectStreams(table.getBall(slot).withRadius(reachRadii[slot]), indices);
+            if (!indices.isEmpty()) {
+                slots.add(slot);
+            }
+        }
         for (int position = 0; position < slots.size(); position++) {
             fleet.getCertificates().prefetch(taskPrefetcher, slots, position);
             int slot = slots.getInt(position);
@@ -210,6 +224,16 @@ final class LocalPruner {
                 }
             }
         }
+    }
+
+    private float measureReachRadius(int slot, Certificate current) {
+        Ball reach = ReachLog.encloseReaches(null, current);
+        return reach.radius() + reach.computeChord(table.getBall(slot));
+    }
+
+    private boolean isReachRadiusCurrent(int slot, Certificate scratch) {
+        fleet.getCertificates().load(slot, scratch);
+        return reachRadii[slot] >= measureReachRadius(slot, scratch);
     }
 
     private void reportUnmovedChange(int slot) {
@@ -225,5 +249,20 @@ final class LocalPruner {
 
     private boolean mayReach(Certificate certificate, Ball ball, Area area) {
         return (!key.includesAntipode() && area.isNearAntipode(ball)) || certificate.mayReach(area);
+    }
+
+    /** Workers share it, because each writes only the slots of its own trucks. */
+    private final class FirstBuildListener implements CertifiedFleet.Listener {
+        @Override
+        public void onReplaced(int slot, @Nullable Certificate before, @Nullable Certificate after) {
+            if (after != null) {
+                reachRadii[slot] = measureReachRadius(slot, after);
+            }
+        }
+
+        @Override
+        public void onRivalsChanged(int slot, Certificate before, Certificate after, Events events) {
+            onReplaced(slot, before, after);
+        }
     }
 }

@@ -233,6 +233,13 @@ public final class CertifiedFleet {
         return !isPartial.get(slot) && (!getTrucks().isPart(slot) || isDelegated.get(slot));
     }
 
+    /** Returns the words of a bit set that contains every slot for which {@link #isSufficient} is false. */
+    public long[] maskInsufficient() {
+        BitSet mask = getTrucks().copyPartSlots();
+        mask.or(isPartial);
+        return mask.toLongArray();
+    }
+
     /** Between batches, adds to the partial certificate of {@code slot} those of {@code rivalSlots} that it lacks. */
     public void extendCertificate(int slot, IntList rivalSlots) {
         workers.getFirst().extendCertificate(slot, rivalSlots, null);

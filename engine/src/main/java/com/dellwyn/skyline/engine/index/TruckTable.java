@@ -45,6 +45,13 @@ public final class TruckTable {
         return isPart.get(slot);
     }
 
+    /** Returns the slots for which {@link #isPart} holds. Calls may be concurrent, which {@code BitSet.clone} forbids. */
+    public BitSet copyPartSlots() {
+        BitSet slots = new BitSet();
+        slots.or(isPart);
+        return slots;
+    }
+
     /** Returns whether the last row in {@code slot} was {@link RowKind#EQUAL_TRUCKS}. */
     public boolean isOwnRival(int slot) {
         return isOwnRival.get(slot);

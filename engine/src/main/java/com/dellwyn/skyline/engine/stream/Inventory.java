@@ -24,8 +24,8 @@ public final class Inventory {
         buffer = wrap(new byte[entryCount * ENTRY_BYTES]);
     }
 
-    public void addTruck(int slot, byte[] truck) {
-        buffer.putInt(slot).putLong(computeDigest(truck));
+    public void addEntry(int slot, long digest) {
+        buffer.putInt(slot).putLong(digest);
     }
 
     /** All entries must have been added. */

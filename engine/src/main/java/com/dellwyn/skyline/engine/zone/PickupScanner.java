@@ -97,10 +97,8 @@ final class PickupScanner {
 
     /** Sends only the stored part of a new query's answer, under the conditions of {@link #sendDifference}. */
     void sendStoredAnswer(Query query) {
-        Direction pickup = query.parameters.pickup().toDirection();
-        int tile = verdictMap.findTile(pickup);
         slots.clear();
-        verdictMap.collectUndecided(tile, pickup, tile, pickup, slots);
+        verdictMap.collectUndecidedAmong(fleet.maskInsufficient(), query.parameters.pickup().toDirection(), slots);
         separateStoredParts();
         sendStoredDifference(query, false);
         completeChanges(query);

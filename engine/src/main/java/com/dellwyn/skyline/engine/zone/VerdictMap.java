@@ -147,6 +147,17 @@ final class VerdictMap {
         reaches.retainReaching(result, first, second);
     }
 
+    /** The same for one pickup, and only for the slots in {@code mask}, which is in the format of {@code BitSet.toLongArray}. */
+    void collectUndecidedAmong(long[] mask, Direction pickup, IntArrayList result) {
+        long[] undecided = slotSets[findTile(pickup)];
+        long[] selection = new long[Math.min(mask.length, undecided.length)];
+        for (int word = 0; word < selection.length; word++) {
+            selection[word] = undecided[word] & mask[word];
+        }
+        addSlots(selection, result);
+        reaches.retainReaching(result, pickup, pickup);
+    }
+
     /**
      * Adds the trucks that are undecided in neither tile, and certain in exactly one or, with {@code includesBoth}, in
      * any.

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * that keeps the answers exact at the cut of the last applied entry. Not thread-safe.
  */
 public final class Zone {
-    /** The assembler's tables of ids, origins and filters. MemoryUsageTest compares it with their arrays. */
-    private static final long ASSEMBLER_BYTES_PER_SLOT = 70;
+    /** The assembler's tables of ids, origins, digests and filters. MemoryUsageTest compares it with their arrays. */
+    private static final long ASSEMBLER_BYTES_PER_SLOT = 80;
 
     /** The buffers and tables whose sizes do not follow the number of slots. */
     private static final long FIXED_BYTES = 2 << 20;

@@ -158,8 +158,8 @@ public final class EngineWarmup implements Upstream {
                 EntryCodec.encodeEntry(requireNonNull(zone.getAssembler().createCheckpoint()))
                         .build());
         zone = createZone();
-        zone.getAssembler().restoreCopy(List.of(checkpoint));
-        zone.getAssembler().advanceStreams();
+        zone.getAssembler().restoreEntry(checkpoint);
+        zone.getAssembler().startStreams();
         zone.applyEntry(checkpoint);
         for (int index = 0; index < queries.size(); index++) {
             queries.set(index, createQuery(drawParameters(index)));

@@ -68,10 +68,10 @@ final class ZoneFeed implements Upstream {
         return entry;
     }
 
-    /** See {@link ZoneAssembler#advanceStreams}. */
-    void advanceStreams(ZoneAssembler assembler) {
+    /** See {@link ZoneAssembler#startStreams}. */
+    void startStreams(ZoneAssembler assembler) {
         deliverBatches(assembler);
-        assembler.advanceStreams();
+        assembler.startStreams();
         flushFeedback();
     }
 

@@ -136,7 +136,7 @@ final class ZoneLifecycle {
     /** Runs on the side thread. */
     void runSideTick() {
         if (isAssemblerAside) {
-            feed.advanceStreams(zone.getAssembler());
+            feed.startStreams(zone.getAssembler());
         }
     }
 
@@ -196,7 +196,7 @@ final class ZoneLifecycle {
     }
 
     private void restoreAssemblerAside(List<ZoneLogEntry> entries) {
-        threads.side().execute(() -> zone.getAssembler().restoreCopy(entries));
+        threads.side().execute(() -> entries.forEach(zone.getAssembler()::restoreEntry));
         threads.side().execute(() -> {
             isAssemblerAside = true;
             runSideTick();
@@ -214,7 +214,7 @@ final class ZoneLifecycle {
             replayEntries(entries, liveLog.listSpecs());
             if (hasCheckpoint) {
                 // Builds the filters now, because queries will wait for the first own cut.
-                feed.advanceStreams(zone.getAssembler());
+                feed.startStreams(zone.getAssembler());
             }
         }
         if (!keepsFollowing || liveLog.hasGap()) {
