@@ -30,7 +30,7 @@ final class StandbyRun {
             long passiveBytes,
             double activeCores,
             long activeBytes,
-            Cost checkpoint,
+            Cost copy,
             Cost filters,
             Cost certificates,
             Cost queries,
@@ -71,7 +71,6 @@ final class StandbyRun {
         Cost passiveCost = timer.timeStep(() -> applied.forEach(table::applyEntry));
 
         Zone zone = createZone();
-        List<ZoneLogEntry> log = new ArrayList<>(tail);
         return new Result(
                 table.getTruckCount(),
                 queries.size(),
@@ -79,12 +78,13 @@ final class StandbyRun {
                 table.countBytes(),
                 activeCost.cpuSeconds() / appliedSeconds,
                 activeBytes,
-                timer.timeStep(() -> log.addFirst(table.createCheckpoint())),
+                timer.timeStep(table::copyTable),
                 timer.timeStep(() -> {
-                    log.forEach(zone.getAssembler()::restoreEntry);
+                    zone.getAssembler().restoreTable(table);
+                    tail.forEach(zone.getAssembler()::restoreEntry);
                     zone.getAssembler().startStreams();
                 }),
-                timer.timeStep(() -> zone.applyEntry(log.getFirst())),
+                timer.timeStep(() -> zone.applyTable(table)),
                 timer.timeStep(() -> resumeQueries(zone)),
                 timer.timeStep(() -> tail.forEach(zone::applyEntry)));
     }

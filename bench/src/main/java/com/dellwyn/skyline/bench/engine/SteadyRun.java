@@ -114,7 +114,8 @@ final class SteadyRun {
                         index,
                         queries.stream()
                                 .map(StandingQuery::getParameters)
-                                .filter(query -> cluster.findZone(query.pickup()).equals(zones.get(index)))
+                                .filter(query ->
+                                        cluster.findZone(query.pickup()).equals(zones.get(index)))
                                 .toList()))
                 .toList();
     }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.bench.simulation;
 import com.dellwyn.skyline.bench.oracle.Oracle;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.assembly.ZoneTable;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Zone;
@@ -59,7 +60,17 @@ final class SimulatedZone {
                 : (tile.minU() + tile.maxU()) / 2;
         Tile part = new Tile(tile.face(), tile.minU(), maxU, tile.minV(), tile.maxV());
         SimulatedZone successor = new SimulatedZone(random, scenario, logs, upstream, part, equipment);
-        for (ZoneLogEntry entry : zoneLog.subList(0, Math.max(0, zoneLog.size() - random.nextInt(3)))) {
+        List<ZoneLogEntry> entries = zoneLog.subList(0, Math.max(0, zoneLog.size() - random.nextInt(3)));
+        int tableEntryCount = Math.min(entries.size(), random.nextInt(1, 4));
+        if (tableEntryCount > 0) {
+            ZoneTable standby = new ZoneTable(0);
+            entries.subList(0, tableEntryCount).forEach(standby::applyEntry);
+            ZoneTable table = standby.copyTable();
+            successor.engine.getAssembler().restoreTable(table);
+            successor.engine.applyTable(table);
+            successor.verifyEntry(table.createCheckpoint());
+        }
+        for (ZoneLogEntry entry : entries.subList(tableEntryCount, entries.size())) {
             successor.engine.replayEntry(entry);
             successor.verifyEntry(entry);
             if (random.nextInt(4) == 0) {

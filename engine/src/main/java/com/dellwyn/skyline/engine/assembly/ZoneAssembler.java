@@ -18,9 +18,9 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,19 +83,27 @@ public final class ZoneAssembler {
     }
 
     /**
-     * Follows the log of another zone whose tile contains this one's. It must precede the first batch. The next cut then
-     * needs a new stream from every partition, because the other zone's filters are not known.
+     * Starts from the {@code table} of another zone whose tile contains this one's. It must be the first call, and only
+     * reads the table. The next cut needs a new stream from every partition, because the other zone's filters are not known.
      */
+    public void restoreTable(ZoneTable table) {
+        restoreCut(table.getCut());
+        TruckStore trucks = table.getTrucks();
+        int[] slots = IntStream.range(0, trucks.getSlotLimit())
+                .filter(trucks::contains)
+                .toArray();
+        // The reference comes first, so that each filter key is computed once.
+        referenceTruckCount = slots.length;
+        tryMoveReference(Arrays.stream(slots), trucks::readTruck);
+        store.reserveSlots(slots.length);
+        for (int slot : slots) {
+            restoreSlot(slot, trucks.readTruck(slot, buffer), table.getOrigin(slot));
+        }
+    }
+
+    /** Follows the log of that zone. It must precede the first batch. */
     public void restoreEntry(ZoneLogEntry entry) {
-        if (Arrays.stream(streams).anyMatch(Objects::nonNull) || entry.cut().length != streams.length) {
-            throw new IllegalStateException(
-                    "a zone of %d partitions cannot restore a cut of %d, or after its first stream"
-                            .formatted(streams.length, entry.cut().length));
-        }
-        if (store.getSlotLimit() == 0) {
-            selectReference(entry.trucks());
-        }
-        store.reserveSlots(entry.slots().length);
+        restoreCut(entry.cut());
         // An origin may pass from one slot to another.
         for (int slot : entry.slots()) {
             if (store.holdsTruck(slot)) {
@@ -103,16 +111,8 @@ public final class ZoneAssembler {
             }
         }
         for (int index = 0; index < entry.slots().length; index++) {
-            long origin = entry.origins()[index];
-            store.restoreSlot(entry.slots()[index], entry.trucks()[index], origin);
-            if (entry.trucks()[index] != null) {
-                mirrors[CandidateStore.getPartition(origin)].restoreSlot((int) origin, entry.slots()[index]);
-            }
+            restoreSlot(entry.slots()[index], entry.trucks()[index], entry.origins()[index]);
         }
-        queues.restoreCut(entry.cut());
-        loadOrder.admitAll();
-        publishedCut = entry.cut();
-        isRestoring = true;
     }
 
     /** Queues a batch for {@link #assembleCut}. The batches of one stream must arrive in order and without gaps. */
@@ -156,8 +156,8 @@ public final class ZoneAssembler {
     }
 
     /**
-     * Updates and sends the filters, and answers the announcements, but applies no batch. Like {@link #restoreEntry} it
-     * does not read the published trucks, so another thread may apply the restored entries to those meanwhile.
+     * Updates and sends the filters, and answers the announcements, but applies no batch. Like restoring, it
+     * does not read the published trucks, so another thread may build the evaluator meanwhile.
      */
     public void startStreams() {
         feedback.updateFilters();
@@ -212,32 +212,41 @@ public final class ZoneAssembler {
         return isSupported;
     }
 
+    private void restoreCut(long[] cut) {
+        if (Arrays.stream(streams).anyMatch(Objects::nonNull) || cut.length != streams.length) {
+            throw new IllegalStateException(
+                    "a zone of %d partitions cannot restore a cut of %d, or after its first stream"
+                            .formatted(streams.length, cut.length));
+        }
+        queues.restoreCut(cut);
+        loadOrder.admitAll();
+        publishedCut = cut;
+        isRestoring = true;
+    }
+
+    private void restoreSlot(int slot, byte @Nullable [] truck, long origin) {
+        store.restoreSlot(slot, truck, origin);
+        if (truck != null) {
+            mirrors[CandidateStore.getPartition(origin)].restoreSlot((int) origin, slot);
+        }
+    }
+
     private void reviewReference() {
         referenceTruckCount = store.getTruckCount();
-        int step = referenceTruckCount / REFERENCE_SAMPLE_COUNT + 1;
-        if (tryMoveReference(store.streamSlots()
-                .filter(slot -> slot % step == 0)
-                .mapToObj(slot -> Candidate.getBall(store.readTruck(slot, buffer))))) {
+        if (tryMoveReference(store.streamSlots(), store::readTruck)) {
             store.streamSlots().forEach(slot -> feedback.putTruck(slot, store.readTruck(slot, buffer)));
         }
     }
 
-    /** Precedes the first restored truck, so that each filter key is computed once. */
-    private void selectReference(byte[] @Nullable [] trucks) {
-        referenceTruckCount = trucks.length;
-        int step = trucks.length / REFERENCE_SAMPLE_COUNT + 1;
-        tryMoveReference(IntStream.range(0, trucks.length / step)
-                .mapToObj(index -> trucks[index * step])
-                .filter(Objects::nonNull)
-                .map(Candidate::getBall));
-    }
-
     /**
-     * Moves the reference of the filters' distances to the median of the {@code balls} inside the zone, unless it is near
-     * that. If it returns true, every candidate must be put again.
+     * Moves the reference of the filters' distances to the median of the trucks in {@code slots} that are inside the zone,
+     * unless it is near that. If it returns true, every candidate must be put again.
      */
-    private boolean tryMoveReference(Stream<Ball> balls) {
-        List<Ball> sample = balls.filter(ball -> area.measureDepth(ball.x(), ball.y(), ball.z()) >= 0)
+    private boolean tryMoveReference(IntStream slots, BiFunction<Integer, byte[], byte[]> truckReader) {
+        int step = referenceTruckCount / REFERENCE_SAMPLE_COUNT + 1;
+        List<Ball> sample = slots.filter(slot -> slot % step == 0)
+                .mapToObj(slot -> Candidate.getBall(truckReader.apply(slot, buffer)))
+                .filter(ball -> area.measureDepth(ball.x(), ball.y(), ball.z()) >= 0)
                 .toList();
         if (sample.isEmpty()) {
             return false;

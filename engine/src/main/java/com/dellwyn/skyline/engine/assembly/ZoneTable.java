@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /** The trucks of a zone at a cut of its log, without an index or certificates. Not thread-safe. */
 public final class ZoneTable {
-    final TruckStore trucks = new TruckStore();
+    private final TruckStore trucks = new TruckStore();
 
     private final LongArrayList origins = new LongArrayList();
     private final int expectedTruckCount;
@@ -35,6 +35,30 @@ public final class ZoneTable {
 
     public int getTruckCount() {
         return truckCount;
+    }
+
+    /** Returns the trucks, which the caller must not change. */
+    public TruckStore getTrucks() {
+        return trucks;
+    }
+
+    /** Returns the cut of the last applied entry, which the caller must not change. */
+    public long[] getCut() {
+        return cut;
+    }
+
+    long getOrigin(int slot) {
+        return origins.getLong(slot);
+    }
+
+    /** Creates no object per truck, so a collection during a takeover has none to copy. */
+    public ZoneTable copyTable() {
+        ZoneTable copy = new ZoneTable(0);
+        copy.trucks.copyFrom(trucks);
+        copy.origins.addAll(origins);
+        copy.cut = cut;
+        copy.truckCount = truckCount;
+        return copy;
     }
 
     public long countBytes() {

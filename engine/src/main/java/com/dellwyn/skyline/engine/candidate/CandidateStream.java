@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.feedback.HiddenTrucks;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.storage.TruckStore;
 import com.dellwyn.skyline.engine.stream.Inventory;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
@@ -18,6 +19,9 @@ final class CandidateStream {
      */
     private static final int SWEEP_DIVISOR = 1_024;
 
+    /** The same for the first sweep after an inventory, which may be that of a larger zone. */
+    private static final int FIRST_SWEEP_DIVISOR = 64;
+
     final Area area;
     final SlotChanges changes = new SlotChanges();
 
@@ -27,6 +31,7 @@ final class CandidateStream {
     private final HiddenTrucks hidden;
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private int sweepSlot;
+    private int sweepDivisor = SWEEP_DIVISOR;
 
     CandidateStream(Area area, TruckStore trucks, ShippingCounters counters) {
         this.trucks = trucks;
@@ -41,19 +46,29 @@ final class CandidateStream {
 
     /**
      * Starts the stream with the trucks in {@code reachingSlots}, and sends the slots in which those that are not hidden
-     * differ from the zone's encoded {@code inventory}. {@code digests} are by slot. Calls for different streams may be concurrent.
+     * differ from the zone's encoded {@code inventory}. {@code digests} are by slot. A truck that the zone holds stays
+     * shipped until the sweep, because its test is the slowest and nearly always fails. Calls for different streams may be
+     * concurrent.
      */
     void writeSnapshot(BitSet reachingSlots, byte[] inventory, long[] digests) {
-        reachingSlots.stream().forEach(slot -> isShipped.set(slot, !hidden.tryHide(slot, readTruck(slot))));
-        BitSet isMissing = (BitSet) isShipped.clone();
+        BitSet isOutdated = new BitSet();
         Inventory.decode(inventory, (slot, digest) -> {
-            if (!isShipped.get(slot)) {
-                changes.addEmpty(slot);
-            } else if (digest == digests[slot]) {
-                isMissing.clear(slot);
-            }
+            boolean isCurrent = reachingSlots.get(slot) && digest == digests[slot];
+            (isCurrent ? isShipped : isOutdated).set(slot);
         });
-        isMissing.stream().forEach(slot -> changes.addCandidate(slot, trucks.copyTruck(slot)));
+        sweepDivisor = isShipped.isEmpty() ? SWEEP_DIVISOR : FIRST_SWEEP_DIVISOR;
+        IntArrayList slots = IntArrayList.toList(reachingSlots.stream().filter(slot -> !isShipped.get(slot)));
+        Prefetcher prefetcher = new Prefetcher();
+        for (int position = 0; position < slots.size(); position++) {
+            trucks.prefetch(prefetcher, slots, position, Candidate.MAX_BYTE_COUNT);
+            int slot = slots.getInt(position);
+            if (!hidden.tryHide(slot, readTruck(slot))) {
+                isShipped.set(slot);
+                isOutdated.clear(slot);
+                changes.addCandidate(slot, trucks.copyTruck(slot));
+            }
+        }
+        isOutdated.stream().forEach(changes::addEmpty);
     }
 
     /** Records that {@code slot} is empty, or that its truck does not reach the zone. */
@@ -86,7 +101,8 @@ final class CandidateStream {
         boolean isLargeChange = hidden.replaceFilters(filters, exposedSlots);
         int slotLimit = isShipped.length();
         int firstSlot = isLargeChange || sweepSlot >= slotLimit ? 0 : sweepSlot;
-        sweepSlot = isLargeChange ? slotLimit : firstSlot + slotLimit / SWEEP_DIVISOR + 1;
+        sweepSlot = isLargeChange ? slotLimit : firstSlot + slotLimit / sweepDivisor + 1;
+        sweepDivisor = sweepSlot < slotLimit ? sweepDivisor : SWEEP_DIVISOR;
         for (int slot = isShipped.nextSetBit(firstSlot);
                 slot >= 0 && slot < sweepSlot;
                 slot = isShipped.nextSetBit(slot + 1)) {

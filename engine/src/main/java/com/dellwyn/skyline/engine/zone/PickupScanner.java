@@ -98,7 +98,8 @@ final class PickupScanner {
     /** Sends only the stored part of a new query's answer, under the conditions of {@link #sendDifference}. */
     void sendStoredAnswer(Query query) {
         slots.clear();
-        verdictMap.collectUndecidedAmong(fleet.maskInsufficient(), query.parameters.pickup().toDirection(), slots);
+        verdictMap.collectUndecidedAmong(
+                fleet.maskInsufficient(), query.parameters.pickup().toDirection(), slots);
         separateStoredParts();
         sendStoredDifference(query, false);
         completeChanges(query);

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.engine.zone;
 
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.assembly.ZoneTable;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.dense.DenseWork;
@@ -55,6 +56,16 @@ public final class Zone {
         }
         applyEntry(entry);
         return entry.cut();
+    }
+
+    /** Makes the trucks of {@code table}, which it only reads, the first cut; see {@link ZoneAssembler#restoreTable}. */
+    public void applyTable(ZoneTable table) {
+        if (hasCut) {
+            throw new IllegalStateException("a zone cannot apply a table after its first cut");
+        }
+        evaluator.trucks.putAll(table.getTrucks());
+        evaluator.updateAnswers();
+        hasCut = true;
     }
 
     /** Applies an entry of another zone's log; see {@link ZoneAssembler#restoreEntry}. */

@@ -73,14 +73,18 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         return term;
     }
 
+    /** The first tick runs at once, because every cut waits for its certificates. */
     void start(Consumer<Throwable> failureHandler) {
-        long delayNs = EngineTicks.computeSealDelayNanos(runtime);
+        scheduleTick(0, failureHandler);
+    }
+
+    private void scheduleTick(long delayNs, Consumer<Throwable> failureHandler) {
         long dueNs = runtime.getMonotonicNs() + delayNs;
         TaskGuard.scheduleTask(pool, delayNs, () -> {
             try {
                 if (!isStopped) {
                     runTick(dueNs);
-                    start(failureHandler);
+                    scheduleTick(EngineTicks.computeSealDelayNanos(runtime), failureHandler);
                 }
             } catch (Throwable failure) {
                 // A node that shuts down stops its pool under a running tick.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.assembly.ZoneTable;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
 import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.geometry.Point;
@@ -12,7 +13,6 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
-import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
@@ -154,13 +154,15 @@ public final class EngineWarmup implements Upstream {
     }
 
     private void takeOverZone() {
-        ZoneLogEntry checkpoint = EntryCodec.decodeEntry(
+        ZoneTable standby = new ZoneTable(0);
+        standby.applyEntry(EntryCodec.decodeEntry(
                 EntryCodec.encodeEntry(requireNonNull(zone.getAssembler().createCheckpoint()))
-                        .build());
+                        .build()));
+        ZoneTable table = standby.copyTable();
         zone = createZone();
-        zone.getAssembler().restoreEntry(checkpoint);
+        zone.getAssembler().restoreTable(table);
         zone.getAssembler().startStreams();
-        zone.applyEntry(checkpoint);
+        zone.applyTable(table);
         for (int index = 0; index < queries.size(); index++) {
             queries.set(index, createQuery(drawParameters(index)));
         }

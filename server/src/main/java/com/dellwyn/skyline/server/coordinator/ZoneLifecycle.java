@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.assembly.ZoneTable;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
@@ -17,6 +18,7 @@ import com.dellwyn.skyline.server.coordinator.log.Standby;
 import com.dellwyn.skyline.server.coordinator.log.StandbyRegistry;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.runtime.CompilerThrottle;
 import com.dellwyn.skyline.server.runtime.HeapReserve;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
@@ -178,13 +180,18 @@ final class ZoneLifecycle {
         }
     }
 
-    /** The two halves of the zone each need about a second, so they start together. */
+    /** The assembler builds its filters and starts its streams on the side thread, while the evaluator is built. */
     private void takeOver(Standby.Reader stoppedLog) {
         HeapReserve.INSTANCE.release();
+        CompilerThrottle.INSTANCE.requestThrottle();
         feed.subscribe();
+        ZoneTable table = stoppedLog.readTable();
         List<ZoneLogEntry> entries = stoppedLog.readEntries();
-        restoreAssemblerAside(List.copyOf(entries));
-        replayEntries(entries, stoppedLog.listSpecs());
+        threads.side().execute(() -> {
+            restoreAssembler(table, entries);
+            isAssemblerAside = true;
+        });
+        buildEvaluator(table, entries, stoppedLog.listSpecs());
         closeReader();
         threads.side().execute(() -> {
             isAssemblerAside = false;
@@ -195,27 +202,19 @@ final class ZoneLifecycle {
         });
     }
 
-    private void restoreAssemblerAside(List<ZoneLogEntry> entries) {
-        threads.side().execute(() -> entries.forEach(zone.getAssembler()::restoreEntry));
-        threads.side().execute(() -> {
-            isAssemblerAside = true;
-            runSideTick();
-        });
-    }
-
     private void followLog() {
         Standby.Reader liveLog = requireNonNull(reader);
         long nowNs = services.runtime().getMonotonicNs();
         boolean keepsFollowing = StartPolicy.shouldKeepFollowing(getPlacement(), liveLog.getStandby(), nowNs);
+        ZoneTable table = zone.isConsistent() ? null : liveLog.readTable();
         List<ZoneLogEntry> entries = liveLog.readEntries();
-        if (!entries.isEmpty()) {
-            boolean hasCheckpoint = !zone.isConsistent();
+        if (table != null) {
+            restoreAssembler(table, entries);
+            buildEvaluator(table, entries, liveLog.listSpecs());
+        } else if (!entries.isEmpty()) {
             entries.forEach(zone.getAssembler()::restoreEntry);
             replayEntries(entries, liveLog.listSpecs());
-            if (hasCheckpoint) {
-                // Builds the filters now, because queries will wait for the first own cut.
-                feed.startStreams(zone.getAssembler());
-            }
+            queries.runCommands(services.runtime().getMonotonicNs() - nowNs);
         }
         if (!keepsFollowing || liveLog.hasGap()) {
             closeReader();
@@ -224,27 +223,30 @@ final class ZoneLifecycle {
         }
     }
 
-    /**
-     * Evaluates {@code specs} at every cut of {@code entries}, so that their clients can resume from any of those. It takes
-     * a checkpoint out of {@code entries}, or a collection during the build would copy all its trucks.
-     */
+    /** A follower has no streams yet. It builds its filters too, because queries will wait for its first own cut. */
+    private void restoreAssembler(ZoneTable table, List<ZoneLogEntry> entries) {
+        zone.getAssembler().restoreTable(table);
+        entries.forEach(zone.getAssembler()::restoreEntry);
+        feed.startStreams(zone.getAssembler());
+    }
+
+    private void buildEvaluator(ZoneTable table, List<ZoneLogEntry> entries, Set<QuerySpec> specs) {
+        replayedTruckCount = table.getTruckCount();
+        zone.applyTable(table);
+        queries.publishCut(table.getCut());
+        logProgress("has built the certificates of " + replayedTruckCount + " trucks");
+        replayEntries(entries, specs);
+        isInBackground = false;
+        logProgress("has replayed %d cuts for %d queries".formatted(entries.size(), specs.size()));
+        queries.runCommands(0);
+    }
+
+    /** Evaluates {@code specs} at every cut of {@code entries}, so that their clients can resume from any of those. */
     private void replayEntries(List<ZoneLogEntry> entries, Set<QuerySpec> specs) {
-        long startNs = services.runtime().getMonotonicNs();
-        boolean hasCheckpoint = !zone.isConsistent();
-        if (hasCheckpoint) {
-            replayedTruckCount = entries.getFirst().slots().length;
-            publishEntry(entries.removeFirst());
-            logProgress("has built the certificates of " + replayedTruckCount + " trucks");
-        }
         Tile tile = ZoneKeys.getTile(key);
         specs.removeIf(spec -> !tile.contains(FacePoint.fromE7(spec.getLatE7(), spec.getLonE7())));
         queries.restoreQueries(specs);
         entries.forEach(this::publishEntry);
-        if (hasCheckpoint) {
-            isInBackground = false;
-            logProgress("has replayed %d cuts for %d queries".formatted(entries.size(), specs.size()));
-        }
-        queries.runCommands(hasCheckpoint ? 0 : services.runtime().getMonotonicNs() - startNs);
     }
 
     private void publishEntry(ZoneLogEntry entry) {

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.control.ClusterMismatchException;
 import com.dellwyn.skyline.server.proto.NodeSettings;
+import com.dellwyn.skyline.server.runtime.CompilerThrottle;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.NameResolution;
 import java.io.IOException;
@@ -59,6 +60,7 @@ public final class NodeMain {
         }
         Node node = new Node(new NodeConfig(settings.build(), configFile.resolveSibling(".")));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+        CompilerThrottle.INSTANCE.startIfSupported();
         node.run(lostNodeIds);
     }
 

@@ -94,7 +94,7 @@ public final class Standby {
     }
 
     /**
-     * Returns a reader whose first entry is a checkpoint, at or before each of {@code heldCuts} that the tail has.
+     * Returns a reader whose table is at or before each of {@code heldCuts} that the tail has.
      * {@code listener} is called, and must not block, when the reader has more entries or the stream ends.
      */
     public synchronized Reader openReader(Set<List<Long>> heldCuts, Runnable listener) {
@@ -175,7 +175,7 @@ public final class Standby {
     public final class Reader {
         private final Runnable listener;
         private long nextNumber = appliedCount;
-        private boolean hasReadCheckpoint;
+        private boolean hasReadTable;
 
         private Reader(Runnable listener) {
             this.listener = listener;
@@ -188,19 +188,23 @@ public final class Standby {
         /** Returns whether records have left the tail unread, after which there are no further entries. */
         public boolean hasGap() {
             synchronized (Standby.this) {
-                return hasReadCheckpoint && nextNumber < appliedCount;
+                return hasReadTable && nextNumber < appliedCount;
             }
         }
 
-        /** Returns the entries that have not been read. The first of all is a checkpoint. */
+        /** Returns a copy of the table, which the entries continue. It must be the first read. */
+        public ZoneTable readTable() {
+            synchronized (Standby.this) {
+                hasReadTable = true;
+                nextNumber = appliedCount;
+                return table.copyTable();
+            }
+        }
+
+        /** Returns the entries that have not been read. */
         public List<ZoneLogEntry> readEntries() {
             synchronized (Standby.this) {
                 List<ZoneLogEntry> entries = new ArrayList<>();
-                if (!hasReadCheckpoint) {
-                    hasReadCheckpoint = true;
-                    nextNumber = appliedCount;
-                    entries.add(table.createCheckpoint());
-                }
                 for (TailRecord record : tail) {
                     if (record.number() == nextNumber) {
                         nextNumber++;

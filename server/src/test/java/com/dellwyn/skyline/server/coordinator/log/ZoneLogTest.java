@@ -68,7 +68,7 @@ final class ZoneLogTest implements Upstream {
         runTicks(60);
 
         assertThat(standbys.countReadyStandbys()).isEqualTo(1);
-        assertEqualsOwner(openReader(Set.of()).readEntries());
+        assertEqualsOwner(openReader(Set.of()));
     }
 
     @Test
@@ -92,7 +92,7 @@ final class ZoneLogTest implements Upstream {
         assertThat(openReader(Set.of()).readEntries().getLast().cut()).containsExactly(lastSequence);
 
         runTicks(10);
-        assertEqualsOwner(openReader(Set.of()).readEntries());
+        assertEqualsOwner(openReader(Set.of()));
     }
 
     @Test
@@ -101,10 +101,10 @@ final class ZoneLogTest implements Upstream {
         long heldSequence = sequence - 30;
 
         Standby.Reader reader = openReader(Set.of(List.of(heldSequence), List.of(sequence)));
-        assertThat(reader.readEntries().getFirst().cut()).containsExactly(heldSequence);
+        assertThat(reader.readTable().getCut()).containsExactly(heldSequence);
         reader.close();
 
-        assertThat(openReader(Set.of()).readEntries()).hasSizeBetween(6, 7);
+        assertThat(openReader(Set.of()).readEntries()).hasSizeBetween(5, 6);
     }
 
     @Test
@@ -126,6 +126,7 @@ final class ZoneLogTest implements Upstream {
     void slowReaderKeepsItsEntriesUpToTheSizeOfTheTail() {
         runTicks(20);
         Standby.Reader reader = openReader(Set.of());
+        reader.readTable();
         reader.readEntries();
         runTicks(100);
         assertThat(reader.readEntries()).hasSize(100);
@@ -167,9 +168,9 @@ final class ZoneLogTest implements Upstream {
         return standbys.findSource(KEY).orElseThrow().openReader(heldCuts, () -> {});
     }
 
-    private void assertEqualsOwner(List<ZoneLogEntry> entries) {
-        ZoneTable table = new ZoneTable(0);
-        entries.forEach(table::applyEntry);
+    private void assertEqualsOwner(Standby.Reader reader) {
+        ZoneTable table = reader.readTable();
+        reader.readEntries().forEach(table::applyEntry);
         assertThat(EntryCodec.encodeEntry(table.createCheckpoint())
                         .build()
                         .equals(EntryCodec.encodeEntry(assembler.createCheckpoint())
