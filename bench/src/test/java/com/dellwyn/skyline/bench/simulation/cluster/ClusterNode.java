@@ -74,6 +74,10 @@ final class ClusterNode {
         return Objects.requireNonNull(gateway).fleet;
     }
 
+    boolean hasGateway() {
+        return gateway != null;
+    }
+
     boolean hasRejoined() {
         return process.isAlive()
                 && !process.isPaused()

@@ -8,9 +8,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 
-/** Injects overlapping faults of all kinds for 20 s, while a node may be drained or added. */
+/** Injects overlapping faults of all kinds for 30 s, while a node may be drained or added. */
 final class RandomFaultScenario {
-    private static final Duration FAULT_PHASE = Duration.ofSeconds(20);
+    private static final Duration FAULT_PHASE = Duration.ofSeconds(30);
 
     private final Simulation simulation;
     private final ClusterRun run;

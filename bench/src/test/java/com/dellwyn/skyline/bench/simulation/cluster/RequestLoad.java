@@ -17,6 +17,7 @@ import com.dellwyn.skyline.bench.history.PackedRecords;
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.measure.Cuts;
 import com.dellwyn.skyline.server.simulation.Simulation;
+import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
 import com.google.common.primitives.Longs;
 import io.grpc.Status;
 import java.util.ArrayList;
@@ -57,7 +58,9 @@ final class RequestLoad {
             exportFleet();
         } else if (choice < 0.06) {
             sendOneShotQuery();
-        } else if (choice < 0.3) {
+        } else if (choice < 0.14) {
+            confirmSequences();
+        } else if (choice < 0.35) {
             readTruck(clients.generator.drawTruckIndex());
         } else {
             writeUpdates(Stream.generate(clients.generator::drawUpdate)
@@ -138,6 +141,24 @@ final class RequestLoad {
                     "an update failed with %s",
                     write.error());
         }
+    }
+
+    /** A gateway marks a cut as fresh by these sequences, so they must cover every acknowledged update. */
+    private void confirmSequences() {
+        long[] startCut = getAcknowledgedCut();
+        clients.cluster.runOnGateway(clients.drawGatewayId(), fleet -> {
+            long[] sequences = fleet.confirmSequences().join();
+            for (int partition = 0; partition < startCut.length; partition++) {
+                clients.checkPromise(
+                        Promise.NO_MIXING,
+                        sequences[partition] == SequenceConfirmer.UNCONFIRMED
+                                || sequences[partition] >= startCut[partition],
+                        "partition %d confirmed sequence %d, after %d was acknowledged",
+                        partition,
+                        sequences[partition],
+                        startCut[partition]);
+            }
+        });
     }
 
     private void sendOneShotQuery() {

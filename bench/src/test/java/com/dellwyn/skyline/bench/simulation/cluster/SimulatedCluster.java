@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import com.dellwyn.skyline.server.partition.Fleet;
 import org.jspecify.annotations.Nullable;
 
 /** The machines of a cluster of {@link ClusterNode}s. */
@@ -50,6 +52,14 @@ final class SimulatedCluster {
 
     ClusterNode getNode(int nodeId) {
         return Objects.requireNonNull(nodes.get(nodeId));
+    }
+
+    /** Runs {@code task} on a thread of node {@code nodeId}, unless its gateway has not started or is stopping. */
+    void runOnGateway(int nodeId, Consumer<Fleet> task) {
+        if (testNode(machines.get(nodeId - 1), ClusterNode::hasGateway)) {
+            ClusterNode node = getNode(nodeId);
+            node.process.startVirtualThread(() -> task.accept(node.getFleet()));
+        }
     }
 
     boolean hasRejoined(int nodeId) {
