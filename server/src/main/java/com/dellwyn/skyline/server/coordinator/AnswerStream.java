@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import com.dellwyn.skyline.server.proto.NodeIds;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
@@ -19,17 +20,19 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
     private static final long MAX_BACKLOG_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
     private final ZoneRegistry zones;
+    private final PartitionLinks links;
     private final BoundedSender<ZoneFrames> sender;
     private final Map<Long, ZoneActor> zonesByQueryKey = new HashMap<>();
     private final Multiset<ZoneActor> usedZones = HashMultiset.create();
 
-    AnswerStream(ZoneRegistry zones, StreamObserver<ZoneFrames> frames) {
+    AnswerStream(ZoneRegistry zones, PartitionLinks links, StreamObserver<ZoneFrames> frames) {
+        this.links = links;
         this.zones = zones;
         sender = new BoundedSender<>(frames, MAX_BACKLOG_BYTES);
     }
 
     /** Sends a heartbeat and returns true, or releases the queries of a stream that has ended and returns false. */
-    synchronized boolean sendHeartbeat(List<Integer> unreachableNodeIds) {
+    synchronized boolean sendHeartbeat() {
         if (usedZones.elementSet().stream().anyMatch(ZoneActor::hasFailed)) {
             sender.close(Status.UNAVAILABLE.withDescription("a zone of this stream failed"));
         }
@@ -37,9 +40,7 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
             List.copyOf(zonesByQueryKey.keySet()).forEach(queryKey -> closeQuery(queryKey, true));
             return false;
         }
-        sender.send(ZoneFrames.newBuilder()
-                .addAllUnreachableNodeIds(unreachableNodeIds)
-                .build());
+        sender.send(ZoneFrames.getDefaultInstance());
         return true;
     }
 
@@ -47,6 +48,12 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
     public synchronized void onNext(QueryCommands commands) {
         if (sender.isClosed()) {
             return;
+        }
+        if (commands.hasReachableLeaders()) {
+            List<Integer> nodeIds = links.probeNodes(commands.getReachableLeaders().getNodeIdsList());
+            sender.send(ZoneFrames.newBuilder()
+                    .setUnreachableLeaders(NodeIds.newBuilder().addAllNodeIds(nodeIds))
+                    .build());
         }
         for (QueryCommand command : commands.getCommandsList()) {
             if (command.hasOpen()) {

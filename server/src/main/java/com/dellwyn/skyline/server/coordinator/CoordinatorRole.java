@@ -89,7 +89,7 @@ public final class CoordinatorRole implements AutoCloseable {
 
     private void runMaintenance() {
         if (++maintenanceCount % Math.min(Ticks.FACTOR, MAX_HEARTBEAT_FACTOR) == 0) {
-            streams.removeIf(stream -> !stream.sendHeartbeat(links.getUnreachableNodeIds()));
+            streams.removeIf(stream -> !stream.sendHeartbeat());
         }
         ClusterView view = services.views().get();
         zones.reconcile(view);
@@ -107,7 +107,7 @@ public final class CoordinatorRole implements AutoCloseable {
     private final class Service extends CoordinatorGrpc.CoordinatorImplBase {
         @Override
         public StreamObserver<QueryCommands> streamAnswers(StreamObserver<ZoneFrames> frames) {
-            AnswerStream stream = new AnswerStream(zones, frames);
+            AnswerStream stream = new AnswerStream(zones, links, frames);
             streams.add(stream);
             return stream;
         }

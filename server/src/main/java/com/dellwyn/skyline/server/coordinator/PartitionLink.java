@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import java.util.concurrent.TimeUnit;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
@@ -22,12 +23,17 @@ import java.util.function.LongSupplier;
 
 /** One call from this coordinator to a node with partitions. It carries a subscription for each zone. Thread-safe. */
 final class PartitionLink implements StreamObserver<SealedBatches> {
+    private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
     private final LongSupplier subscriptionIds;
     private final Map<Long, ZoneFeed> zones = new ConcurrentHashMap<>();
     private final CallStreamObserver<SubscriptionCommands> commands;
     private volatile boolean isClosed;
+    private volatile boolean hasNewBatch;
+    private long probeNs;
 
-    PartitionLink(Channel channel, LongSupplier subscriptionIds) {
+    PartitionLink(Channel channel, LongSupplier subscriptionIds, long nowNs) {
+        probeNs = nowNs;
         this.subscriptionIds = subscriptionIds;
         commands = (CallStreamObserver<SubscriptionCommands>)
                 CandidatesGrpc.newStub(channel).streamCandidates(this);
@@ -37,8 +43,18 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
         return isClosed;
     }
 
-    boolean isConnected() {
-        return !isClosed && commands.isReady();
+    /**
+     * A peer that has lost power closes no connection, and its next process answers pings. Only a write ends such a
+     * half-open call before the keep-alive timeout, so this sends an empty message if none has arrived since the last probe.
+     */
+    synchronized void probeIfSilent(long nowNs) {
+        if (nowNs - probeNs >= PROBE_INTERVAL_NS) {
+            probeNs = nowNs;
+            if (!hasNewBatch) {
+                send(SubscriptionCommands.newBuilder());
+            }
+            hasNewBatch = false;
+        }
     }
 
     synchronized void subscribe(Collection<ZoneFeed> newZones) {
@@ -93,6 +109,7 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
 
     @Override
     public void onNext(SealedBatches sealed) {
+        hasNewBatch = true;
         Map<Long, ZoneBatch> batches = new HashMap<>();
         sealed.getBatchesList().forEach(batch -> batches.put(batch.getSubscription(), batch));
         zones.forEach((id, zone) -> {

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import java.util.Objects;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -19,17 +20,12 @@ import java.util.concurrent.atomic.AtomicLong;
  * coordinator needs no leader discovery. Thread-safe.
  */
 final class PartitionLinks {
-    /** Longer than a gateway counts a dead node as a leader. */
-    private static final long UNREACHABLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
-
     private final PeerChannels channels;
     private final NodeRuntime runtime;
     private final AtomicLong lastSubscriptionId = new AtomicLong();
     private final Map<Integer, PartitionLink> links = new ConcurrentHashMap<>();
     private final Set<ZoneFeed> zones = new LinkedHashSet<>();
     private final Set<Integer> nodeIds = new HashSet<>();
-    private final Map<Integer, Long> disconnectTimesNanos = new HashMap<>();
-    private volatile List<Integer> unreachableNodeIds = List.of();
     private long viewVersion = -1;
 
     PartitionLinks(PeerChannels channels, NodeRuntime runtime) {
@@ -46,7 +42,6 @@ final class PartitionLinks {
                 nodeIds.addAll(view.getReplicaNodeIds(partition));
             }
         }
-        updateUnreachableNodes();
         links.forEach((nodeId, link) -> {
             if (link.isClosed() || !nodeIds.contains(nodeId)) {
                 link.close();
@@ -56,15 +51,18 @@ final class PartitionLinks {
         for (int nodeId : nodeIds) {
             if (!zones.isEmpty() && !links.containsKey(nodeId)) {
                 PartitionLink link = new PartitionLink(
-                        channels.getChannel(nodeId, PeerChannels.Lane.BULK), lastSubscriptionId::incrementAndGet);
+                        channels.getChannel(nodeId, PeerChannels.Lane.BULK), lastSubscriptionId::incrementAndGet, runtime.getMonotonicNs());
                 links.put(nodeId, link);
                 link.subscribe(zones);
             }
         }
     }
 
-    List<Integer> getUnreachableNodeIds() {
-        return unreachableNodeIds;
+    /** Returns those of {@code leaderIds} that are unreachable, and probes their links. Call it repeatedly while cuts lag. */
+    List<Integer> probeNodes(List<Integer> leaderIds) {
+        long nowNs = runtime.getMonotonicNs();
+        leaderIds.stream().map(links::get).filter(Objects::nonNull).forEach(link -> link.probeIfSilent(nowNs));
+        return leaderIds.stream().filter(channels.getLiveness()::isUnreachable).toList();
     }
 
     synchronized void subscribe(ZoneFeed zone) {
@@ -87,21 +85,5 @@ final class PartitionLinks {
 
     void close() {
         links.values().forEach(PartitionLink::close);
-    }
-
-    private void updateUnreachableNodes() {
-        long nowNanos = runtime.getMonotonicNs();
-        disconnectTimesNanos.keySet().retainAll(links.keySet());
-        links.forEach((nodeId, link) -> {
-            if (link.isConnected()) {
-                disconnectTimesNanos.remove(nodeId);
-            } else {
-                disconnectTimesNanos.putIfAbsent(nodeId, nowNanos);
-            }
-        });
-        unreachableNodeIds = disconnectTimesNanos.entrySet().stream()
-                .filter(entry -> nowNanos - entry.getValue() > UNREACHABLE_DELAY_NANOS)
-                .map(Map.Entry::getKey)
-                .toList();
     }
 }

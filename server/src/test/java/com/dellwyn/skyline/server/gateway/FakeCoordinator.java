@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.server.proto.NodeIds;
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
@@ -106,6 +107,13 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
         public void onNext(QueryCommands commands) {
             synchronized (FakeCoordinator.this) {
                 commands.getCommandsList().forEach(this::applyCommand);
+                if (commands.hasReachableLeaders() && !isSilent && streams.contains(this)) {
+                    NodeIds.Builder unreachable = NodeIds.newBuilder();
+                    commands.getReachableLeaders().getNodeIdsList().stream()
+                            .filter(unreachableNodeIds::contains)
+                            .forEach(unreachable::addNodeIds);
+                    responses.onNext(ZoneFrames.newBuilder().setUnreachableLeaders(unreachable).build());
+                }
             }
         }
 
@@ -162,7 +170,7 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
                     frame.addDeltas(createDelta(query).setQueryKey(key));
                 }
             });
-            ZoneFrames.Builder message = ZoneFrames.newBuilder().addAllUnreachableNodeIds(unreachableNodeIds);
+            ZoneFrames.Builder message = ZoneFrames.newBuilder();
             frames.values().forEach(message::addFrames);
             responses.onNext(message.build());
         }

@@ -41,6 +41,10 @@ public final class SimulatedCpu {
         slowdownFactor = factor;
     }
 
+    boolean isSlowedDown() {
+        return slowdownFactor > 1;
+    }
+
     int getCoreCount() {
         return coreCount;
     }

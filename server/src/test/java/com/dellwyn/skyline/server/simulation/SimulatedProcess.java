@@ -79,6 +79,10 @@ public final class SimulatedProcess implements NodeRuntime {
         return paused;
     }
 
+    public boolean isRunningAtFullSpeed() {
+        return alive && !paused && !cpu.isSlowedDown();
+    }
+
     public void kill() {
         alive = false;
         deferredActions.clear();

@@ -52,7 +52,8 @@ final class ClusterSimulationTest {
     }
 
     private static void runSingleEvent(Simulation simulation, Set<Promise> ignoredVerdicts) {
-        SingleEventScenario.Kind kind = simulation.drawElement(List.of(SingleEventScenario.Kind.values()));
+        SingleEventScenario.Kind drawnKind = simulation.drawElement(List.of(SingleEventScenario.Kind.values()));
+        SingleEventScenario.Kind kind = SingleEventScenario.Kind.valueOf(System.getProperty("simulation.event", drawnKind.name()));
         requireNoViolation(
                 ignoredVerdicts, violations -> new SingleEventScenario(simulation, kind, violations).runPhases());
     }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Injects one event into a healthy cluster, and bounds what it costs writes and queries. No query may need a reset. */
+/** Injects one event into a healthy cluster, and bounds what it costs writes and queries. No query that a standby has may need a reset. */
 final class SingleEventScenario {
     enum Kind {
         KILL(1_000, 2_000),
@@ -64,10 +64,11 @@ final class SingleEventScenario {
 
     void runPhases() {
         run.startLoad(Duration.ofMillis(80));
+        SimulatedMachine victim = simulation.drawElement(run.cluster.machines);
+        UnloggedAnswers unloggedAnswers = new UnloggedAnswers(simulation, run.cluster, victim.getNodeId());
         long healthyNs = simulation.getTimeNs();
         simulation.runFor(simulation.drawDuration(3_000, 12_000));
         run.clients.history.healthyIntervals.add(new History.Interval(healthyNs, simulation.getTimeNs()));
-        SimulatedMachine victim = simulation.drawElement(run.cluster.machines);
         affectedNodeIds.addAll(List.of(victim.getNodeId(), run.cluster.machines.size() + 1));
         injectEvent(victim);
         long startNs = simulation.getTimeNs();
@@ -80,7 +81,7 @@ final class SingleEventScenario {
         run.awaitRecovery();
         boolean isPlanned = kind == Kind.RESTART || kind == Kind.DRAIN || kind == Kind.ADD;
         History.Interval bounded = isPlanned ? new History.Interval(startNs, simulation.getTimeNs()) : event;
-        checkResets();
+        checkResets(unloggedAnswers, event);
         run.checkHistory(true);
         checkWrites(bounded);
         checkAnswerAges(bounded);
@@ -166,10 +167,17 @@ final class SingleEventScenario {
         }
     }
 
-    private void checkResets() {
-        if (kind != Kind.SECOND_RESTART) {
-            run.clients.history.restarts.forEach(reset -> run.clients.violations.addViolation(
-                    Promise.RECOVERY, reset.timeNs(), "after %s, a reset of %s".formatted(kind, reset.queryName())));
+    private void checkResets(UnloggedAnswers unloggedAnswers, History.Interval event) {
+        boolean losesMessages = kind == Kind.KILL || kind == Kind.POWER_LOSS || kind == Kind.PAUSE || kind == Kind.ISOLATION;
+        for (WatchClient watcher : run.watchers) {
+            watcher.queries.forEach((name, query) -> query.resets.stream()
+                    .filter(_ -> kind != Kind.SECOND_RESTART)
+                    .filter(reset -> !(losesMessages
+                            && reset.timeNs() > event.startNs()
+                            && reset.timeNs() < event.endNs()
+                            && unloggedAnswers.explainsReset(reset, event.startNs())))
+                    .forEach(reset -> run.clients.violations.addViolation(
+                            Promise.RECOVERY, reset.timeNs(), "after %s, a reset of %s".formatted(kind, name))));
         }
     }
 }

@@ -75,7 +75,7 @@ final class WatchClient {
             simulation.log("%s leaves gateway %d: %s", name, gatewayId, cause);
             connection.call.cancel(cause, null);
             connection = null;
-            queries.values().forEach(query -> query.trace.disconnectTimesNs().add(simulation.getTimeNs()));
+            endListingIntervals();
         }
     }
 
@@ -88,6 +88,9 @@ final class WatchClient {
         if (isStopped) {
             return;
         }
+        if (connection != null && !clients.cluster.machines.get(gatewayId - 1).getProcess().isRunningAtFullSpeed()) {
+            endListingIntervals();
+        }
         if (connection == null) {
             gatewayId = gatewayId % clients.cluster.machines.size() + 1;
             openConnection();
@@ -96,6 +99,11 @@ final class WatchClient {
         } else if (simulation.getTimeNs() - connection.lastFreshNs > STALENESS_TIMEOUT_NS) {
             closeConnection("the stream is stale");
         }
+    }
+
+    /** Listings are promised only on an open stream of a gateway that runs and is not short of CPU time. */
+    private void endListingIntervals() {
+        queries.values().forEach(query -> query.trace.disconnectTimesNs().add(simulation.getTimeNs()));
     }
 
     private void openConnection() {
@@ -125,7 +133,7 @@ final class WatchClient {
                 }
                 lastFreshNs = frame.getStale() ? lastFreshNs : lastMessageNs;
                 for (PackedAnswer answer : frame.getAnswersList()) {
-                    Objects.requireNonNull(queries.get(answer.getQueryId())).applyAnswer(answer, cut, frame.getStale());
+                    Objects.requireNonNull(queries.get(answer.getQueryId())).applyAnswer(answer, cut, frame.getStale(), gatewayId);
                 }
             }
             for (Error error : message.getErrorsList()) {

@@ -19,7 +19,14 @@ import java.util.Map;
 
 /** The answer that a client holds for one standing query, and the record of its frames. */
 final class WatchedQuery implements PackedChanges.Visitor {
+    /** The arrival of the first answer for a revision. */
+    record FirstAnswer(long timeNs, int gatewayId) {}
+
+    /** A whole answer that replaced one of the same revision at {@code heldCut}. */
+    record Reset(long timeNs, List<Long> heldCut, FirstAnswer firstAnswer) {}
+
     final History.QueryTrace trace;
+    final List<Reset> resets = new ArrayList<>();
 
     private final ClientHost clients;
 
@@ -31,6 +38,7 @@ final class WatchedQuery implements PackedChanges.Visitor {
     private String resumeToken = "";
     private int revisionOffset;
     private int answeredRevision;
+    private FirstAnswer firstAnswer = new FirstAnswer(0, 0);
 
     WatchedQuery(ClientHost clients, String name) {
         this.clients = clients;
@@ -70,19 +78,20 @@ final class WatchedQuery implements PackedChanges.Visitor {
                 .build();
     }
 
-    void applyAnswer(PackedAnswer answer, long[] frameCut, boolean isStale) {
+    void applyAnswer(PackedAnswer answer, long[] frameCut, boolean isStale, int gatewayId) {
         long nowNs = clients.simulation.getTimeNs();
         int revision = revisionOffset + answer.getRevision();
         if (answer.getReset()) {
             members.clear();
             if (revision == answeredRevision) {
                 clients.simulation.log(
-                        "%s is reset from cut %s to %s", trace.name(), Longs.asList(cut), Longs.asList(frameCut));
-                clients.history.restarts.add(new History.Restart(trace.name(), nowNs, true));
+                        "%s is reset on gateway %d from cut %s to %s", trace.name(), gatewayId, Longs.asList(cut), Longs.asList(frameCut));
+                resets.add(new Reset(nowNs, Longs.asList(cut), firstAnswer));
             }
         }
         PackedChanges.decode(answer.getChanges(), this);
         cut = frameCut;
+        firstAnswer = revision == answeredRevision ? firstAnswer : new FirstAnswer(nowNs, gatewayId);
         answeredRevision = revision;
         resumeToken = answer.hasResumeToken() ? answer.getResumeToken() : resumeToken;
         // The link has no fault, so its latency bounds the send time.

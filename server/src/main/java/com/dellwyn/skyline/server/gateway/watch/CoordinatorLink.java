@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.server.proto.NodeIds;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
@@ -33,6 +34,14 @@ final class CoordinatorLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorLink.class);
     private static final long SLOT_EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** A healthy cut is at most one probe interval and two ticks old. */
+    private static final long MAX_HEALTHY_LAG_NS = TimeUnit.MILLISECONDS.toNanos(600);
+
+    private static final long LAG_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Outlasts the difference between the times at which two nodes find a third unreachable, or reachable again. */
+    private static final int CUT_OFF_REPORT_COUNT = 3;
+
     /** Covers the messages that arrive while a request passes through two busy threads, or the stream falls behind. */
     private static final int PREFETCHED_MESSAGE_COUNT = 256;
 
@@ -46,6 +55,10 @@ final class CoordinatorLink {
     private final Long2ObjectMap<ZoneProgress> zones = new Long2ObjectOpenHashMap<>();
     private final Map<ZoneKey, OpeningWindow> windows = new HashMap<>();
     private final SequencedSet<OpeningWindow> changedWindows = new LinkedHashSet<>();
+
+    /** The openings that have been sent and have no first answer, oldest first. */
+    private final SequencedSet<Opening> unansweredOpenings = new LinkedHashSet<>();
+
     private final QueryCommands.Builder commands = QueryCommands.newBuilder();
 
     private @Nullable AnswerStream stream;
@@ -53,6 +66,10 @@ final class CoordinatorLink {
     private long nextKey = 1;
     private long idleNanos;
     private long slotExpiryNanos;
+    private long lagCheckNs;
+
+    /** The consecutive lag checks in which the coordinator has not reached a leader. */
+    private int cutOffReportCount;
 
     CoordinatorLink(int nodeId, QueryRouter router, WatchServices services, Executor eventLoop) {
         this.nodeId = nodeId;
@@ -64,6 +81,10 @@ final class CoordinatorLink {
 
     LinkHealth.State getState() {
         return health.getState();
+    }
+
+    boolean isUsable() {
+        return getState() != LinkHealth.State.FAILED && getState() != LinkHealth.State.CUT_OFF;
     }
 
     /** Returns how long this link has had no opening. */
@@ -111,7 +132,7 @@ final class CoordinatorLink {
         scheduleAdmission(opening.window);
     }
 
-    /** Detects silence, reconnects, and expires window slots. */
+    /** Detects failures, reconnects, and expires window slots. */
     void maintain(long elapsedNanos) {
         idleNanos = openings.isEmpty() ? idleNanos + elapsedNanos : 0;
         LinkHealth.State previousState = health.getState();
@@ -122,11 +143,14 @@ final class CoordinatorLink {
             }
         } else if (stream == null) {
             connect();
-        } else if (health.isSilent()) {
-            fail(Status.UNAVAILABLE.withDescription("the stream is silent, although the node is reachable"));
         } else if (health.getState() != previousState) {
             LOGGER.info("The coordinator on node {} is healthy again", nodeId);
             router.invalidateRoutes();
+        }
+        lagCheckNs += elapsedNanos;
+        if (lagCheckNs >= LAG_CHECK_INTERVAL_NS) {
+            lagCheckNs = 0;
+            checkLag();
         }
         slotExpiryNanos += elapsedNanos;
         if (slotExpiryNanos >= SLOT_EXPIRY_INTERVAL_NANOS) {
@@ -146,6 +170,7 @@ final class CoordinatorLink {
         AnswerStream closed = stream;
         stream = null;
         commands.clear();
+        cutOffReportCount = 0;
         if (closed != null) {
             closed.call.cancel("the gateway closed the stream", null);
         }
@@ -177,20 +202,41 @@ final class CoordinatorLink {
     }
 
     /**
-     * Handles a coordinator that cannot reach a leader which this gateway reaches. Prefers other coordinators if its cuts
-     * are stale although every partition is confirmed. Its queries stay open until their replacements answer, and do not
-     * return while it is cut off.
+     * Asks a lagging coordinator whether it reaches the leaders. The request also ends this stream if it is half-open, and
+     * makes the coordinator probe its own streams. So a healthy or idle cluster needs no keep-alive messages.
      */
-    private void onCutOff() {
-        FreshnessMonitor freshness = services.freshness();
-        if (health.getState() == LinkHealth.State.RECOVERING) {
-            health.onCutOff();
-        } else if (freshness.isEveryPartitionConfirmed()
-                && openings.values().stream()
-                        .anyMatch(opening -> opening.progress == null || freshness.isStale(opening.progress.cut))) {
+    private void checkLag() {
+        if (stream != null && (health.getState() == LinkHealth.State.CUT_OFF || isLagging(MAX_HEALTHY_LAG_NS))) {
+            stream.call.sendMessage(QueryCommands.newBuilder()
+                    .setReachableLeaders(NodeIds.newBuilder().addAllNodeIds(router.listReachableLeaderIds()))
+                    .build());
+        } else {
+            cutOffReportCount = 0;
+        }
+    }
+
+    /** Returns whether a cut or an unanswered opening is at least {@code minAgeNs} old. */
+    private boolean isLagging(long minAgeNs) {
+        return (!unansweredOpenings.isEmpty()
+                        && services.getMonotonicNs() - unansweredOpenings.getFirst().requestNanos >= minAgeNs)
+                || zones.values().stream().anyMatch(zone -> services.freshness().computeAgeNanos(zone.cut) >= minAgeNs);
+    }
+
+    /** Another coordinator can do better only if every partition has a leader. */
+    private void onUnreachableLeaders(List<Integer> nodeIds) {
+        cutOffReportCount = nodeIds.isEmpty() ? 0 : cutOffReportCount + 1;
+        if (health.getState() == LinkHealth.State.CUT_OFF) {
+            if (nodeIds.isEmpty()) {
+                health.onLeadersReached();
+                router.invalidateRoutes();
+            }
+        } else if (cutOffReportCount >= CUT_OFF_REPORT_COUNT
+                && services.freshness().isEveryPartitionConfirmed()
+                && isLagging(FreshnessMonitor.VALIDITY_NANOS)) {
             LOGGER.warn(
-                    "The coordinator on node {} is cut off from partitions, so its {} queries move",
+                    "The coordinator on node {} cannot reach the leaders on nodes {}, so its {} queries move",
                     nodeId,
+                    nodeIds,
                     openings.size());
             services.metrics().failovers.increment();
             health.onCutOff();
@@ -246,6 +292,7 @@ final class CoordinatorLink {
     }
 
     private void bindProgress(Opening opening, @Nullable ZoneProgress progress) {
+        unansweredOpenings.remove(opening);
         if (opening.progress != null && --opening.progress.openingCount == 0) {
             zones.remove(opening.progress.zoneInstance);
             services.watchedZones().removeZone(opening.progress);
@@ -262,6 +309,7 @@ final class CoordinatorLink {
                 .setAcceptsBlocks(true)
                 .addAllMinCut(opening.query.getMinCut().toList());
         opening.requestNanos = nowNanos;
+        unansweredOpenings.add(opening);
         opening.resumePoint = opening.query.createResumePoint();
         if (opening.resumePoint != null) {
             command.setHeld(opening.resumePoint);
@@ -337,8 +385,8 @@ final class CoordinatorLink {
             }
             health.onMessage();
             message.getFramesList().forEach(CoordinatorLink.this::onFrame);
-            if (message.getUnreachableNodeIdsList().stream().anyMatch(services.fleet()::isLiveLeader)) {
-                onCutOff();
+            if (message.hasUnreachableLeaders()) {
+                onUnreachableLeaders(message.getUnreachableLeaders().getNodeIdsList());
             }
             // Each request wakes the transport's thread, so requests are batched. gRPC delivers messages in one task
             // for as long as any arrive, so a request waits for the writes that the earlier messages caused.

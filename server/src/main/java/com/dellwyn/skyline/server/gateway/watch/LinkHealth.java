@@ -11,13 +11,12 @@ import java.util.concurrent.TimeUnit;
  * FAILED -> HEALTHY         a new stream answers at once after a timeout, so one of the two nodes was only slow
  * FAILED -> RECOVERING      the first message of a new stream arrives otherwise
  * RECOVERING -> HEALTHY     the stream outlasts the probation, which doubles with each failure that follows it soon
- * HEALTHY -> RECOVERING     the coordinator is cut off from partitions, which also restarts the probation
- * any -> FAILED             the stream ends or is silent, or the node is unreachable
+ * any -> CUT_OFF            the coordinator cannot reach a leader that the gateway reaches, and its cuts are stale
+ * CUT_OFF -> RECOVERING     it reaches all those leaders
+ * any -> FAILED             the stream ends, or the node is unreachable
  * </pre>
  */
 final class LinkHealth {
-    /** Liveness is judged on other connections too, so the stream alone may be broken. */
-    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     /** Less than a fallback waits before it starts a zone whose owner is alive. */
     private static final long FALSE_ALARM_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -28,12 +27,12 @@ final class LinkHealth {
         INITIAL,
         HEALTHY,
         FAILED,
+        CUT_OFF,
         RECOVERING
     }
 
     private State state = State.INITIAL;
     private long stateNanos;
-    private long silenceNanos;
     private long probationNanos;
     private boolean wasHealthyUntilTimeout;
 
@@ -42,7 +41,6 @@ final class LinkHealth {
     }
 
     void onMessage() {
-        silenceNanos = 0;
         if (state == State.INITIAL) {
             enterState(State.HEALTHY);
         } else if (state == State.FAILED) {
@@ -52,6 +50,10 @@ final class LinkHealth {
 
     void onCutOff() {
         probationNanos = Math.max(probationNanos, MIN_PROBATION_NANOS);
+        enterState(State.CUT_OFF);
+    }
+
+    void onLeadersReached() {
         enterState(State.RECOVERING);
     }
 
@@ -62,21 +64,15 @@ final class LinkHealth {
                     ? MIN_PROBATION_NANOS
                     : Math.clamp(2 * probationNanos, MIN_PROBATION_NANOS, MAX_PROBATION_NANOS);
         }
-        silenceNanos = 0;
         enterState(State.FAILED);
     }
 
     void advance(long elapsedNanos) {
 
         stateNanos += elapsedNanos;
-        silenceNanos += elapsedNanos;
-        if (state == State.RECOVERING && stateNanos >= probationNanos && !isSilent()) {
+        if (state == State.RECOVERING && stateNanos >= probationNanos) {
             enterState(State.HEALTHY);
         }
-    }
-
-    boolean isSilent() {
-        return silenceNanos >= SILENCE_TIMEOUT_NANOS;
     }
 
     private void enterState(State next) {

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import java.util.stream.IntStream;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.HashMap;
@@ -42,7 +43,7 @@ final class QueryRouter {
             return;
         }
         ClusterView.ZoneRoute route = findRoute(query);
-        CoordinatorLink link = selectLink(route.nodeIds());
+        CoordinatorLink link = selectLink(route, query.source);
         ZoneKey zone = route.zone();
 
         if (query.replacement != null && !isOpenedAt(query.replacement, link, zone)) {
@@ -66,6 +67,18 @@ final class QueryRouter {
         }
         sendMoveIfDue(query.source);
         sendMoveIfDue(query.replacement);
+    }
+
+    /** Returns the nodes that lead a partition, and that this gateway reaches. */
+    List<Integer> listReachableLeaderIds() {
+        ClusterView view = services.views().get();
+        return IntStream.range(0, view.getPartitionCount())
+                .mapToObj(view::getReplicaNodeIds)
+                .flatMap(List::stream)
+                .distinct()
+                .filter(nodeId -> services.fleet().isLiveLeader(nodeId)
+                        && !services.channels().getLiveness().isUnreachable(nodeId))
+                .toList();
     }
 
     void invalidateRoutes() {
@@ -114,20 +127,38 @@ final class QueryRouter {
         return services.views().get().findZone(definition.pickup(), definition.equipment(), query.shardHash);
     }
 
-    /** Returns the first link without a recent failure, else the first that has reconnected, else null. */
-    private @Nullable CoordinatorLink selectLink(List<Integer> nodeIds) {
-        CoordinatorLink recovering = null;
-        for (int nodeId : nodeIds) {
-            CoordinatorLink link =
-                    links.computeIfAbsent(nodeId, id -> new CoordinatorLink(id, this, services, eventLoop));
-            if (link.getState() == LinkHealth.State.INITIAL || link.getState() == LinkHealth.State.HEALTHY) {
-                return link;
-            }
-            if (recovering == null && link.getState() == LinkHealth.State.RECOVERING) {
-                recovering = link;
+    /**
+     * Returns the first usable link, else the first that is cut off from partitions, else null. A node that has just
+     * returned first needs the zone log of the node that replaced it. So during its probation it gets no query that another
+     * node serves, and an owner gets none that the first fallback can take. A fallback is not skipped otherwise, because it
+     * holds the standby.
+     */
+    private @Nullable CoordinatorLink selectLink(ClusterView.ZoneRoute route, @Nullable Opening source) {
+        List<Integer> nodeIds = route.nodeIds();
+        CoordinatorLink cutOffLink = null;
+        for (int index = 0; index < nodeIds.size(); index++) {
+            CoordinatorLink link = getLink(nodeIds.get(index));
+            switch (link.getState()) {
+                case INITIAL, HEALTHY -> {
+                    return link;
+                }
+                case RECOVERING -> {
+                    if (source != null && source.link.isUsable() && source.window.zone.equals(route.zone())) {
+                        return source.link;
+                    }
+                    if (index > 0 || nodeIds.size() == 1 || !getLink(nodeIds.get(1)).isUsable()) {
+                        return link;
+                    }
+                }
+                case CUT_OFF -> cutOffLink = cutOffLink == null ? link : cutOffLink;
+                case FAILED -> {}
             }
         }
-        return recovering;
+        return cutOffLink;
+    }
+
+    private CoordinatorLink getLink(int nodeId) {
+        return links.computeIfAbsent(nodeId, id -> new CoordinatorLink(id, this, services, eventLoop));
     }
 
     private static boolean isOpenedAt(@Nullable Opening opening, @Nullable CoordinatorLink link, ZoneKey zone) {
@@ -136,6 +167,7 @@ final class QueryRouter {
 
     private static boolean canServeMeanwhile(Opening source, ZoneKey zone) {
         return source.progress != null
+                && source.link.isUsable()
                 && (source.requestedRevision == source.query.getRevision() || source.window.zone.equals(zone));
     }
 

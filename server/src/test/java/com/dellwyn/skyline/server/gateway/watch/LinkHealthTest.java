@@ -11,16 +11,6 @@ class LinkHealthTest {
     private final LinkHealth health = new LinkHealth();
 
     @Test
-    void timesOutAStreamAfterTenSilentSeconds() {
-        receiveHeartbeatsForMs(30_000);
-        health.onMessage();
-        advanceMs(9_999);
-        assertThat(health.isSilent()).isFalse();
-        advanceMs(1);
-        assertThat(health.isSilent()).isTrue();
-    }
-
-    @Test
     void needsNoProbationOnlyIfANewStreamAnswersAtOnceAfterASilence() {
         assertThat(reconnectAfterSilence(100)).isEqualTo(LinkHealth.State.HEALTHY);
         assertThat(reconnectAfterSilence(400)).isEqualTo(LinkHealth.State.RECOVERING);
