@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import java.util.Optional;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ResumePoint;
@@ -84,16 +85,19 @@ final class AnswerHistory {
                 .forEach(this::closeQuery);
         long expiryNs = nanoClock.getAsLong() + RETENTION_NS;
         detached.values().forEach(served -> served.expiryNs = expiryNs);
-        List<Query> newQueries = new ArrayList<>();
-        for (QuerySpec spec : specs) {
-            if (!attached.containsKey(spec) && !detached.containsKey(spec)) {
-                ServedQuery served = addQuery(spec);
-                detachQuery(served);
-                newQueries.add(served.query);
-            }
-        }
         peakAttachedCount = Math.max(peakAttachedCount, detached.size());
-        return newQueries;
+        return specs.stream().flatMap(spec -> startLogging(spec).stream()).toList();
+    }
+
+    /** Returns a new detached query, which the caller must open, unless a query has {@code spec} already. */
+    Optional<Query> startLogging(QuerySpec spec) {
+        if (attached.containsKey(spec) || detached.containsKey(spec)) {
+            return Optional.empty();
+        }
+        ServedQuery served = addQuery(spec);
+        detachQuery(served);
+        peakAttachedCount = Math.max(peakAttachedCount, detached.size());
+        return Optional.of(served.query);
     }
 
     /** Records that the deltas so far lead to {@code cut}. */

@@ -103,8 +103,10 @@ final class GatewayQueries {
                 commands.remove();
                 if (tryAdmit(command, null)) {
                     ServedQuery served = addOpening(command, group);
-                    budget.chargeQuery(served, toParameters(command.getSpec()));
-                    openQueries.put(command.getQueryKey(), served);
+                    if (served != null) {
+                        budget.chargeQuery(served, toParameters(command.getSpec()));
+                        openQueries.put(command.getQueryKey(), served);
+                    }
                 }
                 hasTakenAny = true;
             }
@@ -122,8 +124,14 @@ final class GatewayQueries {
         return !waitingCommands.isEmpty();
     }
 
-    private ServedQuery addOpening(OpenQuery command, OpeningGroup group) {
+    /** Returns null if the opening is deferred. */
+    private @Nullable ServedQuery addOpening(OpenQuery command, OpeningGroup group) {
         AnswerHistory.Resumption resumption = command.hasHeld() ? history.resumeQuery(command.getHeld()) : null;
+        if (resumption == null && command.getRequiresResume()) {
+            history.startLogging(command.getSpec()).ifPresent(group::addResumption);
+            frame.addDelta(QueryDelta.newBuilder().setQueryKey(command.getQueryKey()).setDeferred(true), List.of());
+            return null;
+        }
         if (resumption == null) {
             ServedQuery served = history.addQuery(command.getSpec());
             served.buffer.attachOutput(frame::addDelta, command, null);

@@ -77,6 +77,7 @@ final class ZoneLifecycle {
     private volatile boolean isInBackground;
     private long stateStartNs;
     private boolean isLoadingCold;
+    private boolean hasTakenOver;
     private Standby.@Nullable Reader reader;
     private int replayedTruckCount;
 
@@ -182,6 +183,7 @@ final class ZoneLifecycle {
 
     /** The assembler builds its filters and starts its streams on the side thread, while the evaluator is built. */
     private void takeOver(Standby.Reader stoppedLog) {
+        hasTakenOver = true;
         HeapReserve.INSTANCE.release();
         CompilerThrottle.INSTANCE.requestThrottle();
         feed.subscribe();
@@ -273,7 +275,7 @@ final class ZoneLifecycle {
             shared.standbys().discardEnded(key);
             enterState(ZoneState.LIVE);
         }
-        if (state == ZoneState.LIVE && startNs - stateStartNs > STANDBY_DELAY_NS) {
+        if (state == ZoneState.LIVE && (!hasTakenOver || startNs - stateStartNs > STANDBY_DELAY_NS)) {
             log.updateStreams(services.views().get().findStandbyNodeIds(key, services.nodeId()), startNs);
         }
         return entry != null;

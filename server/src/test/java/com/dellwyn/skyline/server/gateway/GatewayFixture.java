@@ -63,7 +63,7 @@ final class GatewayFixture implements AutoCloseable {
 
         @Override
         public List<Integer> getReplicaNodeIds(int partition) {
-            return nodeIds;
+            return List.of(FakeFleet.LEADER_NODE_ID, FakeFleet.LEADER_NODE_ID + 1);
         }
 
         @Override
@@ -135,7 +135,7 @@ final class GatewayFixture implements AutoCloseable {
 
                     @Override
                     public Liveness getLiveness() {
-                        return nodeId -> coordinators.get(nodeId).isSilent;
+                        return nodeId -> nodeId < coordinators.size() && coordinators.get(nodeId).isSilent;
                     }
                 },
                 () -> view,

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
+import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.bench.history.AckIndex;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.Promise;
@@ -40,6 +41,9 @@ final class SingleEventScenario {
     /** With the latency limit, writes resume within 5 s of the start. */
     private static final Duration REJOIN_TIME = Duration.ofSeconds(4);
 
+    /** The successors of a zone get their queries, and then their standbys. */
+    private static final Duration SETTLING_TIME = Duration.ofMillis(1_500);
+
     final ClusterRun run;
 
     private final Simulation simulation;
@@ -67,7 +71,8 @@ final class SingleEventScenario {
         SimulatedMachine victim = simulation.drawElement(run.cluster.machines);
         UnloggedAnswers unloggedAnswers = new UnloggedAnswers(simulation, run.cluster, victim.getNodeId());
         long healthyNs = simulation.getTimeNs();
-        simulation.runFor(simulation.drawDuration(3_000, 12_000));
+        simulation.runFor(simulation.drawDuration(2_000, 11_000));
+        awaitSettledZones();
         run.clients.history.healthyIntervals.add(new History.Interval(healthyNs, simulation.getTimeNs()));
         affectedNodeIds.addAll(List.of(victim.getNodeId(), run.cluster.machines.size() + 1));
         injectEvent(victim);
@@ -85,6 +90,16 @@ final class SingleEventScenario {
         run.checkHistory(true);
         checkWrites(bounded);
         checkAnswerAges(bounded);
+    }
+
+    /** A split is an event of its own. */
+    private void awaitSettledZones() {
+        ClusterState state;
+        do {
+            state = run.cluster.getLatestView().getState();
+            simulation.runFor(SETTLING_TIME);
+        } while (state.getWarmingZonesCount() > 0
+                || state.getVersion() != run.cluster.getLatestView().getVersion());
     }
 
     private void injectEvent(SimulatedMachine victim) {

@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
  * such an answer cannot be resumed.
  */
 final class UnloggedAnswers {
-    /** A zone logs its new queries with its next tick. */
-    private static final long QUERY_LOG_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(150);
+    /** A zone that has just loaded for a query needs two ticks for its checkpoint, and the client one flush to reach that cut. */
+    private static final long QUERY_LOG_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(350);
 
     private final int nodeId;
     private final long maxLatencyNs;

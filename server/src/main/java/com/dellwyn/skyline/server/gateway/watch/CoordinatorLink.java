@@ -267,6 +267,11 @@ final class CoordinatorLink {
             opening.query.onRefusal(delta.getRefusal());
             return;
         }
+        if (delta.getDeferred()) {
+            opening.window.onAnswered(opening, 0);
+            router.repeatRelocation(opening);
+            return;
+        }
         if (delta.getResumed() && !opening.query.holdsAnswer(opening.resumePoint)) {
             // The source has advanced the client meanwhile. This zone is loaded now, so it answers the next opening at
             // once.
@@ -312,7 +317,7 @@ final class CoordinatorLink {
         unansweredOpenings.add(opening);
         opening.resumePoint = opening.query.createResumePoint();
         if (opening.resumePoint != null) {
-            command.setHeld(opening.resumePoint);
+            command.setHeld(opening.resumePoint).setRequiresResume(opening.query.requiresResume(opening, services.freshness(), nowNanos));
         }
         commands.addCommands(QueryCommand.newBuilder().setOpen(command));
     }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.api.PackedAnswer;
@@ -27,6 +28,9 @@ final class Query {
 
     /** How long the client stays at the answer from which a replacement is asked to resume. */
     private static final long RELOCATION_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** How long a relocation is repeated before it accepts a reset. A zone can start again from another log in this time. */
+    private static final long MAX_DEFERRAL_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int MIN_BACKLOG_LIMIT_BYTES = 64 << 10;
 
@@ -73,6 +77,9 @@ final class Query {
     private int sentRevision;
     private long sentNanos;
 
+    /** When the pending relocation was first deferred. */
+    private OptionalLong deferralNs = OptionalLong.empty();
+
     /** The first answer is never below {@code minCut}, and waits a bounded time for {@code preferredFirstCut}. */
     Query(WatchSession session, String id, QueryDefinition definition, Cut minCut, Cut preferredFirstCut) {
         this.session = session;
@@ -106,6 +113,23 @@ final class Query {
                         .setSpec(heldToken.getSpec())
                         .addAllCut(heldCut.toList())
                         .build();
+    }
+
+    /** Returns whether {@code opening} is a relocation that can wait until its zone is able to resume the held answer. */
+    boolean requiresResume(Opening opening, FreshnessMonitor freshness, long nowNs) {
+        return opening == replacement
+                && opening.resumePoint != null
+                && opening.resumePoint.getSpec().equals(definition.spec())
+                && nowNs - deferralNs.orElse(nowNs) < MAX_DEFERRAL_NS
+                && !freshness.isStale(heldCut);
+    }
+
+    void onDeferral(long nowNs) {
+        deferralNs = OptionalLong.of(deferralNs.orElse(nowNs));
+    }
+
+    void clearDeferral() {
+        deferralNs = OptionalLong.empty();
     }
 
     boolean holdsAnswer(@Nullable ResumePoint point) {
@@ -155,6 +179,7 @@ final class Query {
     void onDelta(Opening opening, QueryDelta delta, ResolvedDelta resolved) {
         if (opening == replacement && source != null) {
             closeOpening(source);
+            clearDeferral();
         }
         if (delta.getReset() || delta.getResumed()) {
             discardPendingChanges();

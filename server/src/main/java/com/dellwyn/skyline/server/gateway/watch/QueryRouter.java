@@ -64,6 +64,8 @@ final class QueryRouter {
             }
         } else if (link != null && query.replacement == null && !isOpenedAt(query.source, link, zone)) {
             query.replacement = link.addOpening(query, zone, OpeningWindow.Priority.RELOCATION);
+        } else if (query.replacement == null) {
+            query.clearDeferral();
         }
         sendMoveIfDue(query.source);
         sendMoveIfDue(query.replacement);
@@ -79,6 +81,13 @@ final class QueryRouter {
                 .filter(nodeId -> services.fleet().isLiveLeader(nodeId)
                         && !services.channels().getLiveness().isUnreachable(nodeId))
                 .toList();
+    }
+
+    /** Closes a deferred opening. The next flush advances the client, and then opens the query again. */
+    void repeatRelocation(Opening opening) {
+        opening.query.closeOpening(opening);
+        opening.query.onDeferral(services.getMonotonicNs());
+        opening.query.routingEpoch = epoch - 1;
     }
 
     void invalidateRoutes() {
