@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import java.util.Optional;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ResumePoint;
@@ -11,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

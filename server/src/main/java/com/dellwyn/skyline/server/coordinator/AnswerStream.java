@@ -50,7 +50,8 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
             return;
         }
         if (commands.hasReachableLeaders()) {
-            List<Integer> nodeIds = links.probeNodes(commands.getReachableLeaders().getNodeIdsList());
+            List<Integer> nodeIds =
+                    links.probeNodes(commands.getReachableLeaders().getNodeIdsList());
             sender.send(ZoneFrames.newBuilder()
                     .setUnreachableLeaders(NodeIds.newBuilder().addAllNodeIds(nodeIds))
                     .build());

@@ -129,7 +129,8 @@ final class GatewayQueries {
         AnswerHistory.Resumption resumption = command.hasHeld() ? history.resumeQuery(command.getHeld()) : null;
         if (resumption == null && command.getRequiresResume()) {
             history.startLogging(command.getSpec()).ifPresent(group::addResumption);
-            frame.addDelta(QueryDelta.newBuilder().setQueryKey(command.getQueryKey()).setDeferred(true), List.of());
+            frame.addDelta(
+                    QueryDelta.newBuilder().setQueryKey(command.getQueryKey()).setDeferred(true), List.of());
             return null;
         }
         if (resumption == null) {

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import java.util.concurrent.TimeUnit;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** One call from this coordinator to a node with partitions. It carries a subscription for each zone. Thread-safe. */

@@ -1,18 +1,16 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import java.util.Objects;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -51,7 +49,9 @@ final class PartitionLinks {
         for (int nodeId : nodeIds) {
             if (!zones.isEmpty() && !links.containsKey(nodeId)) {
                 PartitionLink link = new PartitionLink(
-                        channels.getChannel(nodeId, PeerChannels.Lane.BULK), lastSubscriptionId::incrementAndGet, runtime.getMonotonicNs());
+                        channels.getChannel(nodeId, PeerChannels.Lane.BULK),
+                        lastSubscriptionId::incrementAndGet,
+                        runtime.getMonotonicNs());
                 links.put(nodeId, link);
                 link.subscribe(zones);
             }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
@@ -12,7 +13,9 @@ import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.ResumePoint;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.transport.BoundedSender;
@@ -93,6 +96,33 @@ class ZoneQueriesTest {
         assertThat(call.messages.stream().flatMap(message -> message.getFrames(0).getDeltasList().stream()))
                 .hasSize(QUERY_COUNT)
                 .allMatch(delta -> delta.getRefusal().contains("512 MB"));
+    }
+
+    @Test
+    void defersARelocationUntilItHasLoggedTheQuery() {
+        call.extendWindow(Integer.MAX_VALUE);
+        queries.publishCut(zone.advanceCut());
+        queries.runCommands(Long.MAX_VALUE);
+        call.messages.clear();
+        spec.setThreshold(0.25);
+
+        for (int key = QUERY_COUNT; key < QUERY_COUNT + 2; key++) {
+            queries.addCommand(
+                    sender,
+                    OpenQuery.newBuilder()
+                            .setQueryKey(key)
+                            .setSpec(spec)
+                            .setHeld(ResumePoint.newBuilder().setSpec(spec).addCut(0))
+                            .setRequiresResume(true)
+                            .build());
+            tasks.remove().run();
+        }
+
+        assertThat(call.messages)
+                .extracting(message -> message.getFrames(0).getDeltas(0))
+                .extracting(QueryDelta::getDeferred, QueryDelta::getResumed, QueryDelta::getReset)
+                .containsExactly(tuple(true, false, false), tuple(false, true, false));
+        assertThat(zone.getQueryCount()).isEqualTo(QUERY_COUNT + 1);
     }
 
     @Test

@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.server.gateway;
 
-import com.dellwyn.skyline.server.proto.NodeIds;
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
+import com.dellwyn.skyline.server.proto.NodeIds;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
@@ -112,7 +112,9 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
                     commands.getReachableLeaders().getNodeIdsList().stream()
                             .filter(unreachableNodeIds::contains)
                             .forEach(unreachable::addNodeIds);
-                    responses.onNext(ZoneFrames.newBuilder().setUnreachableLeaders(unreachable).build());
+                    responses.onNext(ZoneFrames.newBuilder()
+                            .setUnreachableLeaders(unreachable)
+                            .build());
                 }
             }
         }

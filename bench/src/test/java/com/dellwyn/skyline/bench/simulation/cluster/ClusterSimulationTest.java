@@ -2,13 +2,10 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.Simulation;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -16,12 +13,14 @@ import org.junit.jupiter.api.Test;
 final class ClusterSimulationTest {
     @Test
     void randomFaultsKeepAllPromises() {
-        assertThat(SeedRunner.findViolations(10, ClusterSimulationTest::runRandomFaults)).isEmpty();
+        assertThat(SeedRunner.findViolations(10, ClusterSimulationTest::runRandomFaults))
+                .isEmpty();
     }
 
     @Test
     void singleEventsStayWithinTheirBounds() {
-        assertThat(SeedRunner.findViolations(12, ClusterSimulationTest::runSingleEvent)).isEmpty();
+        assertThat(SeedRunner.findViolations(12, ClusterSimulationTest::runSingleEvent))
+                .isEmpty();
     }
 
     @Test
@@ -44,7 +43,8 @@ final class ClusterSimulationTest {
 
     private static void runSingleEvent(Simulation simulation) {
         SingleEventScenario.Kind drawnKind = simulation.drawElement(List.of(SingleEventScenario.Kind.values()));
-        SingleEventScenario.Kind kind = SingleEventScenario.Kind.valueOf(System.getProperty("simulation.event", drawnKind.name()));
+        SingleEventScenario.Kind kind =
+                SingleEventScenario.Kind.valueOf(System.getProperty("simulation.event", drawnKind.name()));
         requireNoViolation(violations -> new SingleEventScenario(simulation, kind, violations).runPhases());
     }
 

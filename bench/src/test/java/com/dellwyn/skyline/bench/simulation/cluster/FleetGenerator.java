@@ -45,19 +45,15 @@ final class FleetGenerator {
                 .build();
     }
 
-    /** A removable truck gets a full update instead. */
     Update createPriceUpdate(int index) {
-        return isRemovable(index)
-                ? createFullUpdate(index)
-                : startUpdate(index).setPricePerMile(drawPrice()).build();
+        return startUpdate(index).setPricePerMile(drawPrice()).build();
     }
 
     /** Half of the updates go to a few trucks, so they meet handoffs that are in progress. */
     Update drawUpdate() {
         int index = drawTruckIndex();
-        // The feed does not show which partial update changed a removed truck, so removable trucks get none.
-        if (isRemovable(index)) {
-            return simulation.drawBoolean(0.15)
+        if (isRemovable(index) && simulation.drawBoolean(0.4)) {
+            return simulation.drawBoolean(0.4)
                     ? startUpdate(index).setRemove(true).build()
                     : createFullUpdate(index);
         }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
@@ -15,7 +16,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import com.dellwyn.skyline.server.partition.Fleet;
 import org.jspecify.annotations.Nullable;
 
 /** The machines of a cluster of {@link ClusterNode}s. */

@@ -1,10 +1,10 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
-import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.bench.history.AckIndex;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
@@ -18,6 +18,10 @@ final class SingleEventScenario {
     enum Kind {
         KILL(1_000, 2_000),
         POWER_LOSS(1_000, 2_000),
+
+        /** A power loss and an immediate start, which leave half-open streams to a node that answers pings. */
+        REBOOT(1_000, 2_000),
+
         PAUSE(2_000, 3_000),
         ISOLATION(2_000, 3_000),
         RESTART(1_000, 1_000),
@@ -32,6 +36,10 @@ final class SingleEventScenario {
         Kind(long maxWriteMs, long maxAnswerAgeMs) {
             this.maxWriteMs = maxWriteMs;
             this.maxAnswerAgeMs = maxAnswerAgeMs;
+        }
+
+        boolean isPlanned() {
+            return this == RESTART || this == DRAIN || this == ADD;
         }
     }
 
@@ -84,8 +92,7 @@ final class SingleEventScenario {
         victim.getProcess().setPaused(false);
         run.cluster.machines.forEach(SimulatedMachine::start);
         run.awaitRecovery();
-        boolean isPlanned = kind == Kind.RESTART || kind == Kind.DRAIN || kind == Kind.ADD;
-        History.Interval bounded = isPlanned ? new History.Interval(startNs, simulation.getTimeNs()) : event;
+        History.Interval bounded = kind.isPlanned() ? new History.Interval(startNs, simulation.getTimeNs()) : event;
         checkResets(unloggedAnswers, event);
         run.checkHistory(true);
         checkWrites(bounded);
@@ -109,6 +116,10 @@ final class SingleEventScenario {
         switch (kind) {
             case KILL -> victim.stop(false);
             case POWER_LOSS -> victim.stop(true);
+            case REBOOT -> {
+                victim.stop(true);
+                simulation.schedule(simulation.drawDuration(30, 1_500), victim::start);
+            }
             case PAUSE -> victim.getProcess().setPaused(true);
             case ISOLATION ->
                 others.forEach(other -> {
@@ -183,14 +194,10 @@ final class SingleEventScenario {
     }
 
     private void checkResets(UnloggedAnswers unloggedAnswers, History.Interval event) {
-        boolean losesMessages = kind == Kind.KILL || kind == Kind.POWER_LOSS || kind == Kind.PAUSE || kind == Kind.ISOLATION;
         for (WatchClient watcher : run.watchers) {
             watcher.queries.forEach((name, query) -> query.resets.stream()
                     .filter(_ -> kind != Kind.SECOND_RESTART)
-                    .filter(reset -> !(losesMessages
-                            && reset.timeNs() > event.startNs()
-                            && reset.timeNs() < event.endNs()
-                            && unloggedAnswers.explainsReset(reset, event.startNs())))
+                    .filter(reset -> kind.isPlanned() || !unloggedAnswers.explainsReset(reset, event))
                     .forEach(reset -> run.clients.violations.addViolation(
                             Promise.RECOVERY, reset.timeNs(), "after %s, a reset of %s".formatted(kind, name))));
         }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
+import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.server.proto.ZoneLogRecord;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.util.HashMap;
@@ -31,8 +32,12 @@ final class UnloggedAnswers {
         });
     }
 
-    /** Returns whether the cut or the query that preceded {@code reset} was lost with the node at {@code lossNs}. */
-    boolean explainsReset(WatchedQuery.Reset reset, long lossNs) {
+    /** Returns whether the cut or the query that preceded {@code reset} was lost with the node at the start of {@code event}. */
+    boolean explainsReset(WatchedQuery.Reset reset, History.Interval event) {
+        long lossNs = event.startNs();
+        if (reset.timeNs() < lossNs || reset.timeNs() > event.endNs()) {
+            return false;
+        }
         WatchedQuery.FirstAnswer answer = reset.firstAnswer();
         boolean isQueryLost = answer.timeNs() > lossNs - QUERY_LOG_DELAY_NS
                 && (answer.timeNs() < lossNs + 2 * maxLatencyNs || answer.gatewayId() == nodeId);

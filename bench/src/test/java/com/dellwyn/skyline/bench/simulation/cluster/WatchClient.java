@@ -88,7 +88,8 @@ final class WatchClient {
         if (isStopped) {
             return;
         }
-        if (connection != null && !clients.cluster.machines.get(gatewayId - 1).getProcess().isRunningAtFullSpeed()) {
+        if (connection != null
+                && !clients.cluster.machines.get(gatewayId - 1).getProcess().isRunningAtFullSpeed()) {
             endListingIntervals();
         }
         if (connection == null) {
@@ -133,7 +134,8 @@ final class WatchClient {
                 }
                 lastFreshNs = frame.getStale() ? lastFreshNs : lastMessageNs;
                 for (PackedAnswer answer : frame.getAnswersList()) {
-                    Objects.requireNonNull(queries.get(answer.getQueryId())).applyAnswer(answer, cut, frame.getStale(), gatewayId);
+                    Objects.requireNonNull(queries.get(answer.getQueryId()))
+                            .applyAnswer(answer, cut, frame.getStale(), gatewayId);
                 }
             }
             for (Error error : message.getErrorsList()) {

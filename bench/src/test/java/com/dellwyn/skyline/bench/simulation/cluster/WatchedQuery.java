@@ -85,7 +85,8 @@ final class WatchedQuery implements PackedChanges.Visitor {
             members.clear();
             if (revision == answeredRevision) {
                 clients.simulation.log(
-                        "%s is reset on gateway %d from cut %s to %s", trace.name(), gatewayId, Longs.asList(cut), Longs.asList(frameCut));
+                        "%s is reset on gateway %d from cut %s to %s",
+                        trace.name(), gatewayId, Longs.asList(cut), Longs.asList(frameCut));
                 resets.add(new Reset(nowNs, Longs.asList(cut), firstAnswer));
             }
         }

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import com.dellwyn.skyline.server.proto.NodeIds;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
+import com.dellwyn.skyline.server.proto.NodeIds;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
@@ -317,7 +317,8 @@ final class CoordinatorLink {
         unansweredOpenings.add(opening);
         opening.resumePoint = opening.query.createResumePoint();
         if (opening.resumePoint != null) {
-            command.setHeld(opening.resumePoint).setRequiresResume(opening.query.requiresResume(opening, services.freshness(), nowNanos));
+            command.setHeld(opening.resumePoint)
+                    .setRequiresResume(opening.query.requiresResume(opening, services.freshness(), nowNanos));
         }
         commands.addCommands(QueryCommand.newBuilder().setOpen(command));
     }

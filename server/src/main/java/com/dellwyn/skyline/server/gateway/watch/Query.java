@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.api.PackedAnswer;
@@ -11,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

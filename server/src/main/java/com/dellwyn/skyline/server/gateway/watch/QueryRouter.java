@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import java.util.stream.IntStream;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the zone and the coordinator of each query of one event loop. Confined to that event loop. */
@@ -155,7 +155,9 @@ final class QueryRouter {
                     if (source != null && source.link.isUsable() && source.window.zone.equals(route.zone())) {
                         return source.link;
                     }
-                    if (index > 0 || nodeIds.size() == 1 || !getLink(nodeIds.get(1)).isUsable()) {
+                    if (index > 0
+                            || nodeIds.size() == 1
+                            || !getLink(nodeIds.get(1)).isUsable()) {
                         return link;
                     }
                 }
