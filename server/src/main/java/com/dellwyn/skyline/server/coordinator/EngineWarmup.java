@@ -214,8 +214,8 @@ public final class EngineWarmup implements Upstream {
         return new QueryParameters(
                 Point.fromE7(shiftRandomly(LAT_E7, REGION_RADIUS_E7), shiftRandomly(LON_E7, REGION_RADIUS_E7)),
                 random.nextDouble(0.05, 0.9),
-                Criteria.WORST,
-                Long.MAX_VALUE,
+                index % 50 == 1 ? createCriteria() : Criteria.WORST,
+                index % 50 == 2 ? Point.convertToSquaredChord(100) : Long.MAX_VALUE,
                 index % 50 == 0);
     }
 

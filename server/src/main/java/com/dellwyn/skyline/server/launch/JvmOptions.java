@@ -123,6 +123,7 @@ public final class JvmOptions {
         flags.add("-D%s=%d"
                 .formatted(Ticks.FACTOR_PROPERTY, computeTickFactor(settings.getInitialNodeCount(), coreCount)));
         flags.addAll(CompilerDirectives.createFlags(coreCount, settings.getNodesPerMachine(), extraFlags));
+        flags.addAll(VectorKernels.createFlags());
         if (!hasHeapSize) {
             flags.add("-Xmx" + heapMb + "m");
         }

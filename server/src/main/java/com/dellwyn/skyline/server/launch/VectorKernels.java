@@ -1,0 +1,45 @@
+package com.dellwyn.skyline.server.launch;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the vector kernels of certificates and searches out of their callers' machine code. A large build takes rare
+ * branches, which deoptimize those callers. An inlined kernel has no optimized code of its own, so it would run dozens of
+ * times slower until the compiler gets to it. The calls cost no measurable time. See journal/takeover.md.
+ */
+final class VectorKernels {
+    static final String PACKAGE_PREFIX = "com.dellwyn.skyline.engine.";
+
+    /** None may take or return a vector, which a call would box. */
+    static final List<String> METHOD_NAMES = List.of(
+            "certificate.Certificate::classify",
+            "certificate.Certificate::findRival",
+            "certificate.FoundRivals::fitCurves",
+            "certificate.SearchRings::updateNeeded",
+            "certificate.Sectors::computeFloors",
+            "certificate.Sectors::matchAllSomewhere",
+            "certificate.Sectors::matchBothRays",
+            "certificate.Sectors::matchNegativeSum",
+            "certificate.Sectors::matchNonNegative",
+            "certificate.Sectors::packBounds",
+            "certificate.Sectors::raiseBounds",
+            "certificate.Sectors::roundDown",
+            "certificate.Sectors::unpackBounds",
+            "certificate.TileBlock::decideCurve",
+            "certificate.TileBlock::decideCurves",
+            "certificate.TileBlock::project",
+            "feedback.Keys::matchCovering",
+            "index.KeyTable::toggleMatches",
+            "index.Quantizer::countPassed",
+            "zone.Probability::addRivals");
+
+    private VectorKernels() {}
+
+    static List<String> createFlags() {
+        return Stream.concat(
+                        Stream.of("quiet"), METHOD_NAMES.stream().map(name -> "dontinline," + PACKAGE_PREFIX + name))
+                .map(command -> "-XX:CompileCommand=" + command)
+                .toList();
+    }
+}
