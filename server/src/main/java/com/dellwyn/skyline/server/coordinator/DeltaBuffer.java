@@ -14,13 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the changes of one query as its client will receive them, and logs those that a cut causes. */
 final class DeltaBuffer implements AnswerSink {
-    interface Output {
-        /** {@code blocks} is valid during the call. */
-        void addDelta(QueryDelta.Builder delta, List<SharedBlock> blocks);
-    }
-
     /** A smaller block costs less to copy than to refer to. */
     private static final int MIN_REFERENCED_BYTES = 192;
+
+    /** A delta with details can have megabytes. In one array it would be copied at each growth, and bypass the young generation. */
+    private static final int MAX_BUFFERED_BYTES = 96 << 10;
 
     private static final ThreadLocal<PackedChanges> THREAD_BUFFERS = ThreadLocal.withInitial(PackedChanges::new);
 
@@ -28,7 +26,7 @@ final class DeltaBuffer implements AnswerSink {
     long lastAddress = DeltaLog.NO_RECORD;
 
     private final DeltaLog log;
-    private @Nullable Output output;
+    private @Nullable FrameBuilder output;
     private boolean acceptsBlocks;
     private long queryKey;
     private QueryParameters parameters;
@@ -44,6 +42,9 @@ final class DeltaBuffer implements AnswerSink {
 
     private boolean isDeltaStarted;
 
+    /** The changes of the current delta that precede those in the thread's buffer. */
+    private @Nullable ByteString drainedChanges;
+
     /** The blocks that the current delta refers to. */
     private List<SharedBlock> blocks = List.of();
 
@@ -55,7 +56,7 @@ final class DeltaBuffer implements AnswerSink {
     }
 
     /** The first delta is a reset if {@code newMissedChanges} is null, and otherwise begins with those. */
-    void attachOutput(Output newOutput, OpenQuery opening, @Nullable ByteString newMissedChanges) {
+    void attachOutput(FrameBuilder newOutput, OpenQuery opening, @Nullable ByteString newMissedChanges) {
         output = newOutput;
         acceptsBlocks = opening.getAcceptsBlocks();
         queryKey = opening.getQueryKey();
@@ -78,7 +79,7 @@ final class DeltaBuffer implements AnswerSink {
 
     @Override
     public void onChangesComplete() {
-        ByteString changes = borrowBuffer().drain();
+        ByteString changes = drainChanges();
         if (!isCommandPending) {
             lastAddress = log.appendDelta(lastAddress, changes, blocks);
         }
@@ -97,12 +98,15 @@ final class DeltaBuffer implements AnswerSink {
     @Override
     public void onUpsert(byte[] truck, double probability) {
         if (includesDetails) {
-            borrowBuffer()
-                    .addDetailedUpsert(
+            PackedChanges buffer = borrowBuffer();
+            buffer.addDetailedUpsert(
                             truck,
                             TruckRecord.ID_OFFSET,
                             TruckRecord.getIdLength(truck),
                             MemberEncoder.encodeMember(truck, probability, parameters.pickup()));
+            if (buffer.getByteCount() > MAX_BUFFERED_BYTES) {
+                drainedChanges = drainChanges();
+            }
         } else {
             borrowBuffer().addUpsert(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), probability);
         }
@@ -126,7 +130,7 @@ final class DeltaBuffer implements AnswerSink {
         blocks.add(block);
     }
 
-    private void sendDelta(Output target, ByteString ownChanges) {
+    private void sendDelta(FrameBuilder target, ByteString ownChanges) {
         boolean refersToBlocks = acceptsBlocks && !isCommandPending;
         ByteString changes = refersToBlocks ? ownChanges : SharedBlock.concatenateChanges(ownChanges, blocks);
         target.addDelta(
@@ -137,6 +141,15 @@ final class DeltaBuffer implements AnswerSink {
                         .setResumed(missedChanges != null)
                         .setChanges(missedChanges == null ? changes : missedChanges.concat(changes)),
                 refersToBlocks ? blocks : List.of());
+    }
+
+    private ByteString drainChanges() {
+        ByteString changes = borrowBuffer().drain();
+        if (drainedChanges != null) {
+            changes = drainedChanges.concat(changes);
+            drainedChanges = null;
+        }
+        return changes;
     }
 
     /** A field for the buffer would cost the collector a card per delta. */

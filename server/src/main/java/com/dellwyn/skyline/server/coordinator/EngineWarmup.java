@@ -18,6 +18,7 @@ import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.coordinator.log.EntryCodec;
 import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.ZoneFrame;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,6 +71,7 @@ public final class EngineWarmup implements Upstream {
     private final List<CandidateSource<StreamId>> sources = new ArrayList<>();
     private final List<Query> queries = new ArrayList<>();
     private final DeltaLog deltaLog = new DeltaLog();
+    private final FrameBuilder frame = new FrameBuilder();
     private final StreamId[] streams = new StreamId[PARTITION_COUNT];
     private Zone zone = createZone();
     private long subscription = 1;
@@ -102,6 +104,9 @@ public final class EngineWarmup implements Upstream {
     }
 
     private long runRounds() {
+        if (size == Size.FULL) {
+            new MassChangeWarmup(TILE, LAT_E7, LON_E7).runRounds();
+        }
         IntStream.range(0, PARTITION_COUNT).forEach(this::startPartition);
         for (int round = 1; round <= size.roundCount; round++) {
             for (int partition = 0; partition < PARTITION_COUNT; partition++) {
@@ -118,6 +123,7 @@ public final class EngineWarmup implements Upstream {
             for (int count = 0; count < MOVES_PER_ROUND && zone.isConsistent(); count++) {
                 openOrMoveQuery();
             }
+            deltaCount += frame.drainFrame(ZoneFrame.getDefaultInstance()).getDeltasCount();
         }
         if (size == Size.FULL) {
             new DenseWarmup(TILE, LAT_E7, LON_E7).runRounds(this::createQuery);
@@ -206,7 +212,7 @@ public final class EngineWarmup implements Upstream {
 
     private Query createQuery(QueryParameters parameters) {
         DeltaBuffer buffer = new DeltaBuffer(parameters, deltaLog);
-        buffer.attachOutput((_, _) -> deltaCount++, OpenQuery.getDefaultInstance(), null);
+        buffer.attachOutput(frame, OpenQuery.getDefaultInstance(), null);
         return new Query(parameters, buffer);
     }
 

@@ -135,12 +135,12 @@ final class GatewayQueries {
         }
         if (resumption == null) {
             ServedQuery served = history.addQuery(command.getSpec());
-            served.buffer.attachOutput(frame::addDelta, command, null);
+            served.buffer.attachOutput(frame, command, null);
             group.addOpening(served.query);
             return served;
         }
         ServedQuery served = resumption.served();
-        served.buffer.attachOutput(frame::addDelta, command, resumption.missedChanges());
+        served.buffer.attachOutput(frame, command, resumption.missedChanges());
         group.addResumption(served.query);
         if (!served.spec.equals(command.getSpec())) {
             // Both deltas are in one frame, so no client receives the first alone.
