@@ -106,7 +106,7 @@ public final class GatewayRole implements AutoCloseable {
             ApiMetrics metrics = new ApiMetrics(registry);
             builder.decorator(metrics::serveTimed);
             RequestAdmission admission = new RequestAdmission(
-                    () -> admin.getClusterLoad().getLag(), queries::measureLagNs, eventLoops, runtime, registry);
+                    () -> admin.getClusterLoad().getLag(), queries::measureCutAges, eventLoops, runtime, registry);
             new HttpApi(fleet, metrics, queries, admin, workers, admission, access, budget).addRoutes(builder);
             builder.service(
                     "/v1/watch",

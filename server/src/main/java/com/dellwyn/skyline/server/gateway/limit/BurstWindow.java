@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Bounds the updates above their writers' baselines that a gateway has admitted and its answers do not yet include. Like a
  * congestion window, it paces a burst at the rate at which the zones apply it, before a lag has built up. It grows while the
- * delay of answers is near its recent minimum, and shrinks otherwise. Not thread-safe. See journal/burst-window.md.
+ * delay of answers is near its recent minimum, and shrinks otherwise. Waiting writers get equal shares. Not thread-safe. See journal/burst-window.md.
  */
 final class BurstWindow {
     static final Duration POLL_INTERVAL = Duration.ofMillis(25);
@@ -36,36 +36,45 @@ final class BurstWindow {
 
     private record Acknowledgement(int updateCount, long timeNs) {}
 
-    private final double minCapacity;
-    private final Queue<Request> waitingRequests = new ArrayDeque<>();
+    private final double baseCapacity;
+    private final FairQueue<Request> waitingRequests = new FairQueue<>(Request::updateCount);
     private final Queue<Acknowledgement> acknowledgements = new ArrayDeque<>();
+    private double minCapacity;
     private double capacity;
     private long outstandingCount;
     private boolean isLagKnown;
-    private boolean isTimely = true;
 
     private long lastPollNs;
+    private long lastLagNs;
     private long nextAdmissionNs;
     private long minDelayNs = TimeUnit.SECONDS.toNanos(1);
 
-    /** {@code minCapacity} is in updates. */
-    BurstWindow(double minCapacity, long nowNs) {
-        this.minCapacity = minCapacity;
+    /** {@code baseCapacity} is in updates. */
+    BurstWindow(double baseCapacity, long nowNs) {
+        this.baseCapacity = baseCapacity;
+        minCapacity = baseCapacity;
         capacity = minCapacity;
         lastPollNs = nowNs;
         nextAdmissionNs = nowNs;
     }
 
     /** Completes with true when the request may start, and then {@link #endRequest} must follow. False is a refusal. */
-    CompletableFuture<Boolean> addRequest(int updateCount, long nowNs) {
+    CompletableFuture<Boolean> addRequest(Object client, int updateCount, long nowNs) {
         Request request = new Request(updateCount, nowNs, new CompletableFuture<>());
-        waitingRequests.add(request);
+        waitingRequests.addElement(client, request);
         admitRequests(nowNs);
         return request.isAdmitted();
     }
 
     void endRequest(int updateCount, long nowNs) {
         acknowledgements.add(new Acknowledgement(updateCount, nowNs));
+    }
+
+    /** Sets the minimum to {@code share} of the base capacity. A lower minimum shrinks the window in proportion. */
+    void setCapacityShare(double share) {
+        double newMinCapacity = share * baseCapacity;
+        capacity = Math.max(newMinCapacity, capacity * Math.min(1, newMinCapacity / minCapacity));
+        minCapacity = newMinCapacity;
     }
 
     boolean isIdle() {
@@ -84,10 +93,10 @@ final class BurstWindow {
         minDelayNs =
                 Math.min(lagNs.orElse(Long.MAX_VALUE), minDelayNs + (long) (MIN_DELAY_DRIFT * (nowNs - lastPollNs)));
         lastPollNs = nowNs;
-        isTimely = lagNs.orElse(0) - minDelayNs < MIN_SHRINK_QUEUEING_NS;
+        lastLagNs = lagNs.orElse(0);
         long delayNs = 0;
         long previousCount = outstandingCount;
-        while (!acknowledgements.isEmpty() && nowNs - acknowledgements.element().timeNs() >= lagNs.orElse(0)) {
+        while (!acknowledgements.isEmpty() && nowNs - acknowledgements.element().timeNs() >= lastLagNs) {
             delayNs = Math.max(delayNs, nowNs - acknowledgements.element().timeNs());
             outstandingCount -= acknowledgements.remove().updateCount();
         }
@@ -95,6 +104,11 @@ final class BurstWindow {
             resizeWindow(delayNs, Math.pow(RESIZE_FACTOR, Math.min(1, (previousCount - outstandingCount) / capacity)));
         }
         admitRequests(nowNs);
+        boolean isTimely = lastLagNs - minDelayNs < MIN_SHRINK_QUEUEING_NS;
+        long timeoutNs = isTimely ? MAX_TIMELY_DELAY_NS : WriterThrottle.MAX_DELAY_NS;
+        waitingRequests.removeExpired(
+                request -> nowNs - request.arrivalNs() >= timeoutNs,
+                request -> request.isAdmitted().complete(false));
     }
 
     /** {@code delayNs} is the time from an acknowledgement until the answers were known to include it. */
@@ -102,30 +116,26 @@ final class BurstWindow {
         if (delayNs - minDelayNs >= MIN_SHRINK_QUEUEING_NS) {
             capacity = Math.max(minCapacity, capacity / factor);
         } else if (delayNs - minDelayNs <= MAX_GROWTH_QUEUEING_NS && !waitingRequests.isEmpty()) {
-            capacity = Math.min(MAX_GROWTH_FACTOR * minCapacity, capacity * factor);
+            capacity = Math.min(MAX_GROWTH_FACTOR * baseCapacity, capacity * factor);
         }
     }
 
     /** Spreads a window over its round trip. If it were admitted at once, the zones would idle until the next probe. */
     private void delayNextAdmission(int updateCount, long nowNs) {
+        double roundTripCount = Math.min(baseCapacity / minCapacity, updateCount / capacity);
+        long roundTripNs = Math.max(minDelayNs, lastLagNs - MIN_SHRINK_QUEUEING_NS) + PACING_MARGIN_NS;
         nextAdmissionNs = nowNs
                 + Math.clamp(nextAdmissionNs - nowNs, -2 * POLL_INTERVAL.toNanos(), 0)
-                + (long) (Math.min(1, updateCount / capacity) * (minDelayNs + PACING_MARGIN_NS));
+                + (long) (roundTripCount * roundTripNs);
     }
 
     private void admitRequests(long nowNs) {
-        while (!waitingRequests.isEmpty()) {
-            Request request = waitingRequests.element();
-            boolean isAdmitted = !isLagKnown || (outstandingCount < capacity && nowNs - nextAdmissionNs >= 0);
-            if (!isAdmitted
-                    && nowNs - request.arrivalNs() < (isTimely ? MAX_TIMELY_DELAY_NS : WriterThrottle.MAX_DELAY_NS)) {
-                return;
-            }
-            if (isAdmitted) {
-                outstandingCount += request.updateCount();
-                delayNextAdmission(isLagKnown ? request.updateCount() : 0, nowNs);
-            }
-            waitingRequests.remove().isAdmitted().complete(isAdmitted);
+        while (!waitingRequests.isEmpty()
+                && (!isLagKnown || (outstandingCount < capacity && nowNs - nextAdmissionNs >= 0))) {
+            Request request = waitingRequests.removeNext();
+            outstandingCount += request.updateCount();
+            delayNextAdmission(isLagKnown ? request.updateCount() : 0, nowNs);
+            request.isAdmitted().complete(true);
         }
     }
 }

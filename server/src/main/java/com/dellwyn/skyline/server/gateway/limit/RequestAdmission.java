@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.gateway.limit;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.server.gateway.watch.CutAges;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
@@ -13,7 +14,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
@@ -41,25 +42,20 @@ public final class RequestAdmission {
 
     private final WriterThrottle<ClientKey> writers;
     private final OneShotBudget<ClientKey> oneShots;
-    private final BurstWindow bursts;
-    private final Supplier<OptionalLong> localLagsNs;
-    private final ScheduledExecutorService timer;
+    private final BurstPacer bursts;
     private final NodeRuntime runtime;
     private final Counter refusedUpdateRequests;
     private final Counter refusedOneShots;
-    private boolean isPollScheduled;
 
-    /** {@code lags} is control's assessment of the cluster, and {@code localLagsNs} the age of this gateway's cuts. */
+    /** {@code lags} is control's assessment of the cluster, and {@code cutAges} measures this gateway's cuts. */
     public RequestAdmission(
             Supplier<Lag> lags,
-            Supplier<OptionalLong> localLagsNs,
+            Supplier<Optional<CutAges>> cutAges,
             ScheduledExecutorService timer,
             NodeRuntime runtime,
             MeterRegistry registry) {
-        this.localLagsNs = localLagsNs;
-        this.timer = timer;
         this.runtime = runtime;
-        bursts = new BurstWindow(MIN_BURST_UPDATES_PER_CORE * CORE_COUNT, runtime.getMonotonicNs());
+        bursts = new BurstPacer(MIN_BURST_UPDATES_PER_CORE * CORE_COUNT, cutAges, timer, runtime::getMonotonicNs);
         writers = new WriterThrottle<>(MIN_UPDATES_PER_CORE_SECOND * CORE_COUNT, runtime.getMonotonicNs());
         oneShots = new OneShotBudget<>(ONE_SHOT_MEMBERS_PER_CORE_SECOND * CORE_COUNT, runtime.getMonotonicNs());
         refusedUpdateRequests = registry.counter("skyline.gateway.refusals", "request", "updates");
@@ -121,7 +117,7 @@ public final class RequestAdmission {
                 })
                 .whenComplete((_, _) -> {
                     if (isAdmitted.join()) {
-                        endBurstRequest(updateCount);
+                        bursts.endRequest(updateCount);
                     }
                 });
     }
@@ -129,35 +125,14 @@ public final class RequestAdmission {
     /** Returns null for a request that is no part of a burst. */
     private synchronized @Nullable CompletableFuture<Boolean> startBurstRequest(ClientKey client, int updateCount) {
         long nowNs = runtime.getMonotonicNs();
-        if (!THROTTLES_WRITERS || writers.tryChargeBaseline(client, updateCount, nowNs)) {
+        if (!THROTTLES_WRITERS || writers.tryChargeBaseline(client, updateCount, bursts.getCapacityShare(), nowNs)) {
             return null;
         }
-        if (!isPollScheduled) {
-            bursts.onPoll(localLagsNs.get(), nowNs);
-            schedulePoll();
-        }
-        CompletableFuture<Boolean> isAdmitted = bursts.addRequest(updateCount, nowNs);
+        CompletableFuture<Boolean> isAdmitted = bursts.addRequest(client, updateCount);
         if (!isAdmitted.isDone()) {
             writers.onBurstDelayed(client, nowNs);
         }
         return isAdmitted;
-    }
-
-    private synchronized void endBurstRequest(int updateCount) {
-        bursts.endRequest(updateCount, runtime.getMonotonicNs());
-    }
-
-    private void schedulePoll() {
-        isPollScheduled = true;
-        TaskGuard.scheduleTask(timer, BurstWindow.POLL_INTERVAL.toNanos(), this::onPoll);
-    }
-
-    private synchronized void onPoll() {
-        isPollScheduled = false;
-        bursts.onPoll(localLagsNs.get(), runtime.getMonotonicNs());
-        if (!bursts.isIdle()) {
-            schedulePoll();
-        }
     }
 
     private synchronized CompletableFuture<?> startOneShot(OneShotBudget<ClientKey>.Permit permit) {
@@ -183,7 +158,8 @@ public final class RequestAdmission {
     }
 
     private synchronized void onTick(Lag lag) {
-        writers.onTick(THROTTLES_WRITERS ? lag : Lag.LAG_NONE, runtime.getMonotonicNs());
+        bursts.onTick(lag);
+        writers.onTick(THROTTLES_WRITERS ? lag : Lag.LAG_NONE, bursts.hasSeenLag(), runtime.getMonotonicNs());
         oneShots.onTick(lag != Lag.LAG_NONE, runtime.getMonotonicNs());
     }
 

@@ -11,7 +11,8 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
- * Slows the heaviest writers of a gateway while answers lag, because an acknowledgement promises freshness. A writer's
+ * Slows the heaviest writers of a gateway while answers lag in zones that it does not watch, because an acknowledgement
+ * promises freshness. The {@link BurstWindow} handles the other lags sooner, and finds the capacity faster. A writer's
  * <em>baseline</em> is the rate at which it wrote while answers were fresh. Only the excess over it is limited at first,
  * so a steady writer does not pay for another's burst. Not thread-safe. See journal/overload-budgets.md.
  *
@@ -42,6 +43,9 @@ final class WriterThrottle<K> {
 
     /** Below this share of the shared minimum rate, a writer needs no baseline. */
     private static final double LIGHT_WRITER_SHARE = 0.125;
+
+    /** If there are more writers than this, they share the allowances of this many light ones. */
+    private static final int MAX_LIGHT_WRITER_COUNT = 16;
 
     /** A writer may catch up by this much of its baseline, since whatever delayed answers may have delayed it too. */
     private static final double CATCH_UP_SECONDS = 3;
@@ -78,6 +82,7 @@ final class WriterThrottle<K> {
     private long lastLagTick = -UNCONFIRMED_TICK_COUNT;
     private long lastTickNs;
     private int lagTickCount;
+    private long activeWriterCount;
     private double baselineShare = 1;
 
     /** {@code sharedMinRate} is the updates per second that the limited writers share, however long answers lag. */
@@ -115,14 +120,17 @@ final class WriterThrottle<K> {
     }
 
     /** Returns whether an admitted request is within its writer's baseline, and otherwise belongs to a burst. */
-    boolean tryChargeBaseline(K key, int updateCount, long nowNs) {
+    boolean tryChargeBaseline(K key, int updateCount, double capacityShare, long nowNs) {
         Writer writer = writers.computeIfAbsent(key, _ -> new Writer(nowNs));
         if (writer.baselineFreeNs - nowNs > 0) {
             return false;
         }
-        double rate = Math.max(
-                LIGHT_WRITER_SHARE * sharedMinRate,
-                BASELINE_HEADROOM * Math.min(writer.activeRate, writer.computeBaseline()));
+        double lightRate = LIGHT_WRITER_SHARE
+                * sharedMinRate
+                * MAX_LIGHT_WRITER_COUNT
+                / Math.max(MAX_LIGHT_WRITER_COUNT, activeWriterCount);
+        double rate = capacityShare
+                * Math.max(lightRate, BASELINE_HEADROOM * Math.min(writer.activeRate, writer.computeBaseline()));
         writer.baselineFreeNs = nowNs
                 + Math.max(writer.baselineFreeNs - nowNs, -BASELINE_CREDIT_NS)
                 + (long) (1e9 * updateCount / rate);
@@ -141,8 +149,8 @@ final class WriterThrottle<K> {
                 .count();
     }
 
-    /** Must be called once per {@link #TICK}. */
-    void onTick(Lag lag, long nowNs) {
+    /** Must be called once per {@link #TICK}. A lag that {@code isPaced} by the {@link BurstWindow} lowers no limit. */
+    void onTick(Lag lag, boolean isPaced, long nowNs) {
         double elapsedSeconds = Math.max(nowNs - lastTickNs, 1) / 1e9;
         lastTickNs = nowNs;
         tickCount++;
@@ -156,12 +164,18 @@ final class WriterThrottle<K> {
         writers.values().stream()
                 .filter(writer -> tickCount - writer.lastUseTick > RELEASE_TICK_COUNT)
                 .forEach(Writer::removeLimit);
+        activeWriterCount = writers.values().stream()
+                .filter(writer -> tickCount - writer.lastUseTick <= UNCONFIRMED_TICK_COUNT)
+                .count();
         if (!isLagging) {
             baselineShare = Math.min(1, baselineShare * BASELINE_RECOVERY_PER_TICK);
             writers.values().forEach(writer -> writer.onFreshTick(tickCount, tickCount - lastLagTick));
             return;
         }
         lastLagTick = tickCount;
+        if (isPaced) {
+            return;
+        }
         if (lag == Lag.LAG_MOST_ZONES
                 && tickCount >= coldStartEndTick
                 && (lagTickCount > BASELINE_GRACE_TICK_COUNT || baselineShare < 1)) {

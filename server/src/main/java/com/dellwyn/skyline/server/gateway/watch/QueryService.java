@@ -17,7 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -105,9 +105,12 @@ public final class QueryService implements AutoCloseable {
         return CompletableFuture.supplyAsync(() -> explainer.explainTruck(request), workers);
     }
 
-    /** See {@link WatchedZones#measureLagNs}. */
-    public OptionalLong measureLagNs() {
-        return services.watchedZones().measureLagNs(services.freshness());
+    /** See {@link WatchedZones#measureAges}. Also returns empty while a partition is unreachable. */
+    public Optional<CutAges> measureCutAges() {
+        FreshnessMonitor freshness = services.freshness();
+        return freshness.isEveryPartitionConfirmed()
+                ? services.watchedZones().measureAges(freshness::computeAgeNanos, services.getMonotonicNs())
+                : Optional.empty();
     }
 
     /** Returns OK, or the reason why this gateway cannot keep the freshness promise yet. */

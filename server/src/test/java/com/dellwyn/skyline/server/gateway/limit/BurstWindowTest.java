@@ -3,7 +3,9 @@ package com.dellwyn.skyline.server.gateway.limit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -53,8 +55,8 @@ class BurstWindowTest {
     @Test
     void admitsEverythingWhileTheLagIsUnknown() {
         window.onPoll(OptionalLong.of(0), 0);
-        assertThat(window.addRequest(10_000, 0)).isCompletedWithValue(true);
-        CompletableFuture<Boolean> waiting = window.addRequest(10_000, 0);
+        assertThat(window.addRequest("writer", 10_000, 0)).isCompletedWithValue(true);
+        CompletableFuture<Boolean> waiting = window.addRequest("writer", 10_000, 0);
         assertThat(waiting).isNotDone();
 
         window.onPoll(OptionalLong.empty(), 1);
@@ -66,8 +68,26 @@ class BurstWindowTest {
         assertThat(window.isIdle()).isTrue();
     }
 
+    @Test
+    void lightWriterDoesNotWaitForTheQueueOfAHeavyOne() {
+        window.onPoll(OptionalLong.of(0), 0);
+        List<CompletableFuture<Boolean>> heavyRequests = Stream.generate(() -> window.addRequest("heavy", 1_000, 0))
+                .limit(10)
+                .toList();
+        List<CompletableFuture<Boolean>> lightRequests = Stream.generate(() -> window.addRequest("light", 100, 0))
+                .limit(10)
+                .toList();
+
+        for (long timeNs = 0; timeNs < 500 * MILLISECOND_NS; timeNs += BurstWindow.POLL_INTERVAL.toNanos()) {
+            window.onPoll(OptionalLong.of(0), timeNs);
+        }
+
+        assertThat(lightRequests).allMatch(request -> request.getNow(false));
+        assertThat(heavyRequests).filteredOn(CompletableFuture::isDone).hasSize(3);
+    }
+
     private void sendRequest(Queue<Integer> unappliedTimesMs) {
-        var _ = window.addRequest(REQUEST_SIZE, nowMs * MILLISECOND_NS).thenAccept(isAdmitted -> {
+        var _ = window.addRequest("writer", REQUEST_SIZE, nowMs * MILLISECOND_NS).thenAccept(isAdmitted -> {
             if (isAdmitted) {
                 unappliedTimesMs.add(nowMs);
                 window.endRequest(REQUEST_SIZE, nowMs * MILLISECOND_NS);

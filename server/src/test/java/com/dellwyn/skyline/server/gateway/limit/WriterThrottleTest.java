@@ -146,10 +146,10 @@ class WriterThrottleTest {
 
         for (int step = 0; step < 5 * STEPS_PER_SECOND; step++) {
             nowNs += STEP_NS;
-            assertThat(throttle.tryChargeBaseline(steady, 250, nowNs)).isTrue();
+            assertThat(throttle.tryChargeBaseline(steady, 250, 1, nowNs)).isTrue();
         }
-        assertThat(throttle.tryChargeBaseline(steady, 20_000, nowNs)).isTrue();
-        assertThat(throttle.tryChargeBaseline(steady, 1, nowNs)).isFalse();
+        assertThat(throttle.tryChargeBaseline(steady, 20_000, 1, nowNs)).isTrue();
+        assertThat(throttle.tryChargeBaseline(steady, 1, 1, nowNs)).isFalse();
 
         throttle.onBurstDelayed(steady, nowNs);
         assertThat(throttle.countLimitedWriters()).isOne();
@@ -167,7 +167,7 @@ class WriterThrottleTest {
             maxBacklog = Math.max(maxBacklog, backlog);
             if (nowNs % WriterThrottle.TICK.toNanos() == 0) {
                 signals.add(lagModel.get());
-                throttle.onTick(signals.remove(), nowNs);
+                throttle.onTick(signals.remove(), false, nowNs);
             }
         }
         return maxBacklog / capacity;

@@ -1,0 +1,90 @@
+package com.dellwyn.skyline.server.gateway.limit;
+
+import com.dellwyn.skyline.server.gateway.watch.CutAges;
+import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** Drives a {@link BurstWindow} and a {@link CapacityShare} with the ages of the gateway's cuts. Thread-safe. */
+final class BurstPacer {
+    /** The pacing age at which the slowest zone is late enough for control to report a lag. */
+    private static final long LAGGING_AGE_NS = TimeUnit.MILLISECONDS.toNanos(600);
+
+    /** Control reports a lag for up to this long after its end. */
+    private static final long LAG_REPORT_DELAY_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private final BurstWindow window;
+    private final CapacityShare capacityShare = new CapacityShare();
+    private final Supplier<Optional<CutAges>> cutAges;
+    private final ScheduledExecutorService timer;
+    private final LongSupplier nanoClock;
+    private boolean isPollScheduled;
+    private long lastLagNs;
+
+    /** {@code baseCapacity} is in updates. */
+    BurstPacer(
+            double baseCapacity, Supplier<Optional<CutAges>> cutAges, ScheduledExecutorService timer, LongSupplier nanoClock) {
+        window = new BurstWindow(baseCapacity, nanoClock.getAsLong());
+        this.cutAges = cutAges;
+        lastLagNs = nanoClock.getAsLong() - LAG_REPORT_DELAY_NS;
+        this.timer = timer;
+        this.nanoClock = nanoClock;
+    }
+
+    /** See {@link BurstWindow#addRequest}. The result completes under this object's lock, so its dependents must not block. */
+    synchronized CompletableFuture<Boolean> addRequest(Object client, int updateCount) {
+        if (!isPollScheduled) {
+            pollWindow();
+            schedulePoll();
+        }
+        return window.addRequest(client, updateCount, nanoClock.getAsLong());
+    }
+
+    synchronized void endRequest(int updateCount) {
+        window.endRequest(updateCount, nanoClock.getAsLong());
+    }
+
+    synchronized double getCapacityShare() {
+        return capacityShare.getShare();
+    }
+
+    /** Returns whether a lag that control reports now has shown in this gateway's cuts, so that the window has reacted to it. */
+    synchronized boolean hasSeenLag() {
+        return nanoClock.getAsLong() - lastLagNs < LAG_REPORT_DELAY_NS;
+    }
+
+    /** Must be called once per {@link WriterThrottle#TICK}, with control's assessment of the cluster. */
+    synchronized void onTick(Lag lag) {
+        CutAges ages = cutAges.get().orElse(new CutAges(0, 0));
+        if (ages.pacingNs() >= LAGGING_AGE_NS) {
+            lastLagNs = nanoClock.getAsLong();
+        }
+        capacityShare.onTick(ages.medianNs(), lag == Lag.LAG_MOST_ZONES);
+        window.setCapacityShare(capacityShare.getShare());
+    }
+
+    private void pollWindow() {
+        window.onPoll(
+                cutAges.get().map(ages -> OptionalLong.of(ages.pacingNs())).orElse(OptionalLong.empty()),
+                nanoClock.getAsLong());
+    }
+
+    private void schedulePoll() {
+        isPollScheduled = true;
+        TaskGuard.scheduleTask(timer, BurstWindow.POLL_INTERVAL.toNanos(), this::onPoll);
+    }
+
+    private synchronized void onPoll() {
+        isPollScheduled = false;
+        pollWindow();
+        if (!window.isIdle()) {
+            schedulePoll();
+        }
+    }
+}
