@@ -6,6 +6,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.function.Consumer;
 
 /**
@@ -113,7 +116,7 @@ public final class PackedChanges {
         ByteBuffer buffer = wrap(bytes);
         while (buffer.hasRemaining()) {
             int header = Byte.toUnsignedInt(buffer.get());
-            int idLength = (header & ((1 << KIND_SHIFT) - 1)) + 1;
+            int idLength = getIdLength(header);
             int idOffset = skipBytes(buffer, idLength);
             switch (header >> KIND_SHIFT) {
                 case REMOVAL -> visitor.onRemoval(bytes, idOffset, idLength);
@@ -125,8 +128,41 @@ public final class PackedChanges {
         }
     }
 
+    /**
+     * Passes the last change of each truck to one of the consumers, still encoded, in the order in which the trucks first
+     * occur. Throws IllegalArgumentException if a change is cut short.
+     */
+    public static void splitLastChanges(ByteString changes, Consumer<ByteString> onRemoval, Consumer<ByteString> onUpsert) {
+        byte[] bytes = changes.toByteArray();
+        ByteBuffer buffer = wrap(bytes);
+        ByteString flatChanges = UnsafeByteOperations.unsafeWrap(bytes);
+        Map<ByteString, ByteString> changesById = new LinkedHashMap<>();
+        while (buffer.hasRemaining()) {
+            int header = Byte.toUnsignedInt(buffer.get());
+            int idOffset = skipBytes(buffer, getIdLength(header));
+            ByteString id = flatChanges.substring(idOffset, buffer.position());
+            skipBytes(buffer, switch (header >> KIND_SHIFT) {
+                case PROBABLE -> Double.BYTES;
+                case DETAILED -> readMemberLength(buffer);
+                default -> 0;
+            });
+            changesById.put(id, flatChanges.substring(idOffset - 1, buffer.position()));
+        }
+        for (ByteString change : changesById.values()) {
+            (Byte.toUnsignedInt(change.byteAt(0)) >> KIND_SHIFT == REMOVAL ? onRemoval : onUpsert).accept(change);
+        }
+    }
+
+    private static int getIdLength(int header) {
+        return (header & ((1 << KIND_SHIFT) - 1)) + 1;
+    }
+
+    private static int readMemberLength(ByteBuffer buffer) {
+        return Short.toUnsignedInt(buffer.getShort(skipBytes(buffer, Short.BYTES)));
+    }
+
     private static Member readMember(byte[] bytes, ByteBuffer buffer) {
-        int length = Short.toUnsignedInt(buffer.getShort(skipBytes(buffer, Short.BYTES)));
+        int length = readMemberLength(buffer);
         int offset = skipBytes(buffer, length);
         try {
             return Member.parser().parseFrom(bytes, offset, length);

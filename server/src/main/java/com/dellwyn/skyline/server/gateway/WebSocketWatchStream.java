@@ -37,6 +37,7 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
     private final WatchSession session;
     private final SendQueue sendQueue;
     private boolean isPongInFlight;
+    private boolean isWithinMessage;
 
     /** The answer to the latest ping, while the client does not read. */
     private @Nullable WebSocketFrame deferredPong;
@@ -111,10 +112,12 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
     public void writeBytes(byte[] message, int startOffset, int endOffset) {
         boolean isFinal = endOffset == message.length;
         byte[] fragment = isFinal && startOffset == 0 ? message : Arrays.copyOfRange(message, startOffset, endOffset);
-        var _ = output.tryWrite(
-                startOffset == 0
-                        ? WebSocketFrame.ofText(fragment, isFinal)
-                        : WebSocketFrame.ofContinuation(fragment, isFinal));
+        writeFrame(fragment, isFinal);
+    }
+
+    @Override
+    public void writeFragment(byte[] fragment) {
+        writeFrame(fragment, false);
     }
 
     @Override
@@ -131,6 +134,12 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
     public void reset() {
         sendQueue.resetExclusiveConnection();
         output.abort(ClosedStreamException.get());
+    }
+
+    private void writeFrame(byte[] fragment, boolean isFinal) {
+        var _ = output.tryWrite(
+                isWithinMessage ? WebSocketFrame.ofContinuation(fragment, isFinal) : WebSocketFrame.ofText(fragment, isFinal));
+        isWithinMessage = !isFinal;
     }
 
     private void onCommand(byte[] json) {

@@ -43,9 +43,32 @@ public final class JsonWriter {
         return encodeMessage(WatchFrame.newBuilder().setError(error).build());
     }
 
+    static JsonGenerator createGenerator(ByteArrayOutputStream bytes) {
+        try {
+            return FACTORY.createGenerator(bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Writes the fields of {@code frame} up to the value of its answers. */
+    static void writeFrameStart(JsonGenerator json, WatchFrame frame) throws IOException {
+        json.writeFieldName("cut");
+        writeValue(json, frame.getCutList());
+        json.writeFieldName("answers");
+    }
+
+    /** The flag is last, because the gateway decides it after it has sent the answers. */
+    static void writeFrameEnd(JsonGenerator json, WatchFrame frame) throws IOException {
+        if (frame.hasSentAtMs()) {
+            json.writeNumberField("sent_at_ms", frame.getSentAtMs());
+        }
+        json.writeBooleanField("stale", frame.getStale());
+    }
+
     private static byte[] encodeAll(Iterable<? extends Message> messages, String terminator) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
+        try (JsonGenerator json = createGenerator(bytes)) {
             for (Message message : messages) {
                 writeMessage(json, message);
                 json.writeRaw(terminator);
@@ -66,15 +89,9 @@ public final class JsonWriter {
             json.writeFieldName("error");
             writeMessage(json, frame.getError());
         } else if (message instanceof WatchFrame frame) {
-            // The flag is last, because the gateway decides it after it has sent the answers.
-            json.writeFieldName("cut");
-            writeValue(json, frame.getCutList());
-            json.writeFieldName("answers");
+            writeFrameStart(json, frame);
             writeValue(json, frame.getAnswersList());
-            if (frame.hasSentAtMs()) {
-                json.writeNumberField("sent_at_ms", frame.getSentAtMs());
-            }
-            json.writeBooleanField("stale", frame.getStale());
+            writeFrameEnd(json, frame);
         } else {
             for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
                 if (isPrinted(message, field)) {
@@ -112,7 +129,7 @@ public final class JsonWriter {
         }
     }
 
-    private static void writeValue(JsonGenerator json, Object value) throws IOException {
+    static void writeValue(JsonGenerator json, Object value) throws IOException {
         switch (value) {
             case Message message -> writeMessage(json, message);
             case List<?> elements -> {

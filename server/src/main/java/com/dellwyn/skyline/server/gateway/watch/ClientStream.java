@@ -13,6 +13,11 @@ public interface ClientStream {
     /** Writes the next part of {@code message}. The stream may keep the array, so that part must not change. */
     void writeBytes(byte[] message, int startOffset, int endOffset);
 
+    /** Writes bytes that precede those of the next write in the same message. */
+    default void writeFragment(byte[] fragment) {
+        writeBytes(fragment, 0, fragment.length);
+    }
+
     /** Returns whether the client has asked for blocks. */
     default boolean acceptsBlocks() {
         return false;

@@ -2,7 +2,8 @@ package com.dellwyn.skyline.server.gateway.watch;
 
 import io.grpc.Status;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
@@ -34,8 +35,14 @@ final class MessageWriter implements FrameSink {
     private final Predicate<Cut> isStale;
     private final LongSupplier nanoClock;
     private final ObjLongConsumer<Runnable> scheduler;
-    private final Queue<OutboundMessage> messages = new ArrayDeque<>(1);
+    private final Deque<OutboundMessage> messages = new ArrayDeque<>(1);
     private Runnable readyHandler = () -> {};
+
+    /** The rest of a message whose last fragment has been written. It precedes {@link #messages}. */
+    private OutboundMessage.@Nullable Continuation continuation;
+
+    /** The fragments encoded during the current congestion. Each doubles the time until the next. */
+    private int congestedFragmentCount;
 
     /** The written bytes of the first message. */
     private int messageOffset;
@@ -72,7 +79,7 @@ final class MessageWriter implements FrameSink {
 
     @Override
     public boolean isReady() {
-        boolean isReady = messages.isEmpty() && measureCapacity(1);
+        boolean isReady = isDrained() && measureCapacity(1);
         if (isReady) {
             unsentByteCount = isCongested ? Math.min(unsentByteCount, MAX_SOCKET_QUEUE_BYTES) : 0;
         }
@@ -97,6 +104,7 @@ final class MessageWriter implements FrameSink {
     @Override
     public void reset() {
         messages.clear();
+        continuation = null;
         stream.reset();
     }
 
@@ -104,7 +112,7 @@ final class MessageWriter implements FrameSink {
     public void write(FrameBatch batch) {
         encoder.encodeBatch(batch, capacityBytes, message -> {
             messages.add(message);
-            unsentByteCount += message.bytes().length;
+            unsentByteCount += message.countBytes();
         });
         if (!messages.isEmpty()) {
             writePart();
@@ -114,13 +122,17 @@ final class MessageWriter implements FrameSink {
 
     @Override
     public void close() {
-        // A client must not see the end of the stream within a message.
+        // A gRPC client must not see the end of the stream within a message. A WebSocket's discards the fragments.
         for (OutboundMessage message : messages) {
+            if (continuation != null || message.continuation() != null) {
+                break;
+            }
             message.setFlags(_ -> true);
             stream.writeBytes(message.bytes(), messageOffset, message.bytes().length);
             messageOffset = 0;
         }
         messages.clear();
+        continuation = null;
         isClosed = true;
     }
 
@@ -129,8 +141,28 @@ final class MessageWriter implements FrameSink {
         stream.abort(status);
     }
 
+    private boolean isDrained() {
+        return continuation == null && messages.isEmpty();
+    }
+
+    /** Leaves a continuation to a later task, so that other streams take turns with it. */
     private void writeMessages() {
-        while (!messages.isEmpty() && measureCapacity(computeRequiredBytes(messages.element()))) {
+        while (continuation == null && !messages.isEmpty() && measureCapacity(computeRequiredBytes(messages.element()))) {
+            writePart();
+        }
+        if (continuation != null && !isPollScheduled) {
+            isPollScheduled = true;
+            scheduler.accept(this::onPoll, 0);
+        }
+    }
+
+    /** Encodes and writes the next fragment, if the last one has left. */
+    private void continueMessage(OutboundMessage.Continuation rest) {
+        if (measureCapacity(1)) {
+            congestedFragmentCount += isCongested ? 1 : 0;
+            continuation = null;
+            messages.addFirst(rest.encodeNextFragment());
+            unsentByteCount += messages.element().bytes().length;
             writePart();
         }
     }
@@ -142,6 +174,12 @@ final class MessageWriter implements FrameSink {
     /** Writes the rest of the first message if it fits the capacity, else its bytes before the flag. */
     private void writePart() {
         OutboundMessage message = messages.element();
+        pollNanos = MIN_POLL_NANOS;
+        continuation = message.continuation();
+        if (continuation != null) {
+            stream.writeFragment(messages.remove().bytes());
+            return;
+        }
         int length = message.bytes().length;
         int startOffset = messageOffset;
         int endOffset = length - startOffset <= capacityBytes ? length : message.getTailOffset();
@@ -152,7 +190,6 @@ final class MessageWriter implements FrameSink {
         } else {
             messageOffset = endOffset;
         }
-        pollNanos = MIN_POLL_NANOS;
         stream.writeBytes(message.bytes(), startOffset, endOffset);
     }
 
@@ -173,6 +210,7 @@ final class MessageWriter implements FrameSink {
     private boolean shouldAwaitTransmission() {
         if (!stream.isCongested()) {
             isCongested = false;
+            congestedFragmentCount = 0;
             return false;
         }
         long nowNanos = nanoClock.getAsLong();
@@ -180,14 +218,17 @@ final class MessageWriter implements FrameSink {
             isCongested = true;
             congestionStartNanos = nowNanos;
         }
-        return nowNanos - congestionStartNanos < CONGESTION_TIMEOUT_NANOS;
+        return nowNanos - congestionStartNanos < CONGESTION_TIMEOUT_NANOS << (continuation == null ? 0 : congestedFragmentCount);
     }
 
     private void onPoll() {
         isPollScheduled = false;
         if (!isClosed) {
+            if (continuation != null) {
+                continueMessage(continuation);
+            }
             writeMessages();
-            if (messages.isEmpty()) {
+            if (isDrained()) {
                 readyHandler.run();
             }
         }

@@ -13,6 +13,7 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -56,32 +57,15 @@ public final class PlainEncoder extends MessageEncoder {
             output.accept(new OutboundMessage(bytes, format, List.of()));
         }
         for (FrameBatch.Frame frame : batch.getFrames()) {
-            WatchFrame.Builder builder =
+            WatchFrame.Builder header =
                     WatchFrame.newBuilder().addAllCut(frame.cut().toList());
-            batch.getSentAtMs().ifPresent(builder::setSentAtMs);
-            int byteCount = 0;
-            for (PackedAnswer packed : frame.answers()) {
-                Answer answer = expandAnswer(packed);
-                if (byteCount > 0 && byteCount + answer.getSerializedSize() > FRAME_SPLIT_BYTES) {
-                    output.accept(encodeFrame(builder.build(), frame.cut()));
-                    builder.clearAnswers();
-                    byteCount = 0;
-                }
-                builder.addAnswers(answer);
-                byteCount += answer.getSerializedSize();
-            }
-            output.accept(encodeFrame(builder.build(), frame.cut()));
+            batch.getSentAtMs().ifPresent(header::setSentAtMs);
+            encodeAnswers(header.build(), frame, output);
         }
     }
 
     static Answer expandAnswer(PackedAnswer packed) {
-        Answer.Builder answer = Answer.newBuilder()
-                .setQueryId(packed.getQueryId())
-                .setRevision(packed.getRevision())
-                .setReset(packed.getReset());
-        if (packed.hasResumeToken()) {
-            answer.setResumeToken(packed.getResumeToken());
-        }
+        Answer.Builder answer = copyHeader(packed);
         // Null marks a removal.
         Map<String, @Nullable Member> lastChanges = new LinkedHashMap<>();
         PackedChanges.decodeMembers(
@@ -98,8 +82,45 @@ public final class PlainEncoder extends MessageEncoder {
         return answer.build();
     }
 
-    private OutboundMessage encodeFrame(WatchFrame frame, Cut cut) {
-        byte[] bytes = serializer.apply(frame);
+    private static Answer.Builder copyHeader(PackedAnswer packed) {
+        Answer.Builder answer = Answer.newBuilder()
+                .setQueryId(packed.getQueryId())
+                .setRevision(packed.getRevision())
+                .setReset(packed.getReset());
+        return packed.hasResumeToken() ? answer.setResumeToken(packed.getResumeToken()) : answer;
+    }
+
+    /** A large answer in JSON gets a frame of its own, after the others. A gRPC message needs its length first. */
+    private void encodeAnswers(WatchFrame header, FrameBatch.Frame frame, Consumer<OutboundMessage> output) {
+        List<PackedAnswer> largeAnswers = new ArrayList<>();
+        WatchFrame.Builder builder = header.toBuilder();
+        int byteCount = 0;
+        for (PackedAnswer packed : frame.answers()) {
+            if (format == FlagFormat.JSON && packed.getChanges().size() > FragmentedFrame.FRAGMENT_BYTES) {
+                largeAnswers.add(packed);
+                continue;
+            }
+            Answer answer = expandAnswer(packed);
+            if (byteCount > 0 && byteCount + answer.getSerializedSize() > FRAME_SPLIT_BYTES) {
+                output.accept(createMessage(serializer.apply(builder.build()), frame.cut()));
+                builder.clearAnswers();
+                byteCount = 0;
+            }
+            builder.addAnswers(answer);
+            byteCount += answer.getSerializedSize();
+        }
+        if (builder.getAnswersCount() > 0) {
+            output.accept(createMessage(serializer.apply(builder.build()), frame.cut()));
+        }
+        Cut cut = frame.cut();
+        for (PackedAnswer packed : largeAnswers) {
+            WatchFrame emptyFrame = header.toBuilder().addAnswers(copyHeader(packed)).build();
+            output.accept(new FragmentedFrame(emptyFrame, packed, bytes -> createMessage(bytes, cut)).encodeFirstFragment());
+        }
+    }
+
+    /** {@code bytes} are the end of a frame. */
+    private OutboundMessage createMessage(byte[] bytes, Cut cut) {
         int flagOffset = bytes.length - trailingByteCount - format.getByteCount();
         return new OutboundMessage(bytes, format, List.of(new Flag(flagOffset, cut)));
     }

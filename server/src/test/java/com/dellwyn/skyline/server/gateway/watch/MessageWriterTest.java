@@ -15,6 +15,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.SplittableRandom;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.dellwyn.skyline.api.Member;
+import com.dellwyn.skyline.api.Truck;
+import com.dellwyn.skyline.api.PackedChanges;
+import com.dellwyn.skyline.api.WatchFrame;
+import com.dellwyn.skyline.server.gateway.json.JsonWriter;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +106,40 @@ class MessageWriterTest implements ClientStream {
         assertThat(parseFrames()).extracting(PackedFrame::getStale).containsExactly(true, true);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fragmentsOfALargeJsonAnswerEqualItsWholeEncoding(boolean isReset) {
+        PackedAnswer answer = createMixedAnswer(isReset);
+        MessageWriter jsonWriter = writeJsonAnswer(answer);
+        while (!jsonWriter.isReady()) {
+            int previousByteCount = written.size();
+            runPoll();
+            assertThat(written.size() - previousByteCount).isLessThan(8 * FragmentedFrame.FRAGMENT_BYTES);
+        }
+
+        WatchFrame expected = WatchFrame.newBuilder()
+                .addCut(7)
+                .addAnswers(PlainEncoder.expandAnswer(answer))
+                .setSentAtMs(3)
+                .build();
+        assertThat(written.toString(UTF_8)).isEqualTo(new String(JsonWriter.encodeMessage(expected), UTF_8));
+        assertThat(writeCount).isGreaterThan(10);
+    }
+
+    @Test
+    void encodesLittleOfALargeJsonAnswerThatIsNotRead() {
+        congestsAfterWrite = true;
+        PackedAnswer answer = createMixedAnswer(true);
+        MessageWriter jsonWriter = writeJsonAnswer(answer);
+        for (; nowNanos < 6 * MessageWriter.CONGESTION_TIMEOUT_NANOS; nowNanos += MessageWriter.CONGESTION_TIMEOUT_NANOS / 8) {
+            runPoll();
+        }
+        assertThat(jsonWriter.getUnsentByteCount()).isGreaterThan(answer.getChanges().size());
+
+        jsonWriter.close();
+        assertThat(writeCount).as("the start, and a fragment after 1, 2 and 4 timeouts").isEqualTo(4);
+    }
+
     @Override
     public int getWindowBytes() {
         return windowBytes;
@@ -120,6 +163,43 @@ class MessageWriterTest implements ClientStream {
 
     @Override
     public void abort(Status status) {}
+
+    /** Returns changes of every kind, in which most trucks occur more than once. */
+    private static PackedAnswer createMixedAnswer(boolean isReset) {
+        SplittableRandom random = new SplittableRandom(1);
+        PackedChanges changes = new PackedChanges();
+        for (int count = 0; count < 40_000; count++) {
+            String truckId = "\"tr\u00fcck\"" + random.nextInt(20_000);
+            byte[] id = truckId.getBytes(UTF_8);
+            switch (random.nextInt(4)) {
+                case 0 -> changes.addRemoval(id, 0, id.length);
+                case 1 -> changes.addUpsert(id, 0, id.length, 1);
+                case 2 -> changes.addUpsert(id, 0, id.length, random.nextDouble());
+                default -> changes.addDetailedUpsert(id, 0, id.length, Member.newBuilder()
+                        .setTruckId(truckId)
+                        .setTruck(Truck.newBuilder().setRating(4))
+                        .build()
+                        .toByteArray());
+            }
+        }
+        return PackedAnswer.newBuilder()
+                .setQueryId("q")
+                .setRevision(2)
+                .setReset(isReset)
+                .setResumeToken("token")
+                .setChanges(changes.drain())
+                .build();
+    }
+
+    private MessageWriter writeJsonAnswer(PackedAnswer answer) {
+        MessageWriter jsonWriter = new MessageWriter(
+                PlainEncoder.createForJson(), this, _ -> isStale, () -> nowNanos, (task, _) -> polls.add(task));
+        FrameBatch batch = new FrameBatch(new FreshnessMonitor(CompletableFuture::new, () -> nowNanos), OptionalLong.of(3));
+        batch.addAnswer(new Cut(new long[] {7}), answer);
+        assertThat(jsonWriter.isReady()).isTrue();
+        jsonWriter.write(batch);
+        return jsonWriter;
+    }
 
     private void runPoll() {
         polls.remove().run();
