@@ -2,13 +2,13 @@ package com.dellwyn.skyline.api;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.function.Consumer;
 
 /**
@@ -132,7 +132,8 @@ public final class PackedChanges {
      * Passes the last change of each truck to one of the consumers, still encoded, in the order in which the trucks first
      * occur. Throws IllegalArgumentException if a change is cut short.
      */
-    public static void splitLastChanges(ByteString changes, Consumer<ByteString> onRemoval, Consumer<ByteString> onUpsert) {
+    public static void splitLastChanges(
+            ByteString changes, Consumer<ByteString> onRemoval, Consumer<ByteString> onUpsert) {
         byte[] bytes = changes.toByteArray();
         ByteBuffer buffer = wrap(bytes);
         ByteString flatChanges = UnsafeByteOperations.unsafeWrap(bytes);
@@ -141,11 +142,13 @@ public final class PackedChanges {
             int header = Byte.toUnsignedInt(buffer.get());
             int idOffset = skipBytes(buffer, getIdLength(header));
             ByteString id = flatChanges.substring(idOffset, buffer.position());
-            skipBytes(buffer, switch (header >> KIND_SHIFT) {
-                case PROBABLE -> Double.BYTES;
-                case DETAILED -> readMemberLength(buffer);
-                default -> 0;
-            });
+            skipBytes(
+                    buffer,
+                    switch (header >> KIND_SHIFT) {
+                        case PROBABLE -> Double.BYTES;
+                        case DETAILED -> readMemberLength(buffer);
+                        default -> 0;
+                    });
             changesById.put(id, flatChanges.substring(idOffset - 1, buffer.position()));
         }
         for (ByteString change : changesById.values()) {

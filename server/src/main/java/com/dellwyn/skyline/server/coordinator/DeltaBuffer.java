@@ -100,10 +100,10 @@ final class DeltaBuffer implements AnswerSink {
         if (includesDetails) {
             PackedChanges buffer = borrowBuffer();
             buffer.addDetailedUpsert(
-                            truck,
-                            TruckRecord.ID_OFFSET,
-                            TruckRecord.getIdLength(truck),
-                            MemberEncoder.encodeMember(truck, probability, parameters.pickup()));
+                    truck,
+                    TruckRecord.ID_OFFSET,
+                    TruckRecord.getIdLength(truck),
+                    MemberEncoder.encodeMember(truck, probability, parameters.pickup()));
             if (buffer.getByteCount() > MAX_BUFFERED_BYTES) {
                 drainedChanges = drainChanges();
             }

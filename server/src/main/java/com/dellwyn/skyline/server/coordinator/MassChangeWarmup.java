@@ -55,7 +55,8 @@ final class MassChangeWarmup {
         for (int round = 0; round < ROUND_COUNT; round++) {
             // The truck arrives, takes the highest price, takes the lowest again, and vanishes.
             long criteria = Criteria.pack(round % 2 * Criteria.MAX_PRICE, MAX_COST, MAX_COST);
-            evaluator.putTruck(DOMINANT_SLOT, round % 4 == 3 ? null : createTruck(DOMINANT_SLOT, criteria, latE7, lonE7, 0));
+            evaluator.putTruck(
+                    DOMINANT_SLOT, round % 4 == 3 ? null : createTruck(DOMINANT_SLOT, criteria, latE7, lonE7, 0));
             updateTrucks(random.ints(UPDATES_PER_ROUND, 0, TRUCK_COUNT));
             random.ints(MOVES_PER_ROUND, 0, QUERY_COUNT)
                     .forEach(index -> evaluator.moveQuery(queries.get(index), drawParameters(index)));
@@ -81,8 +82,8 @@ final class MassChangeWarmup {
 
     private byte[] createTruck(int slot, long criteria, int truckLatE7, int truckLonE7, int radiusE7) {
         int fixCount = 1 + slot % 8;
-        byte[] record =
-                TruckRecord.allocate(("truck-" + slot).getBytes(StandardCharsets.UTF_8), new byte[0], criteria, 0, fixCount);
+        byte[] record = TruckRecord.allocate(
+                ("truck-" + slot).getBytes(StandardCharsets.UTF_8), new byte[0], criteria, 0, fixCount);
         for (int fix = 0; fix < fixCount; fix++) {
             TruckRecord.setFix(
                     record,
@@ -104,7 +105,9 @@ final class MassChangeWarmup {
     /** A few queries share a pickup, or have limits or details. A client probes a stale gateway with a distance of 0. */
     private QueryParameters drawParameters(int index) {
         return new QueryParameters(
-                index % 40 == 1 ? Point.fromE7(latE7, lonE7) : Point.fromE7(drawCoordinate(latE7), drawCoordinate(lonE7)),
+                index % 40 == 1
+                        ? Point.fromE7(latE7, lonE7)
+                        : Point.fromE7(drawCoordinate(latE7), drawCoordinate(lonE7)),
                 random.nextDouble(0.05, 0.9),
                 index % 50 == 2 ? Criteria.pack(MAX_COST, 1, 1) : Criteria.WORST,
                 index % 50 == 3 ? Point.convertToSquaredChord(index % 100 == 3 ? 0 : 20) : Long.MAX_VALUE,

@@ -138,7 +138,9 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
 
     private void writeFrame(byte[] fragment, boolean isFinal) {
         var _ = output.tryWrite(
-                isWithinMessage ? WebSocketFrame.ofContinuation(fragment, isFinal) : WebSocketFrame.ofText(fragment, isFinal));
+                isWithinMessage
+                        ? WebSocketFrame.ofContinuation(fragment, isFinal)
+                        : WebSocketFrame.ofText(fragment, isFinal));
         isWithinMessage = !isFinal;
     }
 

@@ -1,13 +1,12 @@
 package com.dellwyn.skyline.server.gateway.limit;
 
 import com.dellwyn.skyline.server.gateway.watch.CutAges;
-import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -29,7 +28,10 @@ final class BurstPacer {
 
     /** {@code baseCapacity} is in updates. */
     BurstPacer(
-            double baseCapacity, Supplier<Optional<CutAges>> cutAges, ScheduledExecutorService timer, LongSupplier nanoClock) {
+            double baseCapacity,
+            Supplier<Optional<CutAges>> cutAges,
+            ScheduledExecutorService timer,
+            LongSupplier nanoClock) {
         window = new BurstWindow(baseCapacity, nanoClock.getAsLong());
         this.cutAges = cutAges;
         lastLagNs = nanoClock.getAsLong() - LAG_REPORT_DELAY_NS;
@@ -59,13 +61,13 @@ final class BurstPacer {
         return nanoClock.getAsLong() - lastLagNs < LAG_REPORT_DELAY_NS;
     }
 
-    /** Must be called once per {@link WriterThrottle#TICK}, with control's assessment of the cluster. */
-    synchronized void onTick(Lag lag) {
+    /** Must be called once per {@link WriterThrottle#TICK}, with the argument of {@link CapacityShare#onTick}. */
+    synchronized void onTick(boolean isLagConfirmed) {
         CutAges ages = cutAges.get().orElse(new CutAges(0, 0));
         if (ages.pacingNs() >= LAGGING_AGE_NS) {
             lastLagNs = nanoClock.getAsLong();
         }
-        capacityShare.onTick(ages.medianNs(), lag == Lag.LAG_MOST_ZONES);
+        capacityShare.onTick(ages.medianNs(), isLagConfirmed);
         window.setCapacityShare(capacityShare.getShare());
     }
 

@@ -37,7 +37,7 @@ final class CapacityShare {
      * Must be called once per {@link WriterThrottle#TICK}.
      *
      * @param medianAgeNs 0 if it is unknown
-     * @param isLagConfirmed whether control reports a lag of most zones, which it does only if no failure explains it
+     * @param isLagConfirmed whether most zones of the cluster lag, and neither a failure nor a cold start explains it
      */
     void onTick(long medianAgeNs, boolean isLagConfirmed) {
         laggingTickCount = medianAgeNs >= LAGGING_AGE_NS ? laggingTickCount + 1 : 0;

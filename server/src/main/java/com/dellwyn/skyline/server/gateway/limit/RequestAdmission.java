@@ -62,6 +62,8 @@ public final class RequestAdmission {
         refusedOneShots = registry.counter("skyline.gateway.refusals", "request", "one_shot");
         Gauge.builder("skyline.gateway.limited.writers", this::countLimitedWriters)
                 .register(registry);
+        Gauge.builder("skyline.gateway.capacity.share", bursts::getCapacityShare)
+                .register(registry);
         TaskGuard.repeatTask(timer, WriterThrottle.TICK, () -> onTick(lags.get()));
     }
 
@@ -158,7 +160,7 @@ public final class RequestAdmission {
     }
 
     private synchronized void onTick(Lag lag) {
-        bursts.onTick(lag);
+        bursts.onTick(lag == Lag.LAG_MOST_ZONES && !writers.isLoadStarting());
         writers.onTick(THROTTLES_WRITERS ? lag : Lag.LAG_NONE, bursts.hasSeenLag(), runtime.getMonotonicNs());
         oneShots.onTick(lag != Lag.LAG_NONE, runtime.getMonotonicNs());
     }

@@ -56,6 +56,9 @@ final class WriterThrottle<K> {
     /** After a large writer's pause, such as that between an import and its stream, zones lag until their code is compiled. */
     private static final int COLD_START_TICK_COUNT = 45 * TICKS_PER_SECOND;
 
+    /** The part of a cold start in which most zones may lag although the cluster has the capacity for its load. */
+    private static final int FIRST_COMPILATION_TICK_COUNT = 15 * TICKS_PER_SECOND;
+
     private static final double BASELINE_DECAY_PER_TICK = 0.93;
     private static final double BASELINE_RECOVERY_PER_TICK = 1.005;
     private static final double MIN_BASELINE_SHARE = 0.2;
@@ -79,6 +82,7 @@ final class WriterThrottle<K> {
     private final double sharedMinRate;
     private long tickCount;
     private long coldStartEndTick;
+    private long loadStartTick;
     private long lastLagTick = -UNCONFIRMED_TICK_COUNT;
     private long lastTickNs;
     private int lagTickCount;
@@ -96,6 +100,7 @@ final class WriterThrottle<K> {
         Writer writer = writers.computeIfAbsent(key, _ -> new Writer(nowNs));
         if (tickCount - writer.lastUseTick > UNCONFIRMED_TICK_COUNT && writer.computeBaseline() > sharedMinRate) {
             coldStartEndTick = tickCount + COLD_START_TICK_COUNT;
+            loadStartTick = tickCount;
         }
         writer.lastUseTick = tickCount;
         long delayNs = 0;
@@ -142,6 +147,11 @@ final class WriterThrottle<K> {
         writers.computeIfAbsent(key, _ -> new Writer(nowNs)).burstEndTick = tickCount + 2L * TICKS_PER_SECOND;
     }
 
+    /** Returns whether writes have just begun, or a large writer has just resumed, so that a lag may be due to compilation. */
+    boolean isLoadStarting() {
+        return tickCount - loadStartTick < FIRST_COMPILATION_TICK_COUNT;
+    }
+
     /** Counts the writers that have a rate limit, or whose bursts are being delayed. */
     int countLimitedWriters() {
         return (int) writers.values().stream()
@@ -167,6 +177,7 @@ final class WriterThrottle<K> {
         activeWriterCount = writers.values().stream()
                 .filter(writer -> tickCount - writer.lastUseTick <= UNCONFIRMED_TICK_COUNT)
                 .count();
+        loadStartTick = activeWriterCount == 0 ? tickCount : loadStartTick;
         if (!isLagging) {
             baselineShare = Math.min(1, baselineShare * BASELINE_RECOVERY_PER_TICK);
             writers.values().forEach(writer -> writer.onFreshTick(tickCount, tickCount - lastLagTick));

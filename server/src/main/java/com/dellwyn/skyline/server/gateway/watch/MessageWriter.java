@@ -3,11 +3,11 @@ package com.dellwyn.skyline.server.gateway.watch;
 import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the batches of one stream, and decides {@code stale}. Confined to the connection's event loop.
@@ -147,7 +147,9 @@ final class MessageWriter implements FrameSink {
 
     /** Leaves a continuation to a later task, so that other streams take turns with it. */
     private void writeMessages() {
-        while (continuation == null && !messages.isEmpty() && measureCapacity(computeRequiredBytes(messages.element()))) {
+        while (continuation == null
+                && !messages.isEmpty()
+                && measureCapacity(computeRequiredBytes(messages.element()))) {
             writePart();
         }
         if (continuation != null && !isPollScheduled) {
@@ -218,7 +220,8 @@ final class MessageWriter implements FrameSink {
             isCongested = true;
             congestionStartNanos = nowNanos;
         }
-        return nowNanos - congestionStartNanos < CONGESTION_TIMEOUT_NANOS << (continuation == null ? 0 : congestedFragmentCount);
+        return nowNanos - congestionStartNanos
+                < CONGESTION_TIMEOUT_NANOS << (continuation == null ? 0 : congestedFragmentCount);
     }
 
     private void onPoll() {

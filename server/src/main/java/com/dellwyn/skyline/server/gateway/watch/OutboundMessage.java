@@ -1,8 +1,8 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An encoded message whose stale flags have a fixed width, so that they can be set just before the socket write.
@@ -10,7 +10,11 @@ import java.util.function.Predicate;
  * @param continuation the rest of the message, if {@code bytes} are only a fragment. Such a fragment has no flag.
  */
 @SuppressWarnings("ArrayRecordComponent")
-record OutboundMessage(byte[] bytes, FlagFormat format, List<Flag> flags, @Nullable Continuation continuation) {
+record OutboundMessage(
+        byte[] bytes,
+        FlagFormat format,
+        List<Flag> flags,
+        @Nullable Continuation continuation) {
     /** The part of a message that is not yet encoded. */
     interface Continuation {
         /** Returns the size of the data that it holds. */

@@ -12,8 +12,8 @@ import com.dellwyn.skyline.server.gateway.watch.OutboundMessage.FlagFormat;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -114,8 +114,10 @@ public final class PlainEncoder extends MessageEncoder {
         }
         Cut cut = frame.cut();
         for (PackedAnswer packed : largeAnswers) {
-            WatchFrame emptyFrame = header.toBuilder().addAnswers(copyHeader(packed)).build();
-            output.accept(new FragmentedFrame(emptyFrame, packed, bytes -> createMessage(bytes, cut)).encodeFirstFragment());
+            WatchFrame emptyFrame =
+                    header.toBuilder().addAnswers(copyHeader(packed)).build();
+            output.accept(
+                    new FragmentedFrame(emptyFrame, packed, bytes -> createMessage(bytes, cut)).encodeFirstFragment());
         }
     }
 

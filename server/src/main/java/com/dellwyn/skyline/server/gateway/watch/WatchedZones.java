@@ -47,13 +47,15 @@ final class WatchedZones {
         for (int index = 0; index < zones.length; index++) {
             agesNs[index] = cutAgesNs.applyAsLong(zones[index].cut);
             int lateness = agesNs[index] > LATE_AGE_NS ? 1 : 0;
-            Double lateShare = lateShares.computeIfPresent(zones[index], (_, share) -> share + weight * (lateness - share));
+            Double lateShare =
+                    lateShares.computeIfPresent(zones[index], (_, share) -> share + weight * (lateness - share));
             if (lateShare != null && lateShare <= MAX_LATE_SHARE) {
                 pacingNs = Math.max(pacingNs, agesNs[index] - SLOWEST_ZONE_MARGIN_NS);
             }
         }
         Arrays.sort(agesNs);
         int lastIndex = agesNs.length - 1;
-        return Optional.of(new CutAges(agesNs[lastIndex / 2], Math.max(pacingNs, agesNs[lastIndex - agesNs.length / 8])));
+        return Optional.of(
+                new CutAges(agesNs[lastIndex / 2], Math.max(pacingNs, agesNs[lastIndex - agesNs.length / 8])));
     }
 }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,13 +87,14 @@ class BurstWindowTest {
     }
 
     private void sendRequest(Queue<Integer> unappliedTimesMs) {
-        var _ = window.addRequest("writer", REQUEST_SIZE, nowMs * MILLISECOND_NS).thenAccept(isAdmitted -> {
-            if (isAdmitted) {
-                unappliedTimesMs.add(nowMs);
-                window.endRequest(REQUEST_SIZE, nowMs * MILLISECOND_NS);
-            } else {
-                refusedCount++;
-            }
-        });
+        var _ = window.addRequest("writer", REQUEST_SIZE, nowMs * MILLISECOND_NS)
+                .thenAccept(isAdmitted -> {
+                    if (isAdmitted) {
+                        unappliedTimesMs.add(nowMs);
+                        window.endRequest(REQUEST_SIZE, nowMs * MILLISECOND_NS);
+                    } else {
+                        refusedCount++;
+                    }
+                });
     }
 }

@@ -41,6 +41,7 @@ class WriterThrottleTest {
     private final Queue<Lag> signals = new ArrayDeque<>(Collections.nCopies(SIGNAL_DELAY_TICK_COUNT, Lag.LAG_NONE));
     private double capacity = 30_000;
     private double backlog;
+    private boolean isPaced;
     private Supplier<Lag> lagModel = () -> backlog > 0.75 * capacity ? Lag.LAG_MOST_ZONES : Lag.LAG_NONE;
     private long nowNs;
 
@@ -94,6 +95,34 @@ class WriterThrottleTest {
         runSeconds(40);
 
         assertThat(steady.refusedCount).isZero();
+    }
+
+    @Test
+    void loadStartsWithTheFirstWriterAndWhenALargeOneResumes() {
+        runSeconds(60);
+        new Writer(100);
+        Writer large = new Writer(20_000);
+        runSeconds(10);
+        assertThat(throttle.isLoadStarting()).isTrue();
+
+        large.rate = 0;
+        runSeconds(10);
+        assertThat(throttle.isLoadStarting()).isFalse();
+
+        large.rate = 20_000;
+        runSeconds(10);
+        assertThat(throttle.isLoadStarting()).isTrue();
+    }
+
+    @Test
+    void lagThatTheWindowPacesLowersNoLimit() {
+        new Writer(20_000);
+        lagModel = () -> Lag.LAG_MOST_ZONES;
+        isPaced = true;
+
+        runSeconds(10);
+
+        assertThat(throttle.countLimitedWriters()).isZero();
     }
 
     @Test
@@ -167,7 +196,7 @@ class WriterThrottleTest {
             maxBacklog = Math.max(maxBacklog, backlog);
             if (nowNs % WriterThrottle.TICK.toNanos() == 0) {
                 signals.add(lagModel.get());
-                throttle.onTick(signals.remove(), false, nowNs);
+                throttle.onTick(signals.remove(), isPaced, nowNs);
             }
         }
         return maxBacklog / capacity;

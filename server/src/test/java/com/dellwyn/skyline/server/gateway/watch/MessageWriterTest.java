@@ -1,10 +1,16 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.PackedAnswer;
+import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.PackedFrame;
 import com.dellwyn.skyline.api.PackedFrames;
+import com.dellwyn.skyline.api.Truck;
+import com.dellwyn.skyline.api.WatchFrame;
+import com.dellwyn.skyline.server.gateway.json.JsonWriter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
@@ -16,16 +22,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.dellwyn.skyline.api.Member;
-import com.dellwyn.skyline.api.Truck;
-import com.dellwyn.skyline.api.PackedChanges;
-import com.dellwyn.skyline.api.WatchFrame;
-import com.dellwyn.skyline.server.gateway.json.JsonWriter;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MessageWriterTest implements ClientStream {
     private static final int LARGE_ANSWER_BYTES = 2 * MessageWriter.MAX_IMMEDIATE_BYTES;
@@ -131,13 +131,18 @@ class MessageWriterTest implements ClientStream {
         congestsAfterWrite = true;
         PackedAnswer answer = createMixedAnswer(true);
         MessageWriter jsonWriter = writeJsonAnswer(answer);
-        for (; nowNanos < 6 * MessageWriter.CONGESTION_TIMEOUT_NANOS; nowNanos += MessageWriter.CONGESTION_TIMEOUT_NANOS / 8) {
+        for (;
+                nowNanos < 6 * MessageWriter.CONGESTION_TIMEOUT_NANOS;
+                nowNanos += MessageWriter.CONGESTION_TIMEOUT_NANOS / 8) {
             runPoll();
         }
-        assertThat(jsonWriter.getUnsentByteCount()).isGreaterThan(answer.getChanges().size());
+        assertThat(jsonWriter.getUnsentByteCount())
+                .isGreaterThan(answer.getChanges().size());
 
         jsonWriter.close();
-        assertThat(writeCount).as("the start, and a fragment after 1, 2 and 4 timeouts").isEqualTo(4);
+        assertThat(writeCount)
+                .as("the start, and a fragment after 1, 2 and 4 timeouts")
+                .isEqualTo(4);
     }
 
     @Override
@@ -175,11 +180,16 @@ class MessageWriterTest implements ClientStream {
                 case 0 -> changes.addRemoval(id, 0, id.length);
                 case 1 -> changes.addUpsert(id, 0, id.length, 1);
                 case 2 -> changes.addUpsert(id, 0, id.length, random.nextDouble());
-                default -> changes.addDetailedUpsert(id, 0, id.length, Member.newBuilder()
-                        .setTruckId(truckId)
-                        .setTruck(Truck.newBuilder().setRating(4))
-                        .build()
-                        .toByteArray());
+                default ->
+                    changes.addDetailedUpsert(
+                            id,
+                            0,
+                            id.length,
+                            Member.newBuilder()
+                                    .setTruckId(truckId)
+                                    .setTruck(Truck.newBuilder().setRating(4))
+                                    .build()
+                                    .toByteArray());
             }
         }
         return PackedAnswer.newBuilder()
@@ -194,7 +204,8 @@ class MessageWriterTest implements ClientStream {
     private MessageWriter writeJsonAnswer(PackedAnswer answer) {
         MessageWriter jsonWriter = new MessageWriter(
                 PlainEncoder.createForJson(), this, _ -> isStale, () -> nowNanos, (task, _) -> polls.add(task));
-        FrameBatch batch = new FrameBatch(new FreshnessMonitor(CompletableFuture::new, () -> nowNanos), OptionalLong.of(3));
+        FrameBatch batch =
+                new FrameBatch(new FreshnessMonitor(CompletableFuture::new, () -> nowNanos), OptionalLong.of(3));
         batch.addAnswer(new Cut(new long[] {7}), answer);
         assertThat(jsonWriter.isReady()).isTrue();
         jsonWriter.write(batch);
