@@ -189,6 +189,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <!-- One test JVM per 8 cores, because a test may start a cluster. -->
+          <forkCount>0.125C</forkCount>
           <!-- The last two options let the simulation schedule virtual threads, and abandon those of a killed node. -->
           <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
