@@ -39,6 +39,26 @@ public record DoubleVector(double lane) implements Vector<Double> {
         return div(((DoubleVector) other).lane);
     }
 
+    public static DoubleVector broadcast(VectorSpecies<Double> species, double value) {
+        return new DoubleVector(value);
+    }
+
+    public DoubleVector add(Vector<Double> other) {
+        return add(((DoubleVector) other).lane);
+    }
+
+    public DoubleVector add(Vector<Double> other, VectorMask<Double> mask) {
+        return add(((DoubleVector) other).lane, mask);
+    }
+
+    public DoubleVector mul(double other) {
+        return new DoubleVector(lane * other);
+    }
+
+    public VectorMask<Double> lt(Vector<Double> other) {
+        return lt(((DoubleVector) other).lane);
+    }
+
     public DoubleVector abs() {
         return new DoubleVector(Math.abs(lane));
     }

@@ -56,6 +56,10 @@ public record LongVector(long lane) implements Vector<Long> {
         return add(((LongVector) other).lane);
     }
 
+    public LongVector mul(long other) {
+        return new LongVector(lane * other);
+    }
+
     public LongVector mul(Vector<Long> other) {
         return new LongVector(lane * ((LongVector) other).lane);
     }

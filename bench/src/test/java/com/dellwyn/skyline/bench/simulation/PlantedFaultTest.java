@@ -55,8 +55,13 @@ class PlantedFaultTest {
         stale count of a group ; zone/TruckOwners ; group.slots.size() != group.publishedCount ; false
         removal that outlives an upsert ; zone/AnswerWriter ; !isUpserted(removedSlots.getInt(position)) ; true
         unwatched member ; zone/ProofEvaluator ; isMember ? liveSquaredChords[rank] ; false ? liveSquaredChords[rank]
-        screen that takes ties for dominance ; zone/PickupScreen ; firstQuery, -RELATIVE_ERROR, ownKeys ; firstQuery, 9 * RELATIVE_ERROR, ownKeys
-        screen that counts each part of a rival ; zone/PickupScreen ; !splitRivals.contains(rivalOwner) ; true
+        block that takes ties for dominance ; zone/BlockProbability ; == criteria ? 1 : 0 ; == criteria ? 0 : 0
+        lane with the higher of two cutoffs ; zone/PickupBlock ; query.cutoff < last.cutoff ; query.cutoff > last.cutoff
+        block that counts each part of a rival ; zone/BlockEvaluator ; keys[position] >> Integer.SIZE == rival ; keys[position] >> Integer.SIZE == rival && undecidedLanes == 0
+        bound of a part taken for its share ; zone/ProofEvaluator ; boundLanes(openLanes, 0) ; boundLanes(openLanes, 1)
+        rival listed since the block ; zone/PartProver ; int index = appliedCount ; int index = copy.getRivalCount()
+        split rival of a block applied again ; zone/PartProver ; index < appliedCount && rows.hasParts() ; index < 0
+        disc rounded inward ; zone/WatchList ; MARGIN_CM = 200 ; MARGIN_CM = 0
         arrival that a watch forgets ; zone/WatchTable ; watch.addRival(rivalPart) ; watch.hashCode()
         watch trusted beyond its disc ; zone/Watch ; liveSquaredChord <= completeSquaredChord ; completeSquaredChord >= 0
         fixes cached for other criteria ; zone/RivalFixCache ; newCriteria != criteria ; criteria == 0

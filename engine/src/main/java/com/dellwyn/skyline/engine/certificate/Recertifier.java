@@ -182,6 +182,9 @@ final class Recertifier {
 
     private void fireAtHits(int rivalSlot, boolean mayLeave, boolean mayEnter, Listener listener) {
         for (int position = 0; position < hits.size(); position++) {
+            if (mayLeave && position % Prefetcher.GROUP_SIZE == 0) {
+                certificates.prefetchSignatures(prefetcher, hits, position);
+            }
             int slot = hits.getInt(position);
             if (fleet.isDelegated.get(slot)) {
                 continue;

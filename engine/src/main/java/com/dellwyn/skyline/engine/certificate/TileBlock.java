@@ -42,6 +42,11 @@ public final class TileBlock {
         return (verdicts & 1 << (WIDTH + lane)) != 0 ? Verdict.CERTAIN : Verdict.UNDECIDED;
     }
 
+    /** Returns the bits that {@code verdict} in {@code lane} adds to the verdicts of a block. */
+    public static int encodeVerdict(Verdict verdict, int lane) {
+        return (verdict == Verdict.PRUNED ? 1 : verdict == Verdict.CERTAIN ? 1 << WIDTH : 0) << lane;
+    }
+
     /** Writes tile {@code block * WIDTH + lane} of {@code blocks}, enlarged to cover the rounding to floats. */
     public static void writeTile(float[] blocks, int tile, Direction centre, double radius) {
         int offset = locateTile(tile);

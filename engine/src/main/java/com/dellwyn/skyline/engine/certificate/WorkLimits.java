@@ -21,5 +21,5 @@ public record WorkLimits(
         int maxTruckWork,
         int minCloudPickupCount,
         int maxDenseRivalCount) {
-    public static final WorkLimits DEFAULT = new WorkLimits(16, 256, 16, 64, 48, 50_000, 48, 640);
+    public static final WorkLimits DEFAULT = new WorkLimits(16, 256, 16, 64, 48, 200_000, 48, 640);
 }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.FLOAT_COUNT;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.WIDTH;
 
@@ -39,6 +40,16 @@ final class AnswerTracker {
     private @Nullable Certificate before;
     private @Nullable Certificate after;
     private boolean isTruckChanged;
+
+    /** The plain queries in the evaluator's block, each as its index times WIDTH plus its lane. */
+    private final IntArrayList pendingQueries = new IntArrayList();
+
+    // By lane of that block.
+    private int pendingVerdictsBefore;
+    private int pendingVerdictsAfter;
+    private final double[] valuesBefore = new double[WIDTH];
+    private final double[] valuesAfter = new double[WIDTH];
+
 
     AnswerTracker(Evaluator evaluator, QuerySet queries, ChangeLog changes, DirtyPairs dirty) {
         this.evaluator = evaluator;
@@ -105,6 +116,9 @@ final class AnswerTracker {
             compareChangedRivals(queries.getTree(), 0, after, events);
         } else {
             compareAllRivals(queries.getTree(), 0, events);
+        }
+        if (!pendingQueries.isEmpty()) {
+            comparePending(queries.getTree());
         }
     }
 
@@ -204,28 +218,40 @@ final class AnswerTracker {
         }
     }
 
-    /** Plain queries at one pickup share their values, which are exact above the cutoff that they were computed for. */
+    /** Plain queries wait until their block is full or the descent ends. */
     private void compareAtPickup(TileTree tree, int tile, Verdict verdictBefore, Verdict verdictAfter) {
-        double sharedCutoff = Double.POSITIVE_INFINITY;
-        double sharedBefore = 0;
-        double sharedAfter = 0;
         for (int index = tree.firstQueries[tile]; index < tree.endQueries[tile]; index++) {
             if (tree.nextSpecialQueries[index] == index) {
                 compareSpecial(tree, index, verdictBefore, verdictAfter);
                 continue;
             }
-            QueryParameters parameters = tree.queries[index].parameters;
-            double cutoff = tree.queries[index].cutoff;
-            if (cutoff < sharedCutoff) {
-                sharedCutoff = cutoff;
-                sharedBefore = evaluator.evaluate(owner, true, before, verdictBefore, parameters);
-                sharedAfter = evaluator.evaluate(owner, false, after, verdictAfter, parameters);
+            int lane = evaluator.pickups.addQuery(tree.queries[index]);
+            if (lane < 0) {
+                comparePending(tree);
+                lane = evaluator.pickups.addQuery(tree.queries[index]);
             }
-            double valueAfter = sharedAfter < cutoff ? 0 : sharedAfter;
-            if (Evaluator.isChange(sharedBefore < cutoff ? 0 : sharedBefore, valueAfter, false)) {
+            pendingQueries.add(index * WIDTH + lane);
+            pendingVerdictsBefore |= TileBlock.encodeVerdict(verdictBefore, lane);
+            pendingVerdictsAfter |= TileBlock.encodeVerdict(verdictAfter, lane);
+        }
+    }
+
+    private void comparePending(TileTree tree) {
+        evaluator.evaluatePickups(owner, true, before, pendingVerdictsBefore, valuesBefore);
+        evaluator.evaluatePickups(owner, false, after, pendingVerdictsAfter, valuesAfter);
+        for (int position = 0; position < pendingQueries.size(); position++) {
+            int index = pendingQueries.getInt(position) / WIDTH;
+            int lane = pendingQueries.getInt(position) % WIDTH;
+            double cutoff = tree.queries[index].cutoff;
+            double valueAfter = valuesAfter[lane] < cutoff ? 0 : valuesAfter[lane];
+            if (Evaluator.isChange(valuesBefore[lane] < cutoff ? 0 : valuesBefore[lane], valueAfter, false)) {
                 changes.addChange(index, reportedOwner, valueAfter);
             }
         }
+        evaluator.pickups.clear();
+        pendingQueries.clear();
+        pendingVerdictsBefore = 0;
+        pendingVerdictsAfter = 0;
     }
 
     private void compareSpecial(TileTree tree, int index, Verdict verdictBefore, Verdict verdictAfter) {

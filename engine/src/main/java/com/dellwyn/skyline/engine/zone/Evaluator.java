@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
+import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.Verdict;
 import com.dellwyn.skyline.engine.model.Candidate;
@@ -13,6 +14,13 @@ import org.jspecify.annotations.Nullable;
  * query, bit for bit, so evaluating the earlier state gives exactly the value that was last sent, and none is stored.
  */
 final class Evaluator {
+    /** Fewer undecided pickups are evaluated one at a time. */
+    static final int MIN_BLOCK_SIZE = 2;
+
+    /** The plain queries of {@link #evaluatePickups}. */
+    final PickupBlock pickups;
+
+    private final BlockEvaluator blockEvaluator;
     private final TruckOwners owners;
     private final PartTable parts;
     private final WorkMeter meter;
@@ -21,6 +29,8 @@ final class Evaluator {
     private final IntArrayList rivals = new IntArrayList();
 
     Evaluator(TruckOwners owners, PartTable parts, WorkMeter meter) {
+        blockEvaluator = new BlockEvaluator(owners, parts);
+        pickups = blockEvaluator.pickups;
         this.meter = meter;
         this.owners = owners;
         this.parts = parts;
@@ -65,6 +75,21 @@ final class Evaluator {
         }
         meter.addWork(owner, probability.takeWork());
         return value >= parameters.getCutoff() ? value : 0;
+    }
+
+    /** Sets {@code result} by lane of {@link #pickups} to what {@link #evaluate} returns, or to a value below the lane's cutoff. */
+    void evaluatePickups(int owner, boolean isPrevious, @Nullable Certificate certificate, int verdicts, double[] result) {
+        int scalarLanes = pickups.getLanes();
+        int undecidedLanes = scalarLanes & ~(verdicts | verdicts >>> TileBlock.WIDTH);
+        if (certificate != null && Integer.bitCount(undecidedLanes) >= MIN_BLOCK_SIZE) {
+            blockEvaluator.evaluateLanes(owner, Probability.ALL_FIXES, isPrevious, certificate, undecidedLanes, 1, result);
+            meter.addWork(owner, blockEvaluator.probability.takeWork());
+            scalarLanes ^= undecidedLanes;
+        }
+        for (; scalarLanes != 0; scalarLanes &= scalarLanes - 1) {
+            int lane = Integer.numberOfTrailingZeros(scalarLanes);
+            result[lane] = evaluate(owner, isPrevious, certificate, TileBlock.getVerdict(verdicts, lane), pickups.queries[lane].parameters);
+        }
     }
 
     /** Returns whether a client must be told. {@code resends} asks for a member also if its probability is the same. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OverlapDetector {
     /** The fixes of the clouds around a pickup from which its trucks are dense. */
-    private static final int MIN_FIX_COUNT = 6_000;
+    private static final int MIN_FIX_COUNT = 40_000;
 
     /** Clouds with fewer fixes are not counted: their certificates are cheap. */
     private static final int MIN_FIXES_PER_CLOUD = 9;

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Verdict;
@@ -49,6 +50,8 @@ final class PartProver implements TruckIndex.GroupVisitor {
     private final Probability probability = new Probability();
     private final Frontier frontier = new Frontier();
     private final RivalFixCache fixCache;
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final IntArrayList nearOwners = new IntArrayList();
     private final LongArrayList nearFixes = new LongArrayList();
     private final IntArrayList consideredRivals = new IntArrayList();
     private final BitSet isConsidered = new BitSet();
@@ -106,6 +109,30 @@ final class PartProver implements TruckIndex.GroupVisitor {
         if (copy.classify(query.getDirection(), undecidedRivals) == Verdict.PRUNED) {
             return 0;
         }
+        startProof(part, copy, truck, query);
+        if (TruckOwners.isGroup(owner)) {
+            probability.addRivals(truck, owners.getTruckCount(owner, false) - 1);
+        }
+        return applyUndecidedRivals(newTarget);
+    }
+
+    /** The same after {@code source} has applied the first {@code appliedCount} listed rivals in {@code lane}. */
+    double resumeListedRivals(int part, Certificate copy, byte[] truck, Query query, double newTarget, BlockProbability source, int lane, int appliedCount) {
+        startProof(part, copy, truck, query);
+        probability.copyLane(source, lane, parts.getFixMask(part));
+        for (int index = 0; index < appliedCount && rows.hasParts(); index++) {
+            if (rows.isPart(copy.getRivalSlot(index))) {
+                appliedOwners.add(parts.getOwner(copy.getRivalSlot(index)));
+            }
+        }
+        undecidedRivals.clear();
+        for (int index = appliedCount; index < copy.getRivalCount(); index++) {
+            undecidedRivals.add(copy.getRivalSlot(index));
+        }
+        return applyUndecidedRivals(newTarget);
+    }
+
+    private void startProof(int part, Certificate copy, byte[] truck, Query query) {
         certificate = copy;
         owner = parts.getOwner(part);
         criteria = TruckRecord.getCriteria(truck);
@@ -115,9 +142,9 @@ final class PartProver implements TruckIndex.GroupVisitor {
             appliedOwners.trim(maxProofCount);
         }
         probability.reset(truck, parts.getFixMask(part), pickup, query.parameters.maxSquaredChord());
-        if (TruckOwners.isGroup(owner)) {
-            probability.addRivals(truck, owners.getTruckCount(owner, false) - 1);
-        }
+    }
+
+    private double applyUndecidedRivals(double newTarget) {
         bound = probability.getValue();
         for (int position = 0; position < undecidedRivals.size() && bound > 0 && bound >= newTarget; position++) {
             int rival = undecidedRivals.getInt(position);
@@ -213,7 +240,12 @@ final class PartProver implements TruckIndex.GroupVisitor {
             }
         }
         Arrays.sort(sortKeys, 0, nearCount);
+        nearOwners.size(nearCount);
+        for (int position = 0; position < nearCount; position++) {
+            nearOwners.set(position, parts.getOwner((int) sortKeys[position]));
+        }
         for (int position = 0; position < nearCount && isUndecided(); position++) {
+            owners.trucks.current.prefetch(prefetcher, nearOwners, position, ZoneTrucks.TRUCK_PREFETCH_BYTES);
             considerRival((int) sortKeys[position]);
         }
         return isUndecided();

@@ -55,6 +55,13 @@ final class Probability {
         }
     }
 
+    /** After a reset, takes over the rivals that {@code source} has applied to the fixes of {@code fixMask} in {@code lane}. */
+    void copyLane(BlockProbability source, int lane, int fixMask) {
+        for (int fix = 0; fix < fixCount; fix++) {
+            unbeatenWeights[fix] = (fixMask >>> fix & 1) == 0 ? 0 : source.getUnbeatenWeight(fix, lane);
+        }
+    }
+
     /** Accounts for another truck, which must be no worse on the static criteria. */
     void addRival(byte[] rival) {
         addRivals(rival, 1);

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
@@ -21,7 +22,7 @@ final class ProofEvaluator {
 
     private record Extension(int part, IntList rivals) {}
 
-    private static final int MIN_SCREENED_COUNT = 4;
+    private static final int NO_LANE = -1;
 
     private record WatchChange(
             int part, Query query, @Nullable Watch watch) {}
@@ -31,8 +32,7 @@ final class ProofEvaluator {
     private final PartTable parts;
     private final PartProver prover;
     private final WorkMeter meter;
-    private final PickupScreen screen;
-    private final int minScreenedCount;
+    private final BlockEvaluator block;
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private final List<Extension> extensions = new ArrayList<>();
     private final List<WatchChange> watches = new ArrayList<>();
@@ -45,7 +45,6 @@ final class ProofEvaluator {
     private final long[] liveSquaredChords = new long[TruckRecord.MAX_FIX_COUNT];
     private final int[][] unlistedRivals = new int[TruckRecord.MAX_FIX_COUNT][];
     private int loadedOwner;
-    private boolean isScreened;
     private byte[] truck = buffer;
 
     /** The last evaluation of the loaded owner, whose total is exact unless it is below the cutoff of those parameters. */
@@ -53,13 +52,17 @@ final class ProofEvaluator {
 
     private double total;
 
+    // The last block of pickups: by query its lane, by part and lane the bound that the list gives, and by part that list's length.
+    private final IntArrayList queryLanes = new IntArrayList();
+    private final double[][] blockBounds = new double[TruckRecord.MAX_FIX_COUNT][PickupBlock.WIDTH];
+    private final int[] appliedCounts = new int[TruckRecord.MAX_FIX_COUNT];
+
     ProofEvaluator(CertifiedFleet fleet, TruckOwners owners, PartTable parts, WorkLimits limits, WorkMeter meter) {
         this.meter = meter;
         this.fleet = fleet;
         this.owners = owners;
         this.parts = parts;
-        screen = new PickupScreen(owners, parts, fleet.getTrucks());
-        minScreenedCount = Math.min(MIN_SCREENED_COUNT, limits.maxProofCount());
+        block = new BlockEvaluator(owners, parts);
         prover = new PartProver(fleet, owners, parts, limits.maxProofCount());
     }
 
@@ -82,37 +85,77 @@ final class ProofEvaluator {
         }
     }
 
-    /** Bounds the loaded owner for all of {@code queries} at once, if they are enough to gain from that. */
-    void screenQueries(List<Query> queries) {
-        isScreened = !ownParts.isEmpty() && queries.size() >= minScreenedCount;
-        if (isScreened) {
-            screen.reset(truck, queries);
-            for (int rank = 0; rank < ownParts.size(); rank++) {
-                screen.addPart(ownParts.getInt(rank), truck, copies.get(rank));
+    /** Sets {@code values} to the result of {@link #evaluate} for each of {@code queries}. Equal pickups should be adjacent. */
+    void evaluateQueries(List<Query> queries, DoubleArrayList values) {
+        values.clear();
+        while (values.size() < queries.size()) {
+            if (ownParts.isEmpty() || queries.size() - values.size() < Evaluator.MIN_BLOCK_SIZE) {
+                values.add(evaluate(queries.get(values.size())));
+                continue;
             }
-            meter.addWork(loadedOwner, WORK_PER_PROOF * queries.size());
+            boundBlock(queries, values.size());
+            for (int position = 0; position < queryLanes.size(); position++) {
+                Query query = queries.get(values.size());
+                int lane = queryLanes.getInt(position);
+                values.add(sumBounds(lane) < query.cutoff ? endWatches(query) : evaluate(query, lane));
+            }
         }
     }
 
-    /** Like {@link #evaluate}, for the query with {@code index} in the last {@link #screenQueries}. */
-    double evaluateScreened(Query query, int index) {
-        if (!isScreened || !screen.isExcluded(index)) {
-            return evaluate(query);
+    /** Returns the probability of the loaded owner if it is a member of {@code query}, and otherwise 0. */
+    double evaluate(Query query) {
+        return evaluate(query, NO_LANE);
+    }
+
+    /** Fills the block with queries from index {@code first} on. A lane whose bounds reach its cutoff has all listed rivals. */
+    private void boundBlock(List<Query> queries, int first) {
+        block.pickups.clear();
+        queryLanes.clear();
+        for (int index = first, lane; index < queries.size() && (lane = block.pickups.addQuery(queries.get(index))) >= 0; index++) {
+            queryLanes.add(lane);
         }
+        boundLanes(block.pickups.getLanes(), 1.0 / ownParts.size());
+        int openLanes = 0;
+        for (int lane = 0; lane < block.pickups.size && ownParts.size() > 1; lane++) {
+            openLanes |= sumBounds(lane) < block.pickups.cutoffs[lane] ? 0 : 1 << lane;
+        }
+        if (openLanes != 0) {
+            boundLanes(openLanes, 0);
+        }
+        meter.addWork(loadedOwner, WORK_PER_PROOF + block.probability.takeWork());
+    }
+
+    private void boundLanes(int lanes, double cutoffShare) {
+        for (int rank = 0; rank < ownParts.size(); rank++) {
+            int fixMask = parts.getFixMask(ownParts.getInt(rank));
+            block.evaluateLanes(loadedOwner, fixMask, false, copies.get(rank), lanes, cutoffShare, blockBounds[rank]);
+            appliedCounts[rank] = copies.get(rank).getRivalCount();
+        }
+    }
+
+    private double sumBounds(int lane) {
+        double sum = 0;
+        for (int rank = 0; rank < ownParts.size(); rank++) {
+            sum += blockBounds[rank][lane];
+        }
+        return sum;
+    }
+
+    /** Returns the value of an owner that its lists exclude. */
+    private double endWatches(Query query) {
         for (int rank = 0; rank < ownParts.size(); rank++) {
             endWatch(ownParts.getInt(rank), query);
         }
         return 0;
     }
 
-    /** Returns the probability of the loaded owner if it is a member of {@code query}, and otherwise 0. */
-    double evaluate(Query query) {
+    private double evaluate(Query query, int lane) {
         QueryParameters parameters = query.parameters;
         if (ownParts.isEmpty() || !parameters.admitsCriteria(truck)) {
             return 0;
         }
         if (!canReuseTotal(parameters)) {
-            computeTotal(query);
+            computeTotal(query, lane);
             lastParameters = parameters;
             meter.addWork(loadedOwner, WORK_PER_PROOF + prover.takeWork());
         }
@@ -148,17 +191,16 @@ final class ProofEvaluator {
 
     private boolean canReuseTotal(QueryParameters parameters) {
         return lastParameters != null
-                && lastParameters.pickup().equals(parameters.pickup())
-                && lastParameters.maxSquaredChord() == parameters.maxSquaredChord()
+                && lastParameters.hasSameDisc(parameters)
                 && (total >= lastParameters.getCutoff() || total < parameters.getCutoff());
     }
 
-    private void computeTotal(Query query) {
+    private void computeTotal(Query query, int lane) {
         double cutoff = query.cutoff;
         boolean isSplit = ownParts.size() > 1;
         total = 0;
         for (int rank = 0; rank < ownParts.size(); rank++) {
-            bounds[rank] = applyListedRivals(rank, query, isSplit ? 0 : cutoff);
+            bounds[rank] = applyListedRivals(rank, query, lane, isSplit ? 0 : cutoff);
             total += bounds[rank];
             unlistedSquaredChords[rank] = Watch.NONE;
             liveSquaredChords[rank] = Watch.NONE;
@@ -166,7 +208,7 @@ final class ProofEvaluator {
         for (int rank = 0; rank < ownParts.size() && total >= cutoff; rank++) {
             if (bounds[rank] > 0 && copies.get(rank).isPartial()) {
                 if (isSplit) {
-                    applyListedRivals(rank, query, 0);
+                    applyListedRivals(rank, query, lane, 0);
                 }
                 double others = isSplit ? Math.max(0, total - bounds[rank]) : 0;
                 // The search stops just below the cutoff, so that the rounding of the sum cannot pass a bound off as
@@ -181,8 +223,12 @@ final class ProofEvaluator {
         }
     }
 
-    private double applyListedRivals(int rank, Query query, double target) {
-        return prover.applyListedRivals(ownParts.getInt(rank), copies.get(rank), truck, query, target);
+    private double applyListedRivals(int rank, Query query, int lane, double target) {
+        int part = ownParts.getInt(rank);
+        if (lane == NO_LANE) {
+            return prover.applyListedRivals(part, copies.get(rank), truck, query, target);
+        }
+        return blockBounds[rank][lane] == 0 ? 0 : prover.resumeListedRivals(part, copies.get(rank), truck, query, target, block.probability, lane, appliedCounts[rank]);
     }
 
     private void recordSearch(int rank) {

@@ -30,6 +30,11 @@ public record QueryParameters(
         return Criteria.isNoWorse(TruckRecord.getCriteria(truck), worstCriteria);
     }
 
+    /** Returns whether each truck has the same probability for both, if their limits on the criteria admit it. */
+    boolean hasSameDisc(QueryParameters other) {
+        return pickup.equals(other.pickup) && maxSquaredChord == other.maxSquaredChord;
+    }
+
     boolean hasLimits() {
         return worstCriteria != Criteria.WORST || maxSquaredChord != Long.MAX_VALUE;
     }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
@@ -98,10 +99,11 @@ final class StoredAnswers {
             }
         }
         evaluator.loadOwner(owner);
-        evaluator.screenQueries(dirtyQueries);
+        DoubleArrayList values = new DoubleArrayList(dirtyQueries.size());
+        evaluator.evaluateQueries(dirtyQueries, values);
         for (int index = 0; index < dirtyQueries.size(); index++) {
             Query query = dirtyQueries.get(index);
-            double value = evaluator.evaluateScreened(query, index);
+            double value = values.getDouble(index);
             if (isChange(query.storedValues.get(owner), value)) {
                 changes.add(new Change(query, owner, value));
             }

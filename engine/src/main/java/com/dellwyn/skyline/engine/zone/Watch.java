@@ -14,7 +14,7 @@ final class Watch {
     /** Bounds the memory of a watch. With more unlisted rivals, the next proof searches the index. */
     static final int MAX_RIVAL_COUNT = 512;
 
-    private static final int FIXED_BYTES = 76;
+    private static final int FIXED_BYTES = 100;
 
     final Query query;
     final Point pickup;

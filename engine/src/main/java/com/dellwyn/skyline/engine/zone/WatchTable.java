@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.engine.zone;
 
+import com.dellwyn.skyline.engine.geometry.Species;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Watch}es of a zone, by part and by query. Reads and calls of {@link #markReached} may be concurrent. */
 final class WatchTable {
     private final CertifiedFleet fleet;
-    private final Int2ObjectOpenHashMap<List<Watch>> watchesByPart = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<WatchList> watchesByPart = new Int2ObjectOpenHashMap<>();
 
     WatchTable(CertifiedFleet fleet) {
         this.fleet = fleet;
@@ -20,23 +21,27 @@ final class WatchTable {
     /** Sets the watch of a pair, or removes it if {@code watch} is null. */
     void setWatch(int part, Query query, @Nullable Watch watch) {
         Watch previous = query.replaceWatch(part, watch);
-        if (watch != null) {
-            List<Watch> watches = watchesByPart.computeIfAbsent(part, _ -> new ArrayList<>(1));
-            watch.listIndex = watches.size();
-            watches.add(watch);
-            if (previous == null || previous.squaredChord < watch.squaredChord) {
-                fleet.watchRivals(part, query.parameters.encloseChord(watch.squaredChord));
+        if (watch == null) {
+            if (previous != null) {
+                removeWatch(part, previous);
             }
+            return;
         }
-        if (previous != null) {
-            removeWatch(part, previous);
+        WatchList list = watchesByPart.computeIfAbsent(part, _ -> new WatchList());
+        if (previous == null) {
+            list.addWatch(watch);
+        } else {
+            list.replaceWatch(previous, watch);
+        }
+        if (previous == null || previous.squaredChord < watch.squaredChord) {
+            fleet.watchRivals(part, query.parameters.encloseChord(watch.squaredChord));
         }
     }
 
     void removePart(int part) {
-        List<Watch> watches = watchesByPart.remove(part);
-        if (watches != null) {
-            watches.forEach(watch -> watch.query.replaceWatch(part, null));
+        WatchList list = watchesByPart.remove(part);
+        if (list != null) {
+            list.getWatches().forEach(watch -> watch.query.replaceWatch(part, null));
             fleet.stopWatching(part);
         }
     }
@@ -56,7 +61,10 @@ final class WatchTable {
         if (!Criteria.isNoWorse(TruckRecord.getCriteria(rival), criteria)) {
             return;
         }
-        for (Watch watch : watchesByPart.get(part)) {
+        WatchList list = watchesByPart.get(part);
+        for (int first = 0; first < list.getWatches().size(); first += Species.FLOATS.length()) {
+        for (long lanes = list.matchDiscs(first, rival); lanes != 0; lanes &= lanes - 1) {
+            Watch watch = list.getWatches().get(first + Long.numberOfTrailingZeros(lanes));
             // An arrival only lowers a value, so it matters only to members.
             boolean matters = isPublished ? !watch.isReached : watch.completeSquaredChord != Watch.NONE;
             if (!matters || Probability.measureNearestDominated(rival, watch.pickup, criteria) > watch.squaredChord) {
@@ -69,15 +77,14 @@ final class WatchTable {
                 watch.isReached = true;
                 dirty.addPairs(owner, watch.query.treeIndex, watch.query.treeIndex + 1);
             }
+}
         }
     }
 
     private void removeWatch(int part, Watch watch) {
-        List<Watch> watches = watchesByPart.get(part);
-        watches.getLast().listIndex = watch.listIndex;
-        watches.set(watch.listIndex, watches.getLast());
-        watches.removeLast();
-        if (watches.isEmpty()) {
+        WatchList list = watchesByPart.get(part);
+        list.removeWatch(watch);
+        if (list.getWatches().isEmpty()) {
             removePart(part);
         }
     }

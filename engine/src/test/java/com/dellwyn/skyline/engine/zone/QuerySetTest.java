@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 final class QuerySetTest {
-    private static final AnswerSink UNUSED_SINK = new AnswerSink() {
+    static final AnswerSink UNUSED_SINK = new AnswerSink() {
         @Override
         public void onUpsert(byte[] truck, double probability) {}
 

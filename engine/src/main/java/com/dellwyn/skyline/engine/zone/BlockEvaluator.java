@@ -1,0 +1,81 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.certificate.Certificate;
+import com.dellwyn.skyline.engine.certificate.TileBlock;
+import com.dellwyn.skyline.engine.model.Candidate;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/** Applies the rivals that a certificate lists to all pickups of a block, and reads each of them once. Mutable and reused. */
+final class BlockEvaluator {
+    final PickupBlock pickups = new PickupBlock();
+    final BlockProbability probability = new BlockProbability(pickups);
+
+    private final TruckOwners owners;
+    private final PartTable parts;
+    private final TileBlock tiles = new TileBlock();
+    private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
+
+    /** Each has a rival's owner above the lanes in which it is undecided. */
+    private final LongArrayList rivals = new LongArrayList();
+
+    BlockEvaluator(TruckOwners owners, PartTable parts) {
+        this.owners = owners;
+        this.parts = parts;
+    }
+
+    /**
+     * Sets the {@code lanes} of {@code result} to the share that the listed rivals leave the fixes of {@code fixMask}, before or after the current
+     * batch. A value below {@code cutoffShare} of its lane's cutoff is only an upper bound.
+     */
+    void evaluateLanes(
+            int owner,
+            int fixMask,
+            boolean isPrevious,
+            Certificate certificate,
+            int lanes,
+            double cutoffShare,
+            double[] result) {
+        pickups.fillColumns();
+        int unprunedLanes = selectRivals(owner, certificate, lanes);
+        int openLanes = unprunedLanes == 0
+                ? 0
+                : probability.reset(owners.readTruck(owner, isPrevious, buffer), fixMask, unprunedLanes, cutoffShare);
+        // The order of the factors is that of Evaluator.
+        long[] keys = rivals.elements();
+        Arrays.sort(keys, 0, openLanes == 0 ? 0 : rivals.size());
+        for (int position = 0; position < rivals.size() && openLanes != 0; ) {
+            int rival = (int) (keys[position] >> Integer.SIZE);
+            int undecidedLanes = 0;
+            for (; position < rivals.size() && keys[position] >> Integer.SIZE == rival; position++) {
+                undecidedLanes |= (int) keys[position] & openLanes;
+            }
+            int count = undecidedLanes == 0 ? 0 : owners.getTruckCount(rival, isPrevious) - (rival == owner ? 1 : 0);
+            if (count > 0) {
+                openLanes &= ~probability.addRivals(owners.readTruck(rival, isPrevious, buffer), count, undecidedLanes);
+            }
+        }
+        for (int rest = lanes; rest != 0; rest &= rest - 1) {
+            int lane = Integer.numberOfTrailingZeros(rest);
+            result[lane] = (unprunedLanes & 1 << lane) != 0 ? probability.getValue(lane) : 0;
+        }
+    }
+
+    /** Fills {@link #rivals}, and returns those of {@code lanes} for which the certificate lists no witness. */
+    private int selectRivals(int owner, Certificate certificate, int lanes) {
+        int unprunedLanes = lanes & certificate.projectTiles(tiles, pickups.tiles, 0);
+        rivals.clear();
+        if (TruckOwners.isGroup(owner)) {
+            rivals.add((long) owner << Integer.SIZE | lanes);
+        }
+        for (int index = 0; index < certificate.getRivalCount() && unprunedLanes != 0; index++) {
+            int verdicts = certificate.classifyRival(tiles, index);
+            unprunedLanes &= ~verdicts;
+            int undecidedLanes = unprunedLanes & ~verdicts >>> TileBlock.WIDTH;
+            if (undecidedLanes != 0) {
+                rivals.add((long) parts.getOwner(certificate.getRivalSlot(index)) << Integer.SIZE | undecidedLanes);
+            }
+        }
+        return unprunedLanes;
+    }
+}

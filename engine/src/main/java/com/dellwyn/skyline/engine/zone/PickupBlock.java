@@ -1,0 +1,65 @@
+package com.dellwyn.skyline.engine.zone;
+
+import com.dellwyn.skyline.engine.certificate.TileBlock;
+import com.dellwyn.skyline.engine.geometry.Point;
+
+/** Up to 16 pickups by column. A <em>lane</em> is an index of the columns, and sets of lanes are bit masks. Mutable and reused. */
+final class PickupBlock {
+    static final int WIDTH = TileBlock.WIDTH;
+
+    /** By lane, the query with the lowest cutoff of those that share it. */
+    final Query[] queries = new Query[WIDTH];
+
+    int size;
+
+    // Valid after fillColumns. The coordinates are multiplied by -2.
+    final float[] tiles = new float[TileBlock.FLOAT_COUNT];
+    final long[] xs = new long[WIDTH];
+    final long[] ys = new long[WIDTH];
+    final long[] zs = new long[WIDTH];
+
+    /** The highest key of a fix that counts; see {@link BlockProbability}. */
+    final long[] maxKeys = new long[WIDTH];
+
+    final double[] cutoffs = new double[WIDTH];
+
+    private boolean hasColumns;
+
+    void clear() {
+        size = 0;
+        hasColumns = false;
+    }
+
+    int getLanes() {
+        return (1 << size) - 1;
+    }
+
+    /** Returns the lane of {@code query}, or -1 if the block is full. It shares the last lane if that has its pickup and radius. */
+    int addQuery(Query query) {
+        Query last = size == 0 ? null : queries[size - 1];
+        if (last != null && last.x == query.x && last.parameters.hasSameDisc(query.parameters)) {
+            queries[size - 1] = query.cutoff < last.cutoff ? query : last;
+            return size - 1;
+        }
+        if (size == WIDTH) {
+            return -1;
+        }
+        queries[size] = query;
+        return size++;
+    }
+
+    /** Must follow the last {@link #addQuery}. */
+    void fillColumns() {
+        for (int lane = 0; lane < size && !hasColumns; lane++) {
+            Query query = queries[lane];
+            Point pickup = query.parameters.pickup();
+            TileBlock.writeTile(tiles, lane, query.getDirection(), 0);
+            xs[lane] = -2L * pickup.x();
+            ys[lane] = -2L * pickup.y();
+            zs[lane] = -2L * pickup.z();
+            maxKeys[lane] = query.parameters.maxSquaredChord() - pickup.computeSquaredChord(0, 0, 0);
+            cutoffs[lane] = query.cutoff;
+        }
+        hasColumns = true;
+    }
+}
