@@ -52,8 +52,9 @@ public final class EvaluatorSimulation {
                         pick(1, 1_000),
                         pick(0, 8, 16, 1_000),
                         pick(0, 1, 1_000),
-                        isDense ? pick(0, 0, 5_000) : WorkLimits.DEFAULT.maxTruckWork(),
+                        isDense ? pick(0, 0, 5_000) : 50_000,
                         0,
+                        6_000,
                         isDense ? pick(4, 40, 640) : 16);
         Parallelism parallelism = new Parallelism() {
             /** The reverse order shows a task that depends on an earlier one. */

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.engine.zone;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.FLOAT_COUNT;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.WIDTH;
 
@@ -8,6 +7,7 @@ import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.Events;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.certificate.Verdict;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +49,6 @@ final class AnswerTracker {
     private int pendingVerdictsAfter;
     private final double[] valuesBefore = new double[WIDTH];
     private final double[] valuesAfter = new double[WIDTH];
-
 
     AnswerTracker(Evaluator evaluator, QuerySet queries, ChangeLog changes, DirtyPairs dirty) {
         this.evaluator = evaluator;

@@ -63,7 +63,9 @@ final class BlockProbability {
         int openLanes = 0;
         for (int first = 0; first < WIDTH; first += STEP) {
             if ((lanes >>> first & STEP_LANES) != 0) {
-                DoubleVector.fromArray(DOUBLES, pickups.cutoffs, first).mul(cutoffShare * totalWeight * TARGET_FACTOR).intoArray(targets, first);
+                DoubleVector.fromArray(DOUBLES, pickups.cutoffs, first)
+                        .mul(cutoffShare * totalWeight * TARGET_FACTOR)
+                        .intoArray(targets, first);
                 computeKeys(truck, ownFixes, 0, first, ownKeys, first, WIDTH);
                 openLanes |= resetWeights(first) << first;
             }

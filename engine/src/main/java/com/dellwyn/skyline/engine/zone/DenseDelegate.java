@@ -82,7 +82,7 @@ final class DenseDelegate {
         this.owners = owners;
         this.parts = parts;
         this.meter = meter;
-        detector = new OverlapDetector(fleet, owners, parts);
+        detector = new OverlapDetector(fleet, owners, parts, limits.minOverlapFixCount());
         minCloudPickupCount = limits.minCloudPickupCount();
         this.parallelism = parallelism;
         trucks = owners.trucks;

@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.engine.zone;
 
-import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.certificate.Certificate;
+import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.certificate.Verdict;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
@@ -78,17 +78,24 @@ final class Evaluator {
     }
 
     /** Sets {@code result} by lane of {@link #pickups} to what {@link #evaluate} returns, or to a value below the lane's cutoff. */
-    void evaluatePickups(int owner, boolean isPrevious, @Nullable Certificate certificate, int verdicts, double[] result) {
+    void evaluatePickups(
+            int owner, boolean isPrevious, @Nullable Certificate certificate, int verdicts, double[] result) {
         int scalarLanes = pickups.getLanes();
         int undecidedLanes = scalarLanes & ~(verdicts | verdicts >>> TileBlock.WIDTH);
         if (certificate != null && Integer.bitCount(undecidedLanes) >= MIN_BLOCK_SIZE) {
-            blockEvaluator.evaluateLanes(owner, Probability.ALL_FIXES, isPrevious, certificate, undecidedLanes, 1, result);
+            blockEvaluator.evaluateLanes(
+                    owner, Probability.ALL_FIXES, isPrevious, certificate, undecidedLanes, 1, result);
             meter.addWork(owner, blockEvaluator.probability.takeWork());
             scalarLanes ^= undecidedLanes;
         }
         for (; scalarLanes != 0; scalarLanes &= scalarLanes - 1) {
             int lane = Integer.numberOfTrailingZeros(scalarLanes);
-            result[lane] = evaluate(owner, isPrevious, certificate, TileBlock.getVerdict(verdicts, lane), pickups.queries[lane].parameters);
+            result[lane] = evaluate(
+                    owner,
+                    isPrevious,
+                    certificate,
+                    TileBlock.getVerdict(verdicts, lane),
+                    pickups.queries[lane].parameters);
         }
     }
 

@@ -12,13 +12,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes a pickup inside hundreds of clouds with many fixes, from a sample of the index. Measuring that with
+ * Recognizes a pickup inside thousands of clouds with many fixes, from a sample of the index. Measuring that with
  * certificates would take a third of a second per query among 50,000 such trucks.
  */
 final class OverlapDetector {
-    /** The fixes of the clouds around a pickup from which its trucks are dense. */
-    private static final int MIN_FIX_COUNT = 40_000;
-
     /** Clouds with fewer fixes are not counted: their certificates are cheap. */
     private static final int MIN_FIXES_PER_CLOUD = 9;
 
@@ -37,10 +34,12 @@ final class OverlapDetector {
     private final CertifiedFleet fleet;
     private final TruckOwners owners;
     private final PartTable parts;
+    private final int minFixCount;
     private final Frontier frontier = new Frontier();
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
 
-    OverlapDetector(CertifiedFleet fleet, TruckOwners owners, PartTable parts) {
+    OverlapDetector(CertifiedFleet fleet, TruckOwners owners, PartTable parts, int minFixCount) {
+        this.minFixCount = minFixCount;
         this.fleet = fleet;
         this.owners = owners;
         this.parts = parts;
@@ -51,7 +50,7 @@ final class OverlapDetector {
     Overlap findOverlap(Query query) {
         Ball pickup = Ball.encloseDirection(query.getDirection());
         int matchCount = searchBall(pickup);
-        if (matchCount < MIN_FIX_COUNT / TruckRecord.MAX_FIX_COUNT) {
+        if (matchCount < minFixCount / TruckRecord.MAX_FIX_COUNT) {
             return null;
         }
         frontier.sampleResult(SAMPLE_SIZE);
@@ -68,7 +67,7 @@ final class OverlapDetector {
                 certifiedCount += fleet.isDelegated(part) ? 0 : 1;
             }
         }
-        if (fixSum * matchCount < (long) MIN_FIX_COUNT * SAMPLE_SIZE
+        if (fixSum * matchCount < (long) minFixCount * SAMPLE_SIZE
                 || certifiedCount < MIN_CERTIFIED_SHARE * radii.size()) {
             return null;
         }

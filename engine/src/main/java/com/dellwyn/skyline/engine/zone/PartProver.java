@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.engine.zone;
 
-import com.dellwyn.skyline.engine.storage.Prefetcher;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Verdict;
@@ -12,6 +11,7 @@ import com.dellwyn.skyline.engine.index.TruckTable;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -117,7 +117,15 @@ final class PartProver implements TruckIndex.GroupVisitor {
     }
 
     /** The same after {@code source} has applied the first {@code appliedCount} listed rivals in {@code lane}. */
-    double resumeListedRivals(int part, Certificate copy, byte[] truck, Query query, double newTarget, BlockProbability source, int lane, int appliedCount) {
+    double resumeListedRivals(
+            int part,
+            Certificate copy,
+            byte[] truck,
+            Query query,
+            double newTarget,
+            BlockProbability source,
+            int lane,
+            int appliedCount) {
         startProof(part, copy, truck, query);
         probability.copyLane(source, lane, parts.getFixMask(part));
         for (int index = 0; index < appliedCount && rows.hasParts(); index++) {

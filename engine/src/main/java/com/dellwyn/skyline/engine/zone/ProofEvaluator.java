@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.engine.zone;
 
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -52,7 +52,8 @@ final class ProofEvaluator {
 
     private double total;
 
-    // The last block of pickups: by query its lane, by part and lane the bound that the list gives, and by part that list's length.
+    // The last block of pickups: by query its lane, by part and lane the bound that the list gives, and by part that
+    // list's length.
     private final IntArrayList queryLanes = new IntArrayList();
     private final double[][] blockBounds = new double[TruckRecord.MAX_FIX_COUNT][PickupBlock.WIDTH];
     private final int[] appliedCounts = new int[TruckRecord.MAX_FIX_COUNT];
@@ -111,7 +112,9 @@ final class ProofEvaluator {
     private void boundBlock(List<Query> queries, int first) {
         block.pickups.clear();
         queryLanes.clear();
-        for (int index = first, lane; index < queries.size() && (lane = block.pickups.addQuery(queries.get(index))) >= 0; index++) {
+        for (int index = first, lane;
+                index < queries.size() && (lane = block.pickups.addQuery(queries.get(index))) >= 0;
+                index++) {
             queryLanes.add(lane);
         }
         boundLanes(block.pickups.getLanes(), 1.0 / ownParts.size());
@@ -228,7 +231,10 @@ final class ProofEvaluator {
         if (lane == NO_LANE) {
             return prover.applyListedRivals(part, copies.get(rank), truck, query, target);
         }
-        return blockBounds[rank][lane] == 0 ? 0 : prover.resumeListedRivals(part, copies.get(rank), truck, query, target, block.probability, lane, appliedCounts[rank]);
+        return blockBounds[rank][lane] == 0
+                ? 0
+                : prover.resumeListedRivals(
+                        part, copies.get(rank), truck, query, target, block.probability, lane, appliedCounts[rank]);
     }
 
     private void recordSearch(int rank) {

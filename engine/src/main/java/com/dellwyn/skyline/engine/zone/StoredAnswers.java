@@ -1,9 +1,9 @@
 package com.dellwyn.skyline.engine.zone;
 
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.certificate.WorkLimits;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -63,7 +63,8 @@ final class WatchList {
             FloatVector dx = xs.sub((float) point.x());
             FloatVector dy = ys.sub((float) point.y());
             FloatVector dz = zs.sub((float) point.z());
-            lanes |= dx.mul(dx).add(dy.mul(dy)).add(dz.mul(dz)).lt(squaredChords).toLong();
+            lanes |=
+                    dx.mul(dx).add(dy.mul(dy)).add(dz.mul(dz)).lt(squaredChords).toLong();
         }
         return lanes & Species.maskLanes(watches.size() - first);
     }

@@ -1,12 +1,10 @@
 package com.dellwyn.skyline.engine.zone;
 
-import com.dellwyn.skyline.engine.geometry.Species;
 import com.dellwyn.skyline.engine.certificate.CertifiedFleet;
+import com.dellwyn.skyline.engine.geometry.Species;
 import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Watch}es of a zone, by part and by query. Reads and calls of {@link #markReached} may be concurrent. */
@@ -63,21 +61,22 @@ final class WatchTable {
         }
         WatchList list = watchesByPart.get(part);
         for (int first = 0; first < list.getWatches().size(); first += Species.FLOATS.length()) {
-        for (long lanes = list.matchDiscs(first, rival); lanes != 0; lanes &= lanes - 1) {
-            Watch watch = list.getWatches().get(first + Long.numberOfTrailingZeros(lanes));
-            // An arrival only lowers a value, so it matters only to members.
-            boolean matters = isPublished ? !watch.isReached : watch.completeSquaredChord != Watch.NONE;
-            if (!matters || Probability.measureNearestDominated(rival, watch.pickup, criteria) > watch.squaredChord) {
-                continue;
+            for (long lanes = list.matchDiscs(first, rival); lanes != 0; lanes &= lanes - 1) {
+                Watch watch = list.getWatches().get(first + Long.numberOfTrailingZeros(lanes));
+                // An arrival only lowers a value, so it matters only to members.
+                boolean matters = isPublished ? !watch.isReached : watch.completeSquaredChord != Watch.NONE;
+                if (!matters
+                        || Probability.measureNearestDominated(rival, watch.pickup, criteria) > watch.squaredChord) {
+                    continue;
+                }
+                if (!isPublished) {
+                    watch.addRival(rivalPart);
+                }
+                if (!watch.isReached) {
+                    watch.isReached = true;
+                    dirty.addPairs(owner, watch.query.treeIndex, watch.query.treeIndex + 1);
+                }
             }
-            if (!isPublished) {
-                watch.addRival(rivalPart);
-            }
-            if (!watch.isReached) {
-                watch.isReached = true;
-                dirty.addPairs(owner, watch.query.treeIndex, watch.query.treeIndex + 1);
-            }
-}
         }
     }
 

@@ -38,7 +38,8 @@ final class BlockProbabilityTest {
                     .toArray(byte[][]::new);
             int[] counts = random.ints(rivals.length, 1, 7).toArray();
             block.reset(truck, fixMask, pickups.getLanes(), 0);
-            IntStream.range(0, rivals.length).forEach(rival -> block.addRivals(rivals[rival], counts[rival], pickups.getLanes()));
+            IntStream.range(0, rivals.length)
+                    .forEach(rival -> block.addRivals(rivals[rival], counts[rival], pickups.getLanes()));
             for (int lane = 0; lane < pickups.size; lane++) {
                 QueryParameters parameters = pickups.queries[lane].parameters;
                 single.reset(truck, fixMask, parameters.pickup(), parameters.maxSquaredChord());
@@ -53,15 +54,18 @@ final class BlockProbabilityTest {
     private Query drawQuery(int gridStepE7) {
         Point pickup = Point.fromE7(drawCoordinate(gridStepE7), drawCoordinate(gridStepE7));
         Point edge = Point.fromE7(drawCoordinate(gridStepE7), drawCoordinate(gridStepE7));
-        long maxSquaredChord = random.nextInt(4) == 0 ? pickup.computeSquaredChord(edge.x(), edge.y(), edge.z()) : Long.MAX_VALUE;
-        return new Query(new QueryParameters(pickup, 0.5, Criteria.WORST, maxSquaredChord, false), QuerySetTest.UNUSED_SINK);
+        long maxSquaredChord =
+                random.nextInt(4) == 0 ? pickup.computeSquaredChord(edge.x(), edge.y(), edge.z()) : Long.MAX_VALUE;
+        return new Query(
+                new QueryParameters(pickup, 0.5, Criteria.WORST, maxSquaredChord, false), QuerySetTest.UNUSED_SINK);
     }
 
     private byte[] drawTruck(int gridStepE7, long criteria) {
         int fixCount = random.nextInt(1, random.nextBoolean() ? 5 : TruckRecord.MAX_FIX_COUNT + 1);
         byte[] record = TruckRecord.allocate(new byte[] {'T'}, new byte[0], criteria, 0, fixCount);
         for (int fix = 0; fix < fixCount; fix++) {
-            TruckRecord.setFix(record, fix, drawCoordinate(gridStepE7), drawCoordinate(gridStepE7), random.nextDouble(0.01, 3));
+            TruckRecord.setFix(
+                    record, fix, drawCoordinate(gridStepE7), drawCoordinate(gridStepE7), random.nextDouble(0.01, 3));
         }
         return Candidate.fromRecord(record);
     }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.certificate.Parallelism;
+import com.dellwyn.skyline.engine.certificate.WorkLimits;
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
@@ -31,7 +32,7 @@ final class DenseWarmup {
 
     /** The port is at a position in {@code tile}. */
     DenseWarmup(Tile tile, int latE7, int lonE7) {
-        evaluator = new ZoneEvaluator(tile, Parallelism.NONE);
+        evaluator = new ZoneEvaluator(tile, Parallelism.NONE, WorkLimits.DEFAULT.withMinOverlapFixCount(TRUCK_COUNT));
         this.latE7 = latE7;
         this.lonE7 = lonE7;
     }
