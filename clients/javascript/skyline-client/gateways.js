@@ -68,15 +68,45 @@ export class Gateways {
    * Selects a ready gateway other than `url`, and returns whether there is one.
    * @param {string} url
    */
-  async selectReadyAlternative(url) {
+  selectReadyAlternative(url) {
+    return this.#selectAlternative(url, (other) => this.#isProbeResponse(other, "/readyz", "ok"));
+  }
+
+  /**
+   * Selects another gateway if it reaches a partition that `url` does not reach, and returns whether it did.
+   * @param {string} url
+   */
+  async selectAlternativeIfCutOff(url) {
+    return (
+      this.#urls.length > 1 &&
+      (await this.#isProbeResponse(url, "/reachz", "incomplete")) &&
+      this.#selectAlternative(url, (other) => this.#isProbeResponse(other, "/reachz", "complete"))
+    );
+  }
+
+  /**
+   * @param {string} url
+   * @param {(other: string) => Promise<boolean>} isSuitable
+   */
+  async #selectAlternative(url, isSuitable) {
     const probes = this.#urls
       .filter((other) => other !== url)
-      .map((other) => this.fetchText(other, "/readyz", undefined, this.attemptTimeoutMs).then(() => other));
-    const readyUrl = await Promise.any(probes).catch(() => undefined);
-    if (readyUrl) {
-      this.#index = this.#urls.indexOf(readyUrl);
+      .map(async (other) => ((await isSuitable(other)) ? other : Promise.reject()));
+    const selectedUrl = await Promise.any(probes).catch(() => undefined);
+    if (selectedUrl) {
+      this.#index = this.#urls.indexOf(selectedUrl);
     }
-    return readyUrl !== undefined;
+    return selectedUrl !== undefined;
+  }
+
+  /**
+   * @param {string} url
+   * @param {string} path
+   * @param {string} expected
+   */
+  async #isProbeResponse(url, path, expected) {
+    const text = await this.fetchText(url, path, undefined, this.attemptTimeoutMs).catch(() => "");
+    return text.trim() === expected;
   }
 
   /** @returns {typeof WebSocket} */

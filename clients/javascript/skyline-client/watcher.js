@@ -7,6 +7,7 @@ import { encodeMessage } from "./json.js";
 
 const TICK_INTERVAL_MS = 100;
 const SYNC_INTERVAL_MS = 1000;
+const CUT_OFF_CHECK_INTERVAL_MS = 500;
 const MAX_SILENCE_DOUBLING_COUNT = 4;
 const ACCESS_ERROR_CODES = ["UNAUTHENTICATED", "PERMISSION_DENIED"];
 
@@ -18,6 +19,7 @@ const ACCESS_ERROR_CODES = ["UNAUTHENTICATED", "PERMISSION_DENIED"];
  * @property {number} lastMessageMs
  * @property {number} lastSyncMs
  * @property {number} lastFreshMs When a fresh frame last arrived, or another gateway was last looked for.
+ * @property {number} [lastCutOffCheckMs]
  */
 
 /** The WebSocket that carries all standing queries of a client. It exists while there are queries. */
@@ -199,8 +201,19 @@ export class Watcher {
     }
     if (!frame.stale) {
       connection.lastFreshMs = nowMs;
+    } else if (nowMs - (connection.lastCutOffCheckMs ?? -Infinity) >= CUT_OFF_CHECK_INTERVAL_MS) {
+      connection.lastCutOffCheckMs = nowMs;
+      void this.#reconnectIfCutOff(connection);
     }
     frame.answers.forEach((answer) => this.#queriesById.get(answer.query_id)?.applyAnswer(answer, frame));
+  }
+
+  /** @param {Connection} connection */
+  async #reconnectIfCutOff(connection) {
+    if (await this.#gateways.selectAlternativeIfCutOff(connection.url)) {
+      const message = `${connection.url} does not reach a partition that another gateway reaches`;
+      this.#reconnect(connection, new SkylineError("UNAVAILABLE", message));
+    }
   }
 
   /**

@@ -114,13 +114,34 @@ test("leaves a gateway that stays stale, only if another is ready", async (conte
     [503, "stale"],
     [200, "disconnected"],
   ]) {
-    const probe = context.mock.method(globalThis, "fetch", async () => new Response("", { status: Number(status) }));
+    const probe = context.mock.method(globalThis, "fetch", async () => new Response("ok\n", { status: Number(status) }));
     for (let second = 0; second < 6; second++) {
       advanceTime(1000);
       sockets[0].receiveAnswer({ stale: true });
     }
     advanceTime(0);
     await new Promise((resolve) => setTimeout(resolve, 50));
-    assert.deepEqual([probe.mock.callCount(), query.state], [1, expectedState]);
+    const readinessProbes = probe.mock.calls.filter((call) => String(call.arguments[0]).endsWith("/readyz"));
+    assert.deepEqual([readinessProbes.length, query.state], [1, expectedState]);
   }
+});
+
+test("leaves a cut-off gateway at a stale frame, only if another reaches every partition", async (context) => {
+  const { query, sockets, advanceTime } = startQuery(context);
+  const { host } = new URL(sockets[0].url);
+  for (const [own, other, expectedState] of [
+    ["complete", "complete", "stale"],
+    ["incomplete", "incomplete", "stale"],
+    ["incomplete", "unsettled", "stale"],
+    ["incomplete", "complete", "disconnected"],
+  ]) {
+    const respond = async (/** @type {string} */ url) => new Response(`${new URL(url).host === host ? own : other}\n`);
+    context.mock.method(globalThis, "fetch", respond);
+    advanceTime(700);
+    sockets[0].receiveAnswer({ stale: true });
+    await new Promise((resolve) => setTimeout(resolve, 50));
+    assert.equal(query.state, expectedState);
+  }
+  advanceTime(100);
+  assert.notEqual(sockets[1].url, sockets[0].url);
 });

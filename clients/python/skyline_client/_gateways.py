@@ -57,13 +57,38 @@ class Gateways:
 
     async def select_ready_alternative(self, url: str) -> bool:
         """Selects a ready gateway other than url, and returns whether there is one."""
-        others = [other for other in self._urls if other != url]
-        probes = (self.fetch_body(other, "/readyz", None, self.attempt_timeout_seconds) for other in others)
-        for other, result in zip(others, await asyncio.gather(*probes, return_exceptions=True)):
-            if isinstance(result, bytes):
-                self.current_url = other
-                return True
-        return False
+        return await self._select_alternative(url, "/readyz", b"ok")
+
+    async def select_alternative_if_cut_off(self, url: str) -> bool:
+        """Selects another gateway if it reaches a partition that url does not reach, and returns whether it did."""
+        return (
+            len(self._urls) > 1
+            and await self._is_probe_response(url, "/reachz", b"incomplete")
+            and await self._select_alternative(url, "/reachz", b"complete")
+        )
+
+    async def _select_alternative(self, url: str, path: str, expected: bytes) -> bool:
+        """Takes the first suitable response, so a silent gateway causes no delay."""
+
+        async def probe_gateway(other: str) -> str | None:
+            return other if await self._is_probe_response(other, path, expected) else None
+
+        probes = [asyncio.create_task(probe_gateway(other)) for other in self._urls if other != url]
+        try:
+            for probe in asyncio.as_completed(probes):
+                if selected_url := await probe:
+                    self.current_url = selected_url
+                    return True
+            return False
+        finally:
+            for task in probes:
+                task.cancel()
+
+    async def _is_probe_response(self, url: str, path: str, expected: bytes) -> bool:
+        try:
+            return (await self.fetch_body(url, path, None, self.attempt_timeout_seconds)).strip() == expected
+        except SkylineError:
+            return False
 
     async def open_socket(self, url: str) -> aiohttp.ClientWebSocketResponse:
         try:

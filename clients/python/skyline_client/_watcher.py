@@ -15,6 +15,7 @@ from ._standing_query import StandingQuery
 _TICK_SECONDS = 0.1
 _CLOSE_TIMEOUT_SECONDS = 0.1
 _SYNC_INTERVAL_MS = 1000
+_CUT_OFF_CHECK_INTERVAL_SECONDS = 0.5
 _MAX_SILENCE_DOUBLING_COUNT = 4
 
 
@@ -31,6 +32,7 @@ class Watcher:
         self._ids = itertools.count()
         self._task: asyncio.Task[None] | None = None
         self._commands: asyncio.Queue[str] | None = None
+        self._stale_frame_event = asyncio.Event()
         self._failure_count = 0
         self._silence_count = 0
         self._last_message_ms = self._last_fresh_ms = self._last_sync_ms = 0
@@ -108,7 +110,7 @@ class Watcher:
         self._last_message_ms = self._last_fresh_ms = self.get_time_ms()
         self._sync_clock()
         jobs = [self._write_commands(socket, self._commands), self._read_frames(socket, url), self._run_timers(url)]
-        tasks = [asyncio.create_task(job) for job in (*jobs, self._leave_if_stale(url))]
+        tasks = [asyncio.create_task(job) for job in (*jobs, self._leave_if_stale(url), self._leave_if_cut_off(url))]
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             done.pop().result()
@@ -155,6 +157,14 @@ class Watcher:
             if is_stale and await self._gateways.select_ready_alternative(url) and self._last_fresh_ms == fresh_ms:
                 raise SkylineError("UNAVAILABLE", f"{url} is stale, and another gateway is ready")
 
+    async def _leave_if_cut_off(self, url: str) -> None:
+        while True:
+            self._stale_frame_event.clear()
+            await self._stale_frame_event.wait()
+            if await self._gateways.select_alternative_if_cut_off(url):
+                raise SkylineError("UNAVAILABLE", f"{url} does not reach a partition that another gateway reaches")
+            await asyncio.sleep(_CUT_OFF_CHECK_INTERVAL_SECONDS)
+
     def _sync_clock(self) -> None:
         self._last_sync_ms = self.get_time_ms()
         self.send_command({"sync_clock": {"client_time_ms": self._last_sync_ms}})
@@ -171,7 +181,9 @@ class Watcher:
         elif now_ms - self._last_sync_ms >= _SYNC_INTERVAL_MS:
             # A stamp is early by the delay of the fastest sync_clock command, and by an allowance for drift.
             self._sync_clock()
-        if not frame["stale"]:
+        if frame["stale"]:
+            self._stale_frame_event.set()
+        else:
             self._last_fresh_ms = now_ms
         for answer in frame["answers"]:
             if query := self._queries_by_id.get(answer["query_id"]):

@@ -16,6 +16,12 @@ final class Gateway {
     /** Written by the {@link GatewayMonitor}. */
     volatile boolean isSilent;
 
+    /** Whether it does not reach a partition that another gateway reaches. Written by its {@link CutOffCheck}. */
+    volatile boolean isCutOff;
+
+    /** Set by a stale frame or a failed call, and cleared by the {@link GatewayMonitor}. */
+    volatile boolean needsCutOffCheck;
+
     private final Set<Consumer<Status>> cancelHandlers = ConcurrentHashMap.newKeySet();
     private volatile long lastResponseNanos = System.nanoTime();
 
@@ -26,7 +32,7 @@ final class Gateway {
         this.url = url;
     }
 
-    /** Until it is removed, {@code cancelHandler} is called at each tick at which this gateway is silent. */
+    /** Until it is removed, {@code cancelHandler} is called at each tick at which this gateway is not usable. */
     void addCall(Consumer<Status> cancelHandler) {
         cancelHandlers.add(cancelHandler);
     }
@@ -39,8 +45,12 @@ final class Gateway {
         return !cancelHandlers.isEmpty();
     }
 
+    boolean isUsable() {
+        return !isSilent && !isCutOff;
+    }
+
     void cancelCalls() {
-        Status status = Status.UNAVAILABLE.withDescription(url + " is silent, and another gateway responds");
+        Status status = Status.UNAVAILABLE.withDescription(url + (isSilent ? " is silent, and another gateway responds" : " does not reach a partition that another gateway reaches"));
         cancelHandlers.forEach(handler -> handler.accept(status));
     }
 

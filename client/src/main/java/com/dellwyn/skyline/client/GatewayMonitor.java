@@ -1,9 +1,11 @@
 package com.dellwyn.skyline.client;
 
+import com.dellwyn.skyline.client.HealthCheck.Reachability;
 import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,14 +14,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Runs a {@link SilenceDetector} until it is interrupted: it sends the probes, and cancels the calls of silent gateways. */
+/**
+ * Runs a {@link SilenceDetector} and the {@link CutOffCheck}s until it is interrupted: it sends their probes, and cancels
+ * the calls of unusable gateways.
+ */
 final class GatewayMonitor implements Runnable {
     private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(1);
 
     private final List<Gateway> gateways;
     private final EventLoops eventLoops;
     private final Function<Gateway, ManagedChannel> channelFactory;
     private final Consumer<Gateway> silenceHandler;
+    private final Function<Gateway, List<Gateway>> alternatives;
     private final Duration maxTimeout;
     private final SilenceDetector detector;
 
@@ -28,16 +35,21 @@ final class GatewayMonitor implements Runnable {
 
     private final Set<Gateway> probedGateways = ConcurrentHashMap.newKeySet();
 
+    /** Confined to the monitor's thread. */
+    private final Map<Gateway, Thread> cutOffChecks = new HashMap<>();
+
     GatewayMonitor(
             List<Gateway> gateways,
             EventLoops eventLoops,
             Function<Gateway, ManagedChannel> channelFactory,
             Consumer<Gateway> silenceHandler,
+            Function<Gateway, List<Gateway>> alternatives,
             Duration maxTimeout) {
         this.gateways = gateways;
         this.eventLoops = eventLoops;
         this.channelFactory = channelFactory;
         this.silenceHandler = silenceHandler;
+        this.alternatives = alternatives;
         this.maxTimeout = maxTimeout;
         detector = new SilenceDetector(gateways.size(), maxTimeout.toMillis());
     }
@@ -52,6 +64,7 @@ final class GatewayMonitor implements Runnable {
                 }
             }
         } catch (InterruptedException e) {
+            cutOffChecks.values().forEach(Thread::interrupt);
             probeChannels.values().forEach(ManagedChannel::shutdownNow);
         }
     }
@@ -68,10 +81,24 @@ final class GatewayMonitor implements Runnable {
             if (gateway.isSilent && !wasSilent) {
                 silenceHandler.accept(gateway);
             }
-            if (gateway.isSilent) {
+            if (!gateway.isUsable()) {
                 gateway.cancelCalls();
             }
+            if (gateway.needsCutOffCheck) {
+                gateway.needsCutOffCheck = false;
+                cutOffChecks.compute(gateway, (_, check) -> check != null && check.isAlive() ? check : startCutOffCheck(gateway));
+            }
         }
+    }
+
+    private Thread startCutOffCheck(Gateway gateway) {
+        return Thread.startVirtualThread(new CutOffCheck(gateway, () -> alternatives.apply(gateway), this::probeReachability));
+    }
+
+    private Reachability probeReachability(Gateway gateway) {
+        ManagedChannel channel = probeChannels.computeIfAbsent(gateway, channelFactory);
+        channel.resetConnectBackoff();
+        return HealthCheck.probeReachability(channel, CallOptions.DEFAULT.withDeadlineAfter(REACHABILITY_TIMEOUT));
     }
 
     private void startProbe(Gateway gateway) {

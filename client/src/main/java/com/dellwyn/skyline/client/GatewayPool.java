@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Selects gateways in rotation, skips those that are silent or failed recently, and opens channels to them. */
+/** Selects gateways in rotation, skips those that are silent, are cut off or failed recently, and opens channels to them. */
 final class GatewayPool implements AutoCloseable {
     private static final int MAX_MESSAGE_BYTES = 1 << 30;
     private static final long EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -59,6 +59,7 @@ final class GatewayPool implements AutoCloseable {
                         eventLoops,
                         gateway -> openChannel(gateway, selectLoop()),
                         this::abandonConnection,
+this::listAlternatives,
                         options.silenceTimeout));
         if (gateways.size() > 1) {
             monitor.start();
@@ -78,12 +79,13 @@ final class GatewayPool implements AutoCloseable {
     /** Returns a few gateways other than {@code gateway}, at random. */
     List<Gateway> listAlternatives(Gateway gateway) {
         List<Gateway> others = new ArrayList<>(gateways);
-        others.removeIf(other -> other == gateway || other.isSilent);
+        others.removeIf(other -> other == gateway || !other.isUsable());
         Collections.shuffle(others);
         return others.subList(0, Math.min(others.size(), MAX_ALTERNATIVE_COUNT));
     }
 
     synchronized void recordFailure(Gateway gateway, Status status) {
+        gateway.needsCutOffCheck = true;
         boolean timedOut = status.getCode() == Status.Code.DEADLINE_EXCEEDED;
         exclusionEndsNanos.put(gateway, System.nanoTime() + (timedOut ? TIMEOUT_EXCLUSION_NANOS : EXCLUSION_NANOS));
         resetConnectBackoff(gateway);
@@ -159,17 +161,17 @@ final class GatewayPool implements AutoCloseable {
         }
     }
 
-    /** Prefers a gateway without a recent failure, and then one that is not silent. */
+    /** Prefers a gateway without a recent failure, and then one that is usable. */
     private int findNextIndex(int previousIndex) {
         long nowNanos = System.nanoTime();
         int fallbackIndex = -1;
         for (int offset = 1; offset <= gateways.size(); offset++) {
             int index = (previousIndex + offset) % gateways.size();
             Gateway gateway = gateways.get(index);
-            if (!gateway.isSilent && nowNanos - exclusionEndsNanos.getOrDefault(gateway, nowNanos) >= 0) {
+            if (gateway.isUsable() && nowNanos - exclusionEndsNanos.getOrDefault(gateway, nowNanos) >= 0) {
                 return index;
             }
-            if (!gateway.isSilent && fallbackIndex < 0) {
+            if (gateway.isUsable() && fallbackIndex < 0) {
                 fallbackIndex = index;
             }
         }

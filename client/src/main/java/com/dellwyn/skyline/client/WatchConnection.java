@@ -113,7 +113,9 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     long[] decodeCut(PackedFrame frame) {
         receivedFrame = true;
         lastFrameStale = frame.getStale();
-        if (!lastFrameStale) {
+        if (lastFrameStale) {
+            gateway.needsCutOffCheck = true;
+        } else {
             lastFreshNanos = System.nanoTime();
         }
         if (frame.getCutDeltaCount() > 0) {

@@ -185,7 +185,22 @@ final class WatcherTest {
     }
 
     @Test
-    void keepsAStaleGatewayWhoseCutsAdvanceUntilItLosesAPartition() throws Exception {
+void leavesACutOffGatewayBeforeTheSilenceTimeout() throws Exception {
+client.close();
+client = createClient(Duration.ofHours(1));
+client.openWatcher().subscribe(QUERY);
+WatchCall call = firstGateway.takeWatchCall();
+call.gateway().partitionsHealth = HealthCheck.NOT_SERVING;
+
+WatchCall nextCall = null;
+while (nextCall == null) {
+call.frames().onNext(PackedFrames.newBuilder().addFrames(PackedFrame.newBuilder().setStale(true)).build());
+nextCall = calls.poll(20, TimeUnit.MILLISECONDS);
+}
+assertThat(nextCall.gateway()).isNotSameAs(call.gateway());
+}
+
+@Test void keepsAStaleGatewayWhoseCutsAdvanceUntilItLosesAPartition() throws Exception {
         client.close();
         client = createClient(Duration.ofMillis(800));
         var healthCheckCount = new AtomicInteger();

@@ -1,4 +1,6 @@
 package com.dellwyn.skyline.bench.fault;
+import com.dellwyn.skyline.bench.history.AnswerDelays;
+import org.HdrHistogram.Histogram;
 
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.History.Frame;
@@ -22,7 +24,7 @@ import java.util.stream.Stream;
 
 /** The result of a fault run: what was checked, the violations, and the recovery from each fault. */
 public final class FaultReport {
-    private static final long KILL_WRITES_TARGET_MS = 1_500;
+    private static final long KILL_WRITES_TARGET_MS = 1_000;
     private static final long KILL_FRESH_TARGET_MS = 2_000;
     private static final Duration MIN_OUTAGE = Duration.ofMillis(500);
 
@@ -33,6 +35,7 @@ public final class FaultReport {
     private final Violations violations;
     private final HistoryChecker checker;
     private final RecoveryTimes times;
+private final AnswerDelays delays;
     private final List<Map<String, Object>> rows = new ArrayList<>();
     private int missedTargetCount;
 
@@ -41,6 +44,7 @@ public final class FaultReport {
         this.violations = violations;
         this.checker = checker;
         times = new RecoveryTimes(history);
+delays = new AnswerDelays(history);
     }
 
     public Violations getViolations() {
@@ -104,7 +108,8 @@ public final class FaultReport {
         return violations.getViolatedPromises().isEmpty() ? 0 : 1;
     }
 
-    void addFault(Fault fault) {
+    /** The period after the repair of {@code fault} lasts until {@code nextFaultNs}. */
+void addFault(Fault fault, long nextFaultNs) {
         var interval = new Interval(
                 fault.interval().startNs() + INJECTION_DELAY_NS,
                 fault.interval().endNs());
@@ -119,7 +124,8 @@ public final class FaultReport {
         var secondHalf = new Interval((interval.startNs() + interval.endNs()) / 2, interval.endNs());
         row.put("answered_percent", times.getQueryPercentWithCuts(secondHalf, 1));
         row.put("advanced_percent", times.getQueryPercentWithCuts(secondHalf, 2));
-        row.put("reset_percent", computeResetPercent(fault.interval()));
+        putAnswerFigures(row, "", fault.interval());
+putAnswerFigures(row, "_after_heal", new Interval(interval.endNs(), nextFaultNs));
         if (fault.kind() == FaultKind.KILL
                 && (recovery.writesMs().orElse(Long.MAX_VALUE) > KILL_WRITES_TARGET_MS
                         || recovery.freshMs().orElse(Long.MAX_VALUE) > KILL_FRESH_TARGET_MS)) {
@@ -162,7 +168,14 @@ public final class FaultReport {
         }
     }
 
-    /** Returns the share of the standing queries that needed a reset within {@code interval}, to one decimal. */
+    private void putAnswerFigures(Map<String, Object> row, String suffix, Interval interval) {
+Histogram delaysMs = delays.measureDelaysMs(interval);
+row.put("delay_p99" + suffix + "_ms", delaysMs.getValueAtPercentile(99));
+row.put("delay_max" + suffix + "_ms", delaysMs.getMaxValue());
+row.put("reset" + suffix + "_percent", computeResetPercent(interval));
+}
+
+/** Returns the share of the standing queries that needed a reset within {@code interval}, to one decimal. */
     private double computeResetPercent(Interval interval) {
         long resetCount = history.restarts.stream()
                 .filter(restart -> restart.isReset()

@@ -46,6 +46,7 @@ public final class FaultRun {
     private final History history;
     private final Consumer<String> logger;
     private final List<Fault> faults = new ArrayList<>();
+    private long loadEndNs;
 
     private FaultRun(Settings settings, Endpoints endpoints, RecordedLoad load, Consumer<String> logger) {
         this.settings = settings;
@@ -185,6 +186,7 @@ public final class FaultRun {
     }
 
     private void finishLoad() {
+        loadEndNs = history.getTimeNs();
         logEvent("reading the final state");
         load.finishLoad();
     }
@@ -197,7 +199,9 @@ public final class FaultRun {
         if (faults.isEmpty()) {
             report.addObservedOutages(startNs);
         }
-        faults.forEach(report::addFault);
+        for (int index = 0; index < faults.size(); index++) {
+            report.addFault(faults.get(index), index + 1 < faults.size() ? faults.get(index + 1).interval().startNs() : loadEndNs);
+        }
         return report;
     }
 

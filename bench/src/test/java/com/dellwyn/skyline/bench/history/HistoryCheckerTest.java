@@ -315,6 +315,13 @@ final class HistoryCheckerTest extends HistoryFixture {
     }
 
     @Test
+    void measuresTheDelayFromAnAcknowledgementToTheFrameThatIncludesIt() {
+        var delays = new AnswerDelays(history);
+        assertThat(delays.measureDelaysMs(new Interval(toNanos(3), toNanos(6))).getMaxValue()).isEqualTo(200);
+        assertThat(delays.measureDelaysMs(new Interval(toNanos(3), toNanos(4))).getMaxValue()).isZero();
+    }
+
+    @Test
     void exemptsIdlePartitionOnlyIfNoUpdateFailed() {
         assertThat(new RecoveryTimes(history).findActivePartitions(toNanos(4))).containsExactly(0);
         addWrite("C", 1, 2, createError("UNAVAILABLE"));

@@ -118,6 +118,7 @@ public final class GatewayRole implements AutoCloseable {
                     budget);
             grpc.addHealthAndReflection(createHealthService());
             OperatorRoutes.addProbes(builder, this::checkReadiness);
+            OperatorRoutes.addReachability(builder, queries::checkReachability);
             OperatorRoutes.addMetrics(builder, access, registry, workers);
             ConsoleRoute.addConsole(builder);
             server = builder.build();
@@ -183,6 +184,13 @@ public final class GatewayRole implements AutoCloseable {
             ServingStatus status = checkReadiness().isOk() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
             health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
             health.setStatus(SkylineGrpc.SERVICE_NAME, status);
+            health.setStatus(
+                    "skyline.partitions",
+                    switch (queries.checkReachability()) {
+                        case COMPLETE -> ServingStatus.SERVING;
+                        case UNSETTLED -> ServingStatus.UNKNOWN;
+                        case INCOMPLETE -> ServingStatus.NOT_SERVING;
+                    });
         };
         updateHealth.run();
         TaskGuard.repeatTask(eventLoops, HEALTH_INTERVAL, updateHealth);

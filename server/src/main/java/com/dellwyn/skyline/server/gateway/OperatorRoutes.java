@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.server.gateway.watch.Reachability;
 import com.dellwyn.skyline.server.security.AccessLevel;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
@@ -8,6 +9,7 @@ import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServerBuilder;
 import io.grpc.Status;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -26,6 +28,11 @@ final class OperatorRoutes {
                     ? HttpResponse.of("ok\n")
                     : Errors.createResponse(readiness).toHttpResponse();
         });
+    }
+
+    static void addReachability(ServerBuilder builder, Supplier<Reachability> reachabilityCheck) {
+        builder.service(
+                "/reachz", (_, _) -> HttpResponse.of(reachabilityCheck.get().name().toLowerCase(Locale.ROOT) + "\n"));
     }
 
     static void addMetrics(

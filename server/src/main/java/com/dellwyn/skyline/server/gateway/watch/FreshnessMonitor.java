@@ -108,6 +108,17 @@ final class FreshnessMonitor {
         return isEveryPartitionConfirmed() || nanoClock.getAsLong() - idleValidityEndNanos < 0;
     }
 
+    /** Returns whether each partition has answered a probe that was sent within the last {@code maxAgeNanos}. */
+    synchronized boolean isEveryPartitionConfirmedWithin(long maxAgeNanos) {
+        long nowNanos = nanoClock.getAsLong();
+        return probes.stream()
+                .filter(probe -> nowNanos - probe.sentNanos() < maxAgeNanos)
+                .map(Probe::confirmed)
+                .reduce(Cut::uniteWith)
+                .filter(Cut::isFullyConfirmed)
+                .isPresent();
+    }
+
     boolean isStale(Cut cut) {
         Cut minimum = findMinimumFreshCut();
         return minimum == null || !cut.covers(minimum);

@@ -121,6 +121,12 @@ public final class QueryService implements AutoCloseable {
                         .checkStatus(services.freshness().isEveryPartitionReachable(), services.getMonotonicNs());
     }
 
+    public Reachability checkReachability() {
+        return isClosing
+                ? Reachability.UNSETTLED
+                : services.readiness().checkReachability(services.freshness(), services.getMonotonicNs());
+    }
+
     /** Ends every stream with UNAVAILABLE, gradually. Until its turn, a stream keeps getting frames. */
     @Override
     public void close() {

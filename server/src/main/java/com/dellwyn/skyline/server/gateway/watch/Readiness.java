@@ -14,6 +14,11 @@ final class Readiness {
     /** A zone that cannot recover must not keep the gateway from taking updates. */
     private static final long MAX_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** Leaves more than two probe intervals until an outage is reported, and covers one interval of an idle gateway. */
+    private static final long MAX_CONFIRMATION_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
+
+    private static final long SETTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(3 * FreshnessMonitor.PROBE_INTERVAL_MS);
+
     private volatile boolean isRecovering = true;
     private long lastOutageNanos;
     private long lastStaleNanos;
@@ -29,6 +34,16 @@ final class Readiness {
 
     synchronized void onStaleQuery(long nowNanos) {
         lastStaleNanos = nowNanos;
+    }
+
+    synchronized Reachability checkReachability(FreshnessMonitor freshness, long nowNanos) {
+        if (!freshness.isEveryPartitionReachable()) {
+            return Reachability.INCOMPLETE;
+        }
+        return nowNanos - lastOutageNanos >= SETTLE_NANOS
+                        && freshness.isEveryPartitionConfirmedWithin(MAX_CONFIRMATION_AGE_NANOS)
+                ? Reachability.COMPLETE
+                : Reachability.UNSETTLED;
     }
 
     /** Must be called several times a second, or an outage can go unnoticed. */

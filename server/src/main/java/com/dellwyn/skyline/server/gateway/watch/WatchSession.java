@@ -62,6 +62,8 @@ public final class WatchSession {
     private int flushIndex;
 
     private int unflushedQueryCount;
+    private long heartbeatNanos = WatchLoop.HEARTBEAT_NANOS;
+    private boolean wasEveryPartitionConfirmed;
     private boolean isClosed;
 
     WatchSession(WatchLoop loop, WatchServices services, QueryRouter router, FrameSink sink) {
@@ -169,7 +171,11 @@ public final class WatchSession {
         router.routeQuery(query, priority);
     }
 
+    /** The first flush after the loss of a partition lists every query, so the client can look for another gateway. */
     void startFlush() {
+        boolean isConfirmed = services.freshness().isEveryPartitionConfirmed();
+        heartbeatNanos = wasEveryPartitionConfirmed && !isConfirmed ? 0 : WatchLoop.HEARTBEAT_NANOS;
+        wasEveryPartitionConfirmed = isConfirmed;
         unflushedQueryCount = queries.size();
         loop.scheduleWrite(this);
     }
@@ -293,7 +299,7 @@ public final class WatchSession {
             failQuery(query, e.getStatus());
             return;
         }
-        query.addToBatch(batch, nowNanos, WatchLoop.HEARTBEAT_NANOS);
+        query.addToBatch(batch, nowNanos, heartbeatNanos);
         if (services.readiness().isRecovering() && query.isStale(services.freshness(), nowNanos)) {
             services.readiness().onStaleQuery(nowNanos);
         }

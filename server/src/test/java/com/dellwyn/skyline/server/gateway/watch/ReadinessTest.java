@@ -2,6 +2,11 @@ package com.dellwyn.skyline.server.gateway.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class ReadinessTest {
@@ -34,6 +39,33 @@ class ReadinessTest {
 
         assertThat(isReadyAt(29)).isFalse();
         assertThat(isReadyAt(30)).isTrue();
+    }
+
+    @Test
+    void reachabilityIsUnsettledForOverAProbeIntervalAroundAnOutage() {
+        var nowMs = new AtomicLong();
+        var freshness = new FreshnessMonitor(
+                () -> CompletableFuture.completedFuture(
+                        new long[] {1, nowMs.get() > 2_000 && nowMs.get() < 6_000 ? Cut.UNCONFIRMED : 1}),
+                () -> TimeUnit.MILLISECONDS.toNanos(nowMs.get()));
+        List<String> transitions = new ArrayList<>();
+        Reachability previous = null;
+        for (; nowMs.get() < 8_000; nowMs.addAndGet(50)) {
+            if (nowMs.get() % FreshnessMonitor.PROBE_INTERVAL_MS == 0) {
+                freshness.sendProbe();
+            }
+            long nowNanos = TimeUnit.MILLISECONDS.toNanos(nowMs.get());
+            readiness.checkStatus(freshness.isEveryPartitionReachable(), nowNanos);
+            Reachability current = readiness.checkReachability(freshness, nowNanos);
+            if (current != previous) {
+                transitions.add(nowMs + " " + current);
+            }
+            previous = current;
+        }
+
+        assertThat(transitions)
+                .containsExactly(
+                        "0 UNSETTLED", "750 COMPLETE", "3200 UNSETTLED", "3850 INCOMPLETE", "6000 UNSETTLED", "6700 COMPLETE");
     }
 
     private boolean isReadyAt(int seconds) {
