@@ -33,4 +33,14 @@ Two of 10,000 cluster seeds lost a range (20,351 and 23,359 at commit 0734012), 
 
 That status leaves one case: a snapshot also replaces entries that the follower has acknowledged but not applied, so a range can have a single copy without any fault of a disk. The follower copies just these changes first.
 
-A range can still be lost with two replicas: one is down while it is moved away, and the only other holder loses its disk.
+## A down replica with the only copy
+
+One replica is down, a second still copies a range, and the third loses its disk. The move of the first completed, and it deleted the only copy when it returned.
+`FeedRetentionTest` reproduces this.
+
+| Option | Verdict |
+| --- | --- |
+| Await a down replica for any gap | Rejected. Once changes have expired, a new or restarted replica always has a leading gap. A node takes 4 moves at once, so every replacement would stall. |
+| Await it for a gap that follows a stored change, for the retention at most | Chosen. The new voters are in place meanwhile. `drain` ends the wait. |
+
+A leading gap belongs to a replica that started empty and was not ready yet, so a second lost disk is then outside the failure model.

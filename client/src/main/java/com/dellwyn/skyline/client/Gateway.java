@@ -50,7 +50,10 @@ final class Gateway {
     }
 
     void cancelCalls() {
-        Status status = Status.UNAVAILABLE.withDescription(url + (isSilent ? " is silent, and another gateway responds" : " does not reach a partition that another gateway reaches"));
+        Status status = Status.UNAVAILABLE.withDescription(url
+                + (isSilent
+                        ? " is silent, and another gateway responds"
+                        : " does not reach a partition that another gateway reaches"));
         cancelHandlers.forEach(handler -> handler.accept(status));
     }
 

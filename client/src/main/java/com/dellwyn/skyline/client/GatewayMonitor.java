@@ -86,13 +86,15 @@ final class GatewayMonitor implements Runnable {
             }
             if (gateway.needsCutOffCheck) {
                 gateway.needsCutOffCheck = false;
-                cutOffChecks.compute(gateway, (_, check) -> check != null && check.isAlive() ? check : startCutOffCheck(gateway));
+                cutOffChecks.compute(
+                        gateway, (_, check) -> check != null && check.isAlive() ? check : startCutOffCheck(gateway));
             }
         }
     }
 
     private Thread startCutOffCheck(Gateway gateway) {
-        return Thread.startVirtualThread(new CutOffCheck(gateway, () -> alternatives.apply(gateway), this::probeReachability));
+        return Thread.startVirtualThread(
+                new CutOffCheck(gateway, () -> alternatives.apply(gateway), this::probeReachability));
     }
 
     private Reachability probeReachability(Gateway gateway) {

@@ -59,7 +59,7 @@ final class GatewayPool implements AutoCloseable {
                         eventLoops,
                         gateway -> openChannel(gateway, selectLoop()),
                         this::abandonConnection,
-this::listAlternatives,
+                        this::listAlternatives,
                         options.silenceTimeout));
         if (gateways.size() > 1) {
             monitor.start();

@@ -32,7 +32,7 @@ class FakeGateway extends SkylineGrpc.SkylineImplBase implements AutoCloseable {
     volatile Function<SkylineRequest, SkylineResponse> queryHandler = _ -> null;
 
     volatile Supplier<Int32Value> healthHandler = () -> HealthCheck.SERVING;
-volatile Int32Value partitionsHealth = HealthCheck.SERVING;
+    volatile Int32Value partitionsHealth = HealthCheck.SERVING;
 
     private final BlockingQueue<WatchCall> watchCalls;
     private final Server server;
@@ -54,7 +54,8 @@ volatile Int32Value partitionsHealth = HealthCheck.SERVING;
             server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                     .addService(this)
                     .addService(ServerServiceDefinition.builder(HealthCheck.METHOD.getServiceName())
-                            .addMethod(HealthCheck.METHOD, ServerCalls.asyncUnaryCall((service, responses) -> { responses.onNext(service.getValue().isEmpty() ? healthHandler.get() : partitionsHealth);
+                            .addMethod(HealthCheck.METHOD, ServerCalls.asyncUnaryCall((service, responses) -> {
+                                responses.onNext(service.getValue().isEmpty() ? healthHandler.get() : partitionsHealth);
                                 responses.onCompleted();
                             }))
                             .build())

@@ -185,22 +185,26 @@ final class WatcherTest {
     }
 
     @Test
-void leavesACutOffGatewayBeforeTheSilenceTimeout() throws Exception {
-client.close();
-client = createClient(Duration.ofHours(1));
-client.openWatcher().subscribe(QUERY);
-WatchCall call = firstGateway.takeWatchCall();
-call.gateway().partitionsHealth = HealthCheck.NOT_SERVING;
+    void leavesACutOffGatewayBeforeTheSilenceTimeout() throws Exception {
+        client.close();
+        client = createClient(Duration.ofHours(1));
+        client.openWatcher().subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        call.gateway().partitionsHealth = HealthCheck.NOT_SERVING;
 
-WatchCall nextCall = null;
-while (nextCall == null) {
-call.frames().onNext(PackedFrames.newBuilder().addFrames(PackedFrame.newBuilder().setStale(true)).build());
-nextCall = calls.poll(20, TimeUnit.MILLISECONDS);
-}
-assertThat(nextCall.gateway()).isNotSameAs(call.gateway());
-}
+        WatchCall nextCall = null;
+        while (nextCall == null) {
+            call.frames()
+                    .onNext(PackedFrames.newBuilder()
+                            .addFrames(PackedFrame.newBuilder().setStale(true))
+                            .build());
+            nextCall = calls.poll(20, TimeUnit.MILLISECONDS);
+        }
+        assertThat(nextCall.gateway()).isNotSameAs(call.gateway());
+    }
 
-@Test void keepsAStaleGatewayWhoseCutsAdvanceUntilItLosesAPartition() throws Exception {
+    @Test
+    void keepsAStaleGatewayWhoseCutsAdvanceUntilItLosesAPartition() throws Exception {
         client.close();
         client = createClient(Duration.ofMillis(800));
         var healthCheckCount = new AtomicInteger();

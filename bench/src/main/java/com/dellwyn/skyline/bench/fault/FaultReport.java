@@ -1,7 +1,6 @@
 package com.dellwyn.skyline.bench.fault;
-import com.dellwyn.skyline.bench.history.AnswerDelays;
-import org.HdrHistogram.Histogram;
 
+import com.dellwyn.skyline.bench.history.AnswerDelays;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.History.Frame;
 import com.dellwyn.skyline.bench.history.History.Interval;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 
 /** The result of a fault run: what was checked, the violations, and the recovery from each fault. */
 public final class FaultReport {
@@ -31,11 +31,14 @@ public final class FaultReport {
     /** A signal is delivered shortly after it is sent. */
     private static final long INJECTION_DELAY_NS = Duration.ofMillis(50).toNanos();
 
+    /** The next fault may delay an update that was acknowledged this long before it. */
+    private static final long NEXT_FAULT_MARGIN_NS = Duration.ofSeconds(2).toNanos();
+
     private final History history;
     private final Violations violations;
     private final HistoryChecker checker;
     private final RecoveryTimes times;
-private final AnswerDelays delays;
+    private final AnswerDelays delays;
     private final List<Map<String, Object>> rows = new ArrayList<>();
     private int missedTargetCount;
 
@@ -44,7 +47,7 @@ private final AnswerDelays delays;
         this.violations = violations;
         this.checker = checker;
         times = new RecoveryTimes(history);
-delays = new AnswerDelays(history);
+        delays = new AnswerDelays(history);
     }
 
     public Violations getViolations() {
@@ -109,7 +112,7 @@ delays = new AnswerDelays(history);
     }
 
     /** The period after the repair of {@code fault} lasts until {@code nextFaultNs}. */
-void addFault(Fault fault, long nextFaultNs) {
+    void addFault(Fault fault, long nextFaultNs) {
         var interval = new Interval(
                 fault.interval().startNs() + INJECTION_DELAY_NS,
                 fault.interval().endNs());
@@ -125,7 +128,7 @@ void addFault(Fault fault, long nextFaultNs) {
         row.put("answered_percent", times.getQueryPercentWithCuts(secondHalf, 1));
         row.put("advanced_percent", times.getQueryPercentWithCuts(secondHalf, 2));
         putAnswerFigures(row, "", fault.interval());
-putAnswerFigures(row, "_after_heal", new Interval(interval.endNs(), nextFaultNs));
+        putAnswerFigures(row, "_after_heal", new Interval(interval.endNs(), nextFaultNs - NEXT_FAULT_MARGIN_NS));
         if (fault.kind() == FaultKind.KILL
                 && (recovery.writesMs().orElse(Long.MAX_VALUE) > KILL_WRITES_TARGET_MS
                         || recovery.freshMs().orElse(Long.MAX_VALUE) > KILL_FRESH_TARGET_MS)) {
@@ -169,13 +172,13 @@ putAnswerFigures(row, "_after_heal", new Interval(interval.endNs(), nextFaultNs)
     }
 
     private void putAnswerFigures(Map<String, Object> row, String suffix, Interval interval) {
-Histogram delaysMs = delays.measureDelaysMs(interval);
-row.put("delay_p99" + suffix + "_ms", delaysMs.getValueAtPercentile(99));
-row.put("delay_max" + suffix + "_ms", delaysMs.getMaxValue());
-row.put("reset" + suffix + "_percent", computeResetPercent(interval));
-}
+        Histogram delaysMs = delays.measureDelaysMs(interval);
+        row.put("delay_p99" + suffix + "_ms", delaysMs.getValueAtPercentile(99));
+        row.put("delay_max" + suffix + "_ms", delaysMs.getMaxValue());
+        row.put("reset" + suffix + "_percent", computeResetPercent(interval));
+    }
 
-/** Returns the share of the standing queries that needed a reset within {@code interval}, to one decimal. */
+    /** Returns the share of the standing queries that needed a reset within {@code interval}, to one decimal. */
     private double computeResetPercent(Interval interval) {
         long resetCount = history.restarts.stream()
                 .filter(restart -> restart.isReset()

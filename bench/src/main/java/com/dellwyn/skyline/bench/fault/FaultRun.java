@@ -200,7 +200,9 @@ public final class FaultRun {
             report.addObservedOutages(startNs);
         }
         for (int index = 0; index < faults.size(); index++) {
-            report.addFault(faults.get(index), index + 1 < faults.size() ? faults.get(index + 1).interval().startNs() : loadEndNs);
+            report.addFault(
+                    faults.get(index),
+                    index + 1 < faults.size() ? faults.get(index + 1).interval().startNs() : loadEndNs);
         }
         return report;
     }

@@ -38,7 +38,9 @@ public final class AnswerDelays {
         long sampleNs = interval.startNs();
         long missingNs = interval.startNs();
         long maxDelayNs = 0;
-        for (int index = countFramesBefore(frames, sampleNs); index < frames.size() && missingNs < interval.endNs(); index++) {
+        for (int index = countFramesBefore(frames, sampleNs);
+                index < frames.size() && missingNs < interval.endNs();
+                index++) {
             Frame frame = frames.get(index);
             maxDelayNs = Math.max(maxDelayNs, frame.receivedNs() - missingNs);
             missingNs = Math.max(missingNs, acks.findEarliestMissingAckNs(frame.cut()));

@@ -317,8 +317,10 @@ final class HistoryCheckerTest extends HistoryFixture {
     @Test
     void measuresTheDelayFromAnAcknowledgementToTheFrameThatIncludesIt() {
         var delays = new AnswerDelays(history);
-        assertThat(delays.measureDelaysMs(new Interval(toNanos(3), toNanos(6))).getMaxValue()).isEqualTo(200);
-        assertThat(delays.measureDelaysMs(new Interval(toNanos(3), toNanos(4))).getMaxValue()).isZero();
+        assertThat(delays.measureDelaysMs(new Interval(toNanos(3), toNanos(6))).getMaxValue())
+                .isEqualTo(200);
+        assertThat(delays.measureDelaysMs(new Interval(toNanos(3), toNanos(4))).getMaxValue())
+                .isZero();
     }
 
     @Test

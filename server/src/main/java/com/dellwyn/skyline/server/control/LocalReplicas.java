@@ -192,14 +192,15 @@ final class LocalReplicas {
 
     /**
      * Control deletes the leaving replicas once the leader reports the new voters, so that report waits until each voter
-     * has copied their history. A node that is down may never return, and is not awaited.
+     * has copied their history. A node that is down may never return. It is awaited only for a recent gap, and only
+     * until the operator drains it.
      */
     private boolean needsLeavingReplica(int groupId, Replica<?> replica) {
         return leavingMembers.getOrDefault(groupId, List.of()).stream()
                 .anyMatch(leaving -> replica.getMemberNodeIds().stream()
                         .map(replica::getHistoryStatus)
                         .anyMatch(history -> history.isCopying()
-                                || (!leaving.getDown()
+                                || ((!leaving.getDown() || (history.hasRecentGap() && !leaving.getDraining()))
                                         && history.unreachableNodeIds().contains(leaving.getNodeId()))));
     }
 

@@ -32,7 +32,8 @@ final class OperatorRoutes {
 
     static void addReachability(ServerBuilder builder, Supplier<Reachability> reachabilityCheck) {
         builder.service(
-                "/reachz", (_, _) -> HttpResponse.of(reachabilityCheck.get().name().toLowerCase(Locale.ROOT) + "\n"));
+                "/reachz",
+                (_, _) -> HttpResponse.of(reachabilityCheck.get().name().toLowerCase(Locale.ROOT) + "\n"));
     }
 
     static void addMetrics(

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.feed.FeedRepair;
 import com.dellwyn.skyline.server.partition.routing.Peers;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -38,8 +40,22 @@ final class FeedMaintenance implements AutoCloseable {
     private static final long RETRY_DELAY_MS = 1_000;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
-    /** The last repair of a feed. It holds while {@code gapCount} and {@code sourceIds} are unchanged. */
-    private record RepairResult(int gapCount, List<Integer> sourceIds, List<Integer> unreachableIds, long endTimeMs) {}
+    /**
+     * The last repair of a feed. It holds while {@code gapCount} and {@code sourceIds} are unchanged.
+     *
+     * @param innerGapTimeMs since when an unreachable node may have changes that follow a stored one
+     */
+    private record RepairResult(
+            int gapCount,
+            List<Integer> sourceIds,
+            List<Integer> unreachableIds,
+            OptionalLong innerGapTimeMs,
+            long endTimeMs) {
+        boolean hasRecentGap() {
+            return innerGapTimeMs.isPresent()
+                    && endTimeMs - innerGapTimeMs.getAsLong() < ChangeFeed.RETENTION.toMillis();
+        }
+    }
 
     private final NodeRuntime runtime;
     private final int nodeId;
@@ -82,7 +98,7 @@ final class FeedMaintenance implements AutoCloseable {
     HistoryStatus getStatus(HostedPartition hosted) {
         RepairResult result = results.get(hosted);
         return result != null && isCurrent(result, hosted)
-                ? new HistoryStatus(false, result.unreachableIds())
+                ? new HistoryStatus(false, result.unreachableIds(), result.hasRecentGap())
                 : HistoryStatus.COPYING;
     }
 
@@ -137,7 +153,18 @@ final class FeedMaintenance implements AutoCloseable {
                 == limit;
         hosted.getFeed().syncEntries();
         List<Integer> unreachableIds = isResolved ? List.of() : List.copyOf(unansweredIds);
-        return new RepairResult(gapCount, sourceIds, unreachableIds, runtime.getMonotonicMs());
+        long nowMs = runtime.getMonotonicMs();
+        RepairResult previous = results.get(hosted);
+        long gapTimeMs = previous != null && previous.gapCount() == gapCount
+                ? previous.innerGapTimeMs().orElse(nowMs)
+                : nowMs;
+        boolean hasInnerGap = !isResolved && hosted.getFeed().hasInnerGap(limit);
+        return new RepairResult(
+                gapCount,
+                sourceIds,
+                unreachableIds,
+                hasInnerGap ? OptionalLong.of(gapTimeMs) : OptionalLong.empty(),
+                nowMs);
     }
 
     private List<Integer> listSourceIds(HostedPartition hosted) {

@@ -7,8 +7,9 @@ import java.util.List;
  *
  * @param isCopying whether it may lack history that a reachable replica has
  * @param unreachableNodeIds the nodes that did not answer a request for history that it still lacks
+ * @param hasRecentGap whether that history is known to exist and may be within its retention
  */
-public record HistoryStatus(boolean isCopying, List<Integer> unreachableNodeIds) {
-    public static final HistoryStatus COMPLETE = new HistoryStatus(false, List.of());
-    public static final HistoryStatus COPYING = new HistoryStatus(true, List.of());
+public record HistoryStatus(boolean isCopying, List<Integer> unreachableNodeIds, boolean hasRecentGap) {
+    public static final HistoryStatus COMPLETE = new HistoryStatus(false, List.of(), false);
+    public static final HistoryStatus COPYING = new HistoryStatus(true, List.of(), false);
 }

@@ -105,6 +105,11 @@ public final class SimulatedMachine {
         }
     }
 
+    /** Empties the disk of the stopped node. */
+    public void emptyDisk() {
+        storedFiles = SimulatedDisk.Image.EMPTY;
+    }
+
     /** Empties the disk of the stopped node, or restores any earlier copy. */
     public void loseDisk() {
         int index = simulation.drawBoolean(0.3) ? -1 : simulation.getRandom().nextInt(-1, backups.size());

@@ -78,6 +78,14 @@ final class ClusterNode {
         return gateway != null;
     }
 
+    boolean hasInstalledSnapshot() {
+        return environment
+                        .registry()
+                        .counter("skyline.raft.snapshots.installed")
+                        .count()
+                > 0;
+    }
+
     boolean hasRejoined() {
         return process.isAlive()
                 && !process.isPaused()

@@ -158,6 +158,11 @@ public final class ChangeFeed {
         return page.build();
     }
 
+    /** Returns whether a gap below {@code limit} follows a stored change. What precedes the first one may have expired. */
+    public synchronized boolean hasInnerGap(long limit) throws IOException {
+        return !segments.isEmpty() && findGap(expiredSequence > 0 ? 0 : segments.firstKey(), limit) < limit;
+    }
+
     /** Returns the start of the first gap in (after, limit], or {@code limit} if there is none. */
     synchronized long findGap(long after, long limit) throws IOException {
         flushEntries();

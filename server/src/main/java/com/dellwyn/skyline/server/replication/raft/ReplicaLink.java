@@ -214,7 +214,9 @@ final class ReplicaLink implements Transport {
 
     private void sendAppendResult(int leaderNodeId, int term, RaftEnvelope.AppendResult.Builder result) {
         HistoryStatus history = group.getHistoryStatus(host.nodeId());
-        result.setCopyingHistory(history.isCopying()).addAllUnreachableHistoryNodeIds(history.unreachableNodeIds());
+        result.setCopyingHistory(history.isCopying())
+                .addAllUnreachableHistoryNodeIds(history.unreachableNodeIds())
+                .setRecentHistoryGap(history.hasRecentGap());
         group.sendWhenSynced(
                 leaderNodeId, RaftEnvelope.newBuilder().setTerm(term).setAppendResult(result));
     }
@@ -233,7 +235,8 @@ final class ReplicaLink implements Transport {
                 followerNodeId,
                 new HistoryStatus(
                         result.getCopyingHistory() || !result.hasMatchIndex(),
-                        result.getUnreachableHistoryNodeIdsList()));
+                        result.getUnreachableHistoryNodeIdsList(),
+                        result.getRecentHistoryGap()));
         long retryIndex = Math.min(result.getRetryIndex(), lastIndex + 1);
         if (result.hasMatchIndex()) {
             // MicroRaft leaves both to the next heartbeat after some results.

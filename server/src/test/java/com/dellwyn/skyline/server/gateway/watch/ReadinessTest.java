@@ -65,7 +65,12 @@ class ReadinessTest {
 
         assertThat(transitions)
                 .containsExactly(
-                        "0 UNSETTLED", "750 COMPLETE", "3200 UNSETTLED", "3850 INCOMPLETE", "6000 UNSETTLED", "6700 COMPLETE");
+                        "0 UNSETTLED",
+                        "750 COMPLETE",
+                        "3200 UNSETTLED",
+                        "3850 INCOMPLETE",
+                        "6000 UNSETTLED",
+                        "6700 COMPLETE");
     }
 
     private boolean isReadyAt(int seconds) {
