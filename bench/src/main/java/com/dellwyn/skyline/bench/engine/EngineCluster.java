@@ -181,9 +181,8 @@ final class EngineCluster implements Upstream {
 
             pendingBatches.get(index).forEach(zone.getAssembler()::receiveBatch);
             pendingBatches.get(index).clear();
-            ZoneLogEntry entry = zone.getAssembler().assembleCut();
+            ZoneLogEntry entry = zone.advanceCut();
             if (entry != null) {
-                zone.applyEntry(entry);
                 publishedCuts[index] = entry.cut();
                 logListeners.getOrDefault(index, _ -> {}).accept(entry);
             }

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
@@ -69,7 +70,8 @@ final class LinkedZone implements Upstream {
             link.leader().source.sealBatches();
             link.deliverMessages(Integer.MAX_VALUE, 0);
         }
-        return zone.advanceCut();
+        ZoneLogEntry entry = zone.advanceCut();
+        return entry == null ? null : entry.cut();
     }
 
     /** Exchanges messages until the zone publishes a cut. */

@@ -48,14 +48,13 @@ public final class Zone {
         return assembler;
     }
 
-    /** Assembles and applies the next entry, and returns its cut. Returns null, with unchanged answers, if there is none. */
-    public long @Nullable [] advanceCut() {
+    /** Assembles and applies the next entry, and returns it. Returns null, with unchanged answers, if there is none. */
+    public @Nullable ZoneLogEntry advanceCut() {
         ZoneLogEntry entry = assembler.assembleCut();
-        if (entry == null) {
-            return null;
+        if (entry != null) {
+            applyEntry(entry);
         }
-        applyEntry(entry);
-        return entry.cut();
+        return entry;
     }
 
     /** Makes the trucks of {@code table}, which it only reads, the first cut; see {@link ZoneAssembler#restoreTable}. */

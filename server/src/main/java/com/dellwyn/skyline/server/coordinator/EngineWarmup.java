@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.assembly.ZoneTable;
@@ -13,6 +11,7 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
+import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryParameters;
 import com.dellwyn.skyline.engine.zone.Zone;
@@ -20,10 +19,12 @@ import com.dellwyn.skyline.server.coordinator.log.EntryCodec;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.ZoneFrame;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -54,6 +55,7 @@ public final class EngineWarmup implements Upstream {
     private static final int QUERY_COUNT = 300;
     private static final int ROUNDS_PER_TERM = 60;
     private static final int ROUNDS_PER_TAKEOVER = 45;
+    private static final int TAIL_ENTRY_COUNT = 5;
     private static final int MOVES_PER_ROUND = 6;
 
     /** Contains the trucks of partition 0. Each further partition lies farther east. */
@@ -73,6 +75,8 @@ public final class EngineWarmup implements Upstream {
     private final DeltaLog deltaLog = new DeltaLog();
     private final FrameBuilder frame = new FrameBuilder();
     private final StreamId[] streams = new StreamId[PARTITION_COUNT];
+    private final ZoneTable standby = new ZoneTable(0);
+    private final Queue<ZoneLogEntry> tail = new ArrayDeque<>();
     private Zone zone = createZone();
     private long subscription = 1;
     private FilterSet filters = FilterSet.EMPTY;
@@ -116,7 +120,10 @@ public final class EngineWarmup implements Upstream {
                 int term = 1 + round / ROUNDS_PER_TERM;
                 sources.set(term % PARTITION_COUNT, startLeader(term % PARTITION_COUNT, term, round));
             }
-            zone.advanceCut();
+            ZoneLogEntry entry = zone.advanceCut();
+            if (entry != null) {
+                appendToStandby(entry);
+            }
             if (round % ROUNDS_PER_TAKEOVER == 0) {
                 takeOverZone();
             }
@@ -159,20 +166,26 @@ public final class EngineWarmup implements Upstream {
         return new Zone(TILE, PARTITION_COUNT, ZoneAssembler.Settings.DEFAULT, this);
     }
 
+    private void appendToStandby(ZoneLogEntry entry) {
+        tail.add(EntryCodec.decodeEntry(EntryCodec.encodeEntry(entry).build()));
+        if (tail.size() > TAIL_ENTRY_COUNT) {
+            standby.applyEntry(tail.remove());
+        }
+    }
+
+    /** The new zone keeps the slots, so its log continues the standby's. */
     private void takeOverZone() {
-        ZoneTable standby = new ZoneTable(0);
-        standby.applyEntry(EntryCodec.decodeEntry(
-                EntryCodec.encodeEntry(requireNonNull(zone.getAssembler().createCheckpoint()))
-                        .build()));
         ZoneTable table = standby.copyTable();
         zone = createZone();
         zone.getAssembler().restoreTable(table);
+        tail.forEach(zone.getAssembler()::restoreEntry);
         zone.getAssembler().startStreams();
         zone.applyTable(table);
         for (int index = 0; index < queries.size(); index++) {
             queries.set(index, createQuery(drawParameters(index)));
         }
         zone.resumeQueries(queries);
+        tail.forEach(zone::applyEntry);
         subscription++;
         filters = FilterSet.EMPTY;
         for (StreamId stream : streams) {

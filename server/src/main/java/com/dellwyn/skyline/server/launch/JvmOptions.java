@@ -119,6 +119,8 @@ public final class JvmOptions {
                 "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
                 // Below this size of the class metadata, a start would collect the heap several times.
                 "-XX:MetaspaceSize=192m",
+                // The JVM would discard the idle machine code that a failover needs. See journal/takeover.md.
+                "-XX:NmethodSweepActivity=0",
                 "-XX:+ExitOnOutOfMemoryError"));
         flags.add("-D%s=%d"
                 .formatted(Ticks.FACTOR_PROPERTY, computeTickFactor(settings.getInitialNodeCount(), coreCount)));

@@ -66,7 +66,7 @@ class ZoneQueriesTest {
 
     @Test
     void opensOneGroupWithTheCutAndQueuesTheOthers() {
-        queries.publishCut(zone.advanceCut());
+        queries.publishCut(zone.advanceCut().cut());
         queries.runCommands(0);
         assertThat(zone.getQueryCount()).isBetween(1, QUERY_COUNT / 2);
 
@@ -78,7 +78,7 @@ class ZoneQueriesTest {
 
     @Test
     void opensAllGroupsAfterALongTick() {
-        queries.publishCut(zone.advanceCut());
+        queries.publishCut(zone.advanceCut().cut());
         queries.runCommands(Long.MAX_VALUE);
 
         assertThat(zone.getQueryCount()).isEqualTo(QUERY_COUNT);
@@ -89,7 +89,7 @@ class ZoneQueriesTest {
     void refusesOpeningsPastTheMemoryLimit() {
         call.extendWindow(Integer.MAX_VALUE);
         memory.checkUsage(new MemoryBudget.Usage(0, 1 << 29, 0));
-        queries.publishCut(zone.advanceCut());
+        queries.publishCut(zone.advanceCut().cut());
         queries.runCommands(Long.MAX_VALUE);
 
         assertThat(zone.getQueryCount()).isZero();
@@ -101,7 +101,7 @@ class ZoneQueriesTest {
     @Test
     void defersARelocationUntilItHasLoggedTheQuery() {
         call.extendWindow(Integer.MAX_VALUE);
-        queries.publishCut(zone.advanceCut());
+        queries.publishCut(zone.advanceCut().cut());
         queries.runCommands(Long.MAX_VALUE);
         call.messages.clear();
         spec.setThreshold(0.25);
@@ -128,7 +128,7 @@ class ZoneQueriesTest {
     @Test
     void answersTheMovesThatQueuedUpInOneFrame() {
         call.extendWindow(Integer.MAX_VALUE);
-        queries.publishCut(zone.advanceCut());
+        queries.publishCut(zone.advanceCut().cut());
         queries.runCommands(Long.MAX_VALUE);
         call.messages.clear();
 
