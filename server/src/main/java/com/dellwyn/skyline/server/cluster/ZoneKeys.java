@@ -27,6 +27,11 @@ public final class ZoneKeys {
         return contains(CONTINENTAL_US, tile);
     }
 
+    /** Returns whether {@code tile} has the US zones and more. */
+    public static boolean enclosesUs(Tile tile) {
+        return contains(tile, CONTINENTAL_US) && !isInUs(tile);
+    }
+
     /** Returns whether the trucks of {@code zone} are enough to answer the queries of {@code other}. */
     public static boolean covers(ZoneKey zone, ZoneKey other) {
         return zone.getEquipment().equals(other.getEquipment()) && contains(getTile(zone), getTile(other));

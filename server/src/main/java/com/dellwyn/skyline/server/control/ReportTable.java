@@ -105,7 +105,9 @@ final class ReportTable {
                             0,
                             older.getSampleLatE7Count());
                     load.addAllSampleLatE7(older.getSampleLatE7List().subList(0, count))
-                            .addAllSampleLonE7(older.getSampleLonE7List().subList(0, count));
+                            .addAllSampleLonE7(older.getSampleLonE7List().subList(0, count))
+                            .addAllSampleExtentMeters(
+                                    older.getSampleExtentMetersList().subList(0, count));
                 }
             }
         }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The partitions of one node. Close the {@link ReplicaHost} first, so that the feeds have every applied entry. */
 public final class PartitionRole implements AutoCloseable {
@@ -122,12 +124,25 @@ public final class PartitionRole implements AutoCloseable {
                 .setSequence(state.getSequence())
                 .setTruckCount(state.getTrucks().getTruckCount());
         for (byte[] row : state.getTrucks().sampleTrucks(SAMPLE_COUNT, runtime.getRandom())) {
-            load.addSampleLatE7(TruckRecord.getLatE7(row, 0)).addSampleLonE7(TruckRecord.getLonE7(row, 0));
+            load.addSampleLatE7(TruckRecord.getLatE7(row, 0))
+                    .addSampleLonE7(TruckRecord.getLonE7(row, 0))
+                    .addSampleExtentMeters(measureExtentMeters(row));
             String equipment = TruckRecord.getEquipment(row);
             if (!equipment.isEmpty() && !load.getSampleEquipmentNamesList().contains(equipment)) {
                 load.addSampleEquipmentNames(equipment);
             }
         }
         return load.build();
+    }
+
+    private static int measureExtentMeters(byte[] truck) {
+        List<Point> fixes = IntStream.range(0, TruckRecord.getFixCount(truck))
+                .mapToObj(fix -> Point.fromE7(TruckRecord.getLatE7(truck, fix), TruckRecord.getLonE7(truck, fix)))
+                .toList();
+        long[] squaredChords = fixes.stream()
+                .mapToLong(fix -> fixes.getFirst().computeSquaredChord(fix.x(), fix.y(), fix.z()))
+                .sorted()
+                .toArray();
+        return (int) (Math.sqrt((double) squaredChords[fixes.size() / 2]) / 100);
     }
 }

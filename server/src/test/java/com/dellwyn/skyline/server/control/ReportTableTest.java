@@ -52,6 +52,7 @@ final class ReportTableTest {
     void poolsTheLatestSamples() {
         for (int round = 0; round < 10; round++) {
             PartitionLoad.Builder load = PartitionLoad.newBuilder()
+                    .addAllSampleExtentMeters(Collections.nCopies(64, 0))
                     .addAllSampleLatE7(Collections.nCopies(64, round))
                     .addAllSampleLonE7(Collections.nCopies(64, round));
             table.acceptReport(createReport(1, "a", 5).addPartitionLoads(load).build(), STATE, round);

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.control.plan;
 
+import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
@@ -147,8 +148,12 @@ public final class Observation {
         }
         List<Samples.Sample> samples = new ArrayList<>();
         for (PartitionLoad load : partitionLoads.values()) {
-            samples.addAll(Samples.project(
-                    load.getSampleLatE7List(), load.getSampleLonE7List(), (double) load.getTruckCount()));
+            for (int index = 0; index < load.getSampleLatE7Count(); index++) {
+                samples.add(new Samples.Sample(
+                        FacePoint.fromE7(load.getSampleLatE7(index), load.getSampleLonE7(index)),
+                        (double) load.getTruckCount() / load.getSampleLatE7Count(),
+                        load.getSampleExtentMeters(index)));
+            }
         }
         return Optional.of(new Samples(samples));
     }

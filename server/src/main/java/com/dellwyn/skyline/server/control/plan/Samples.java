@@ -12,18 +12,17 @@ import java.util.stream.IntStream;
 
 /** Weighted positions that estimate where trucks or pickups are. */
 record Samples(List<Sample> samples) {
-    record Sample(FacePoint point, double weight) {}
+    /** @param extentMeters the size of a truck's cloud */
+    record Sample(FacePoint point, double weight, int extentMeters) {
+        Sample(FacePoint point, double weight) {
+            this(point, weight, 0);
+        }
+    }
 
     /** About 1 km. Narrower tiles would each hold nearly the same candidates. */
-    private static final double MIN_TILE_SIDE = 1 / 6371.0;
+    static final double MIN_TILE_SIDE = 1 / 6371.0;
 
-    private static final double CLUSTER_RADIUS = 4 * MIN_TILE_SIDE;
-    private static final int MAX_SHIFT_COUNT = 10;
-
-    /** Keeps sampling noise from moving a divider. */
-    private static final double MIN_CLUSTER_SHARE = 0.05;
-
-    private static final double MIN_SIDE_SHARE = 0.2;
+    static final double MIN_SIDE_SHARE = 0.2;
     private static final double SPREAD_QUANTILE = 0.05;
 
     /** Returns the positions, with equal weights that add up to {@code totalWeight}. */
@@ -64,7 +63,9 @@ record Samples(List<Sample> samples) {
         }
         Samples byU = sortAlong(Axis.AXIS_U);
         Samples byV = sortAlong(Axis.AXIS_V);
-        Axis axis = byU.measureSpread(Axis.AXIS_U) >= byV.measureSpread(Axis.AXIS_V) ? Axis.AXIS_U : Axis.AXIS_V;
+        Axis axis = byU.measureSpread(Axis.AXIS_U, SPREAD_QUANTILE) >= byV.measureSpread(Axis.AXIS_V, SPREAD_QUANTILE)
+                ? Axis.AXIS_U
+                : Axis.AXIS_V;
         return (axis == Axis.AXIS_U ? byU : byV).createDivider(tile, axis, lowShare);
     }
 
@@ -91,50 +92,42 @@ record Samples(List<Sample> samples) {
     private Optional<Divider> findUsefulDivider(Tile tile, Axis axis, double targetLowShare) {
         Samples sorted = sortAlong(axis);
         Divider divider = sorted.createDivider(tile, axis, targetLowShare);
-        double lowShare = selectLow(divider).sumWeights() / sumWeights();
-        boolean isUseful =
-                Math.min(lowShare, 1 - lowShare) >= MIN_SIDE_SHARE && sorted.measureSpread(axis) >= 2 * MIN_TILE_SIDE;
+        boolean isUseful = isBalancedBy(divider, MIN_SIDE_SHARE)
+                && sorted.measureSpread(axis, SPREAD_QUANTILE) >= 2 * MIN_TILE_SIDE;
         return isUseful ? Optional.of(divider) : Optional.empty();
     }
 
-    /**
-     * Returns {@code divider}, or a nearby parallel line if it crosses a compact cluster of samples with a weight of up to
-     * {@code maxClusterWeight}. Each zone that has pickups in such a cluster repeats the work for all its trucks.
-     */
-    Divider avoidCluster(Divider divider, Tile tile, double maxClusterWeight) {
-        double weight = sumStripWeights(divider);
-        double min = getMin(tile, divider.axis());
-        return weight > maxClusterWeight
-                ? divider
-                : IntStream.rangeClosed(2, 2 * MAX_SHIFT_COUNT + 1)
-                        .mapToDouble(step -> divider.boundary() + (step % 2 == 0 ? 1 : -1) * (step / 2) * MIN_TILE_SIDE)
-                        .filter(position -> position > min + MIN_TILE_SIDE
-                                && position < min + getSide(tile, divider.axis()) - MIN_TILE_SIDE)
-                        .mapToObj(position -> new Divider(divider.axis(), position))
-                        .filter(shifted -> sumStripWeights(shifted) < weight / 2 - MIN_CLUSTER_SHARE * maxClusterWeight)
-                        .filter(shifted -> Math.abs(selectLow(shifted).sumWeights() / sumWeights() - 0.5)
-                                <= 0.5 - MIN_SIDE_SHARE / 2)
-                        .min(Comparator.comparingDouble(this::sumStripWeights))
-                        .orElse(divider);
+    /** Returns whether each side of {@code divider} has at least {@code minSideShare} of the weight. */
+    boolean isBalancedBy(Divider divider, double minSideShare) {
+        return Math.abs(measureLowShare(divider) - 0.5) <= 0.5 - minSideShare;
     }
 
-    private double sumStripWeights(Divider divider) {
-        return filter(point ->
-                        Math.abs(Divider.getCoordinate(divider.axis(), point) - divider.boundary()) < CLUSTER_RADIUS)
-                .sumWeights();
+    double measureLowShare(Divider divider) {
+        return selectLow(divider).sumWeights() / sumWeights();
     }
 
-    private Samples sortAlong(Axis axis) {
+    /** Returns whether {@code divider} leaves a part of {@code tile} on each side that is not too narrow. */
+    static boolean isInside(Divider divider, Tile tile) {
+        double offset = divider.boundary() - getMin(tile, divider.axis());
+        return Math.min(offset, getSide(tile, divider.axis()) - offset) >= MIN_TILE_SIDE;
+    }
+
+    static boolean isBelowCentre(Divider divider, Tile tile) {
+        return divider.boundary() < getMin(tile, divider.axis()) + getSide(tile, divider.axis()) / 2;
+    }
+
+    Samples sortAlong(Axis axis) {
         return new Samples(samples.stream()
                 .sorted(Comparator.comparingDouble(sample -> Divider.getCoordinate(axis, sample.point())))
                 .toList());
     }
 
-    private double measureSpread(Axis sortedAxis) {
-        return findQuantile(sortedAxis, 1 - SPREAD_QUANTILE) - findQuantile(sortedAxis, SPREAD_QUANTILE);
+    /** Returns the range of the samples without {@code tailShare} of the weight at each end. */
+    double measureSpread(Axis sortedAxis, double tailShare) {
+        return findQuantile(sortedAxis, 1 - tailShare) - findQuantile(sortedAxis, tailShare);
     }
 
-    private double findQuantile(Axis sortedAxis, double share) {
+    double findQuantile(Axis sortedAxis, double share) {
         double remainingWeight = share * sumWeights();
         for (Sample sample : samples) {
             remainingWeight -= sample.weight();

@@ -40,6 +40,10 @@ final class ZoneActivity {
         return loadsByTile.containsKey(tile);
     }
 
+    boolean isDense(Tile tile) {
+        return getLoads(tile).stream().anyMatch(ZoneLoad::getDense);
+    }
+
     double sumUtilization(Tile tile) {
         return getLoads(tile).stream().mapToDouble(ZoneLoad::getUtilization).sum();
     }

@@ -65,7 +65,7 @@ final class ZonePlanner {
         }
         ZoneActivity activity = new ZoneActivity(view, observation, Math.max(2, assignableIds.size()));
         KdTree resizedZones = trucks.map(
-                        samples -> new ZoneResizer(policy, activity, history).resizeZones(zones, samples))
+                        samples -> new ZoneResizer(policy, activity, history, samples).resizeZones(zones))
                 .flatMap(resized -> avoidLaggingNodes(resized, activity))
                 .orElse(zones);
         ZoneBalancer balancer = new ZoneBalancer(

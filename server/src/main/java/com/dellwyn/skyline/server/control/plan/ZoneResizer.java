@@ -10,10 +10,11 @@ import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.control.plan.History.Division;
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One round of splitting, sharding and merging zones. New zones inherit the coordinator of their predecessor. */
@@ -23,7 +24,9 @@ final class ZoneResizer {
         HOT,
         OVERSHARDED,
         MERGEABLE,
-        REDIVIDED
+        REDIVIDED,
+        CROSSING,
+        UNISOLATED
     }
 
     private record ConditionKey(Condition condition, Tile tile, int shardCount) {}
@@ -36,8 +39,16 @@ final class ZoneResizer {
     /** Sampling noise must not split a warm zone that is near the limit. */
     private static final double WARM_LIMIT_FACTOR = 1.25;
 
+    /** Nor one that a site leaves barely divisible. */
+    private static final double MIN_WARM_SIDE_SHARE = 0.27;
     /** Nor must it split a new zone. */
     private static final double NEW_ZONE_SHARE_OF_LIMIT = 0.85;
+
+    // The trucks of a site. Fewer cost little to repeat, and more are too many for one zone.
+    private static final double MIN_SITE_SHARE_OF_LIMIT = 0.15;
+    private static final double MAX_SITE_SHARE_OF_LIMIT = 2;
+    /** The queries among fewer trucks cost a site's zone less than another zone would. */
+    private static final double MIN_SEPARATED_SHARE_OF_LIMIT = 0.1;
 
     private static final double ZONE_COUNT_TOLERANCE = 0.05;
     private static final long OVERSIZED_DURATION_MS = 2000;
@@ -52,24 +63,33 @@ final class ZoneResizer {
     private static final double MIN_HOT_SKEW = 1.75;
 
     private static final int MIN_DIVISIBLE_QUERY_COUNT = 16;
+    /** All zones along a divider load again when it shifts. */
+    private static final int MAX_SHIFTED_WARM_ZONE_COUNT = 6;
 
     private final ControlPolicy policy;
     private final ZoneActivity activity;
     private final History history;
+    private final Samples allTrucks;
+    private final ZoneDividers dividers;
     private int surplusUsZoneCount;
 
-    ZoneResizer(ControlPolicy policy, ZoneActivity activity, History history) {
+    ZoneResizer(ControlPolicy policy, ZoneActivity activity, History history, Samples trucks) {
+        allTrucks = trucks;
+        dividers = new ZoneDividers(TruckSite.findSites(
+                trucks,
+                MIN_SITE_SHARE_OF_LIMIT * policy.getZoneTruckLimit(),
+                MAX_SITE_SHARE_OF_LIMIT * policy.getZoneTruckLimit()), MIN_SEPARATED_SHARE_OF_LIMIT * policy.getZoneTruckLimit());
         this.policy = policy;
         this.activity = activity;
         this.history = history;
     }
 
-    KdTree resizeZones(KdTree zones, Samples trucks) {
+    KdTree resizeZones(KdTree zones) {
         long usZoneCount = zones.getLeaves().stream()
                 .filter(leaf -> ZoneKeys.isInUs(leaf.tile()))
                 .count();
         surplusUsZoneCount = (int) usZoneCount - DefaultMaps.MIN_US_ZONE_COUNT;
-        return KdTree.create(tile -> resizeNode(zones.faces().get(tile.face()), trucks.selectFace(tile.face())));
+        return KdTree.create(tile -> resizeNode(zones.faces().get(tile.face()), allTrucks.selectFace(tile.face())));
     }
 
     private Node resizeNode(Node node, Samples trucks) {
@@ -77,6 +97,7 @@ final class ZoneResizer {
             case Leaf leaf -> resizeLeaf(leaf, trucks);
             case Split split ->
                 tryRedivide(split, trucks)
+                        .or(() -> tryShiftDivider(split))
                         .or(() -> tryMerge(split, trucks))
                         .orElseGet(() -> new Split(
                                 split.tile(),
@@ -84,6 +105,35 @@ final class ZoneResizer {
                                 resizeNode(split.low(), trucks.selectLow(split.divider())),
                                 resizeNode(split.high(), trucks.selectHigh(split.divider()))));
         };
+    }
+
+    /**
+     * A site may appear after its area was divided. Loaded zones change for that only if two of them repeat its dense
+     * trucks for fewer queries than would justify that. The dividers around the US zones stay.
+     */
+    private Optional<Node> tryShiftDivider(Split split) {
+        if (ZoneKeys.enclosesUs(split.tile())) {
+            return Optional.empty();
+        }
+        return dividers.shiftDivider(split).filter(shifted -> {
+            List<Tile> warmTiles = split.getLeaves().stream()
+                    .filter(Predicate.not(Set.copyOf(shifted.getLeaves())::contains))
+                    .map(Leaf::tile)
+                    .filter(activity::isWarm)
+                    .toList();
+            List<ZoneLoad> denseLoads = warmTiles.stream()
+                    .flatMap(tile -> activity.getLoads(tile).stream()
+                            .filter(ZoneLoad::getDense)
+                            .limit(1))
+                    .toList();
+            boolean repeatsWork = denseLoads.size() > 1
+                    && denseLoads.stream().mapToInt(ZoneLoad::getQueryCount).sum() < MIN_DIVISIBLE_DENSE_QUERY_COUNT;
+            return warmTiles.isEmpty()
+                    || (history.hasPersisted(
+                                    new ConditionKey(Condition.CROSSING, split.tile(), 1), repeatsWork, HOT_DURATION_MS)
+                            && warmTiles.size() <= MAX_SHIFTED_WARM_ZONE_COUNT
+                            && activity.tryReserveChange(warmTiles.getFirst()));
+        });
     }
 
     /** The margins never merge with the US zones, because at least four of those remain. */
@@ -105,17 +155,23 @@ final class ZoneResizer {
 
     private Node resizeLeaf(Leaf leaf, Samples trucks) {
         Tile tile = leaf.tile();
-        boolean isOversized = activity.isWarm(tile)
-                ? history.hasPersisted(
-                        createKey(Condition.OVERSIZED, leaf),
-                        trucks.sumWeights() > WARM_LIMIT_FACTOR * policy.getZoneTruckLimit(),
-                        OVERSIZED_DURATION_MS)
-                : trucks.sumWeights() > policy.getZoneTruckLimit();
-        if (isOversized
-                && divideZone(tile, leaf, trucks, countNeededZones(trucks)) instanceof Split split
+        boolean isWarm = activity.isWarm(tile);
+        Node divided = trucks.sumWeights() > (isWarm ? WARM_LIMIT_FACTOR : 1) * policy.getZoneTruckLimit()
+                ? divideZone(tile, leaf, trucks, countNeededZones(trucks))
+                : leaf;
+        boolean isOversized = divided instanceof Split split
+                && (!isWarm || trucks.isBalancedBy(split.divider(), MIN_WARM_SIDE_SHARE));
+        if (history.hasPersisted(createKey(Condition.OVERSIZED, leaf), isOversized, isWarm ? OVERSIZED_DURATION_MS : 0)
                 && activity.tryReserveChange(tile)) {
-            return split;
+            return divided;
         }
+
+        Node isolated = isWarm && !activity.isDense(tile) ? leaf : dividers.isolateSites(tile, trucks, leaf.values().getFirst());
+        if (history.hasPersisted(createKey(Condition.UNISOLATED, leaf), isolated instanceof Split, isWarm ? HOT_DURATION_MS : 0)
+                && activity.tryReserveChange(tile)) {
+            return isolated;
+        }
+
         ZoneLoad busiestLoad = activity.getLoads(tile).stream()
                 .filter(ZoneLoad::getReady)
                 .max(Comparator.comparingDouble(ZoneLoad::getUtilization))
@@ -165,14 +221,7 @@ final class ZoneResizer {
     }
 
     private Node divideZone(Tile tile, Leaf predecessor, Samples trucks, int zoneCount) {
-        List<Integer> ownerIds =
-                Collections.nCopies(zoneCount, predecessor.values().getFirst());
-        return EvenDivision.divideTile(
-                tile,
-                trucks,
-                ownerIds,
-                (inside, part, lowShare) -> inside.findUsefulDivider(part, lowShare)
-                        .map(divider -> inside.avoidCluster(divider, part, 2.0 * policy.getZoneTruckLimit())));
+        return dividers.divideTile(tile, trucks, zoneCount, predecessor.values().getFirst());
     }
 
     /** Each part repeats the zone's per-truck work, so division stops once it no longer lowers the utilization. */
@@ -186,7 +235,8 @@ final class ZoneResizer {
         Samples pickups = load.getPickupLatE7Count() == 0
                 ? trucks
                 : new Samples(Samples.project(load.getPickupLatE7List(), load.getPickupLonE7List(), 1));
-        Optional<Divider> median = pickups.findUsefulDivider(leaf.tile(), 0.5);
+        Optional<Divider> median =
+                dividers.findDivider(leaf.tile(), pickups, 0.5).or(() -> pickups.findUsefulDivider(leaf.tile(), 0.5));
         if (ineffectiveCount > maxIneffectiveCount
                 || (median.isEmpty() && leaf.values().size() >= MAX_SHARD_COUNT)
                 || !activity.tryReserveChange(leaf.tile())) {

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -59,6 +60,7 @@ final class SimulatedCluster {
     ClusterState state;
     long truckCount;
     int samplesPerPartition = 384;
+    ToIntFunction<Position> extentMeters = _ -> 0;
     Function<Random, Position> truckDistribution = SimulatedCluster::drawUsPosition;
     Set<Integer> warmingUpNodeIds = Set.of();
     boolean cutsAreLate;
@@ -218,7 +220,9 @@ final class SimulatedCluster {
                 .setTruckCount(truckCount / state.getPartitionsCount());
         for (int index = 0; index < Math.min(samplesPerPartition, load.getTruckCount()); index++) {
             Position position = truckDistribution.apply(random);
-            load.addSampleLatE7(position.getLatE7()).addSampleLonE7(position.getLonE7());
+            load.addSampleLatE7(position.getLatE7())
+                    .addSampleLonE7(position.getLonE7())
+                    .addSampleExtentMeters(extentMeters.applyAsInt(position));
         }
         return load.build();
     }
