@@ -125,7 +125,7 @@ public final class DenseEvaluator {
                 fleet.order.forEach(truck -> truck.isValid = false);
             }
             prepareTrucks();
-            shareTrucks((worker, truck) -> worker.applyChanges(truck, changes, isRecordChanged.get(truck.slot)));
+            shareTrucks(TruckPrefetcher::prefetchForEvents, (worker, truck) -> worker.applyChanges(truck, changes, isRecordChanged.get(truck.slot)));
         }
         collectResults();
         return results.slots().length;
@@ -159,7 +159,7 @@ public final class DenseEvaluator {
             idleBatchCount = 0;
             clouds.reserveSlots();
             prepareTrucks();
-            shareTrucks((worker, truck) -> {
+            shareTrucks(TruckPrefetcher::prefetchForQueries, (worker, truck) -> {
                 if (releasesHandles) {
                     truck.removeRetiredPairs(queries);
                 }
@@ -251,7 +251,7 @@ public final class DenseEvaluator {
     }
 
     /** Runs {@code step} for each truck. */
-    private void shareTrucks(BiConsumer<TruckWorker, DenseTruck> step) {
+    private void shareTrucks(BiConsumer<TruckPrefetcher, List<DenseTruck>> prefetch, BiConsumer<TruckWorker, DenseTruck> step) {
         int taskCount = Math.ceilDiv(fleet.order.size(), TRUCKS_PER_TASK);
         while (logs.size() < taskCount) {
             logs.add(new ResultLog());
@@ -261,6 +261,9 @@ public final class DenseEvaluator {
             worker.results = logs.get(task);
             int end = Math.min(fleet.order.size(), (task + 1) * TRUCKS_PER_TASK);
             for (int position = task * TRUCKS_PER_TASK; position < end; position++) {
+                if (position % TruckPrefetcher.GROUP_SIZE == 0) {
+                    prefetch.accept(worker.prefetcher, fleet.order.subList(position, Math.min(end, position + TruckPrefetcher.GROUP_SIZE)));
+                }
                 step.accept(worker, fleet.order.get(position));
             }
             releaseWorker(worker);

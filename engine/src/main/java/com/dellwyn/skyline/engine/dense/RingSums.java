@@ -67,7 +67,7 @@ final class RingSums {
 
     /** Sets {@code result} to the float bits of an upper bound, by ring, on the chance that no rival is inside it. */
     void computeBounds(int tileIndex, int[] result) {
-        int offset = (tileIndex / TILES_PER_GROUP * 2 + (tileIndex & 1)) * RING_COUNT;
+        int offset = getOffset(tileIndex);
         for (int ring = 0; ring < RING_COUNT; ring += INTS.length()) {
             // Subtracting from the bits interpolates linearly between powers of two, which lies above the convex 2^-x.
             IntVector.fromArray(INTS, sums, offset + ring)
@@ -78,6 +78,16 @@ final class RingSums {
                     .add(ONE_BITS)
                     .intoArray(result, ring);
         }
+    }
+
+    /** Returns any element of a tile's sums; see {@link TruckPrefetcher}. */
+    int readTile(int tileIndex) {
+        int offset = getOffset(tileIndex);
+        return tileIndex < tileCount ? sums[offset] + sums[offset + RING_COUNT - 1] : 0;
+    }
+
+    private static int getOffset(int tileIndex) {
+        return (tileIndex / TILES_PER_GROUP * 2 + (tileIndex & 1)) * RING_COUNT;
     }
 
     private void addTerms(int[] terms, int firstGroup, int sign) {

@@ -14,6 +14,8 @@ final class TruckWorker {
     /** The log of the current task. */
     ResultLog results = new ResultLog();
 
+    final TruckPrefetcher prefetcher = new TruckPrefetcher();
+
     private final CloudCache clouds;
     private final QueryTable queries;
     private final RivalSearch search;
