@@ -103,7 +103,7 @@ final class SitePlanningTest {
 
     /** The port is at the centre of a metro area that has half of the other trucks. */
     private static void setFleet(SimulatedCluster cluster, int otherTruckCount, double metroSigmaKm, boolean hasPort) {
-        cluster.truckCount = otherTruckCount + (hasPort ? PORT_TRUCK_COUNT : 0);
+        cluster.truckCount = (long) otherTruckCount + (hasPort ? PORT_TRUCK_COUNT : 0);
         Set<Position> portPositions = new HashSet<>();
         cluster.extentMeters = position -> portPositions.remove(position) ? 1_400 : 80;
         Function<Random, Position> portDistribution = random -> {
