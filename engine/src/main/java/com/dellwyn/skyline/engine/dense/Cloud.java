@@ -13,8 +13,8 @@ import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The criteria and fixes of a truck in columns, with a ball around the fixes. Lengths are in centimetres. Immutable, so
- * threads may share an instance without synchronization.
+ * The criteria and fixes of a truck in columns, with a ball around the fixes. Lengths are in centimetres. Threads may
+ * share an instance.
  */
 final class Cloud {
     /** Weights are multiples of the inverse of this, so that every sum of them is exact and their total is 1. */
@@ -33,8 +33,8 @@ final class Cloud {
     /** Three columns of {@code fixCount} values: x and y in one, z, and the weight times {@link #WEIGHT_SCALE}. */
     private final long[] columns;
 
-    /** The last result of {@link RingTiles#getTerms}. A race between threads only repeats its computation. */
-    RingTiles.@Nullable Terms terms;
+    /** The last result of {@link RingTiles#getTerms}, which replaces it under this cloud's lock. */
+    volatile RingTiles.@Nullable Terms terms;
 
     /** Reads a {@link Candidate}. */
     Cloud(byte[] truck) {

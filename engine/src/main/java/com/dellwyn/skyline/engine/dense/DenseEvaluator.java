@@ -125,7 +125,9 @@ public final class DenseEvaluator {
                 fleet.order.forEach(truck -> truck.isValid = false);
             }
             prepareTrucks();
-            shareTrucks(TruckPrefetcher::prefetchForEvents, (worker, truck) -> worker.applyChanges(truck, changes, isRecordChanged.get(truck.slot)));
+            shareTrucks(
+                    TruckPrefetcher::prefetchForEvents,
+                    (worker, truck) -> worker.applyChanges(truck, changes, isRecordChanged.get(truck.slot)));
         }
         collectResults();
         return results.slots().length;
@@ -251,7 +253,8 @@ public final class DenseEvaluator {
     }
 
     /** Runs {@code step} for each truck. */
-    private void shareTrucks(BiConsumer<TruckPrefetcher, List<DenseTruck>> prefetch, BiConsumer<TruckWorker, DenseTruck> step) {
+    private void shareTrucks(
+            BiConsumer<TruckPrefetcher, List<DenseTruck>> prefetch, BiConsumer<TruckWorker, DenseTruck> step) {
         int taskCount = Math.ceilDiv(fleet.order.size(), TRUCKS_PER_TASK);
         while (logs.size() < taskCount) {
             logs.add(new ResultLog());
@@ -262,7 +265,9 @@ public final class DenseEvaluator {
             int end = Math.min(fleet.order.size(), (task + 1) * TRUCKS_PER_TASK);
             for (int position = task * TRUCKS_PER_TASK; position < end; position++) {
                 if (position % TruckPrefetcher.GROUP_SIZE == 0) {
-                    prefetch.accept(worker.prefetcher, fleet.order.subList(position, Math.min(end, position + TruckPrefetcher.GROUP_SIZE)));
+                    prefetch.accept(
+                            worker.prefetcher,
+                            fleet.order.subList(position, Math.min(end, position + TruckPrefetcher.GROUP_SIZE)));
                 }
                 step.accept(worker, fleet.order.get(position));
             }

@@ -49,9 +49,9 @@ final class RingSums {
         int firstGroup = tiles.equals(currentTiles) ? tileCount / TILES_PER_GROUP : 0;
         tiles = currentTiles;
         tileCount = tiles.getTileCount();
-        int length = 2 * RING_COUNT * tiles.getGroupCount();
+        int length = 2 * RING_COUNT * tiles.getGroupCapacity();
         sums = sums.length == length ? sums : Arrays.copyOf(sums, length);
-        Arrays.fill(sums, 2 * RING_COUNT * firstGroup, length, 0);
+        Arrays.fill(sums, 2 * RING_COUNT * firstGroup, 2 * RING_COUNT * tiles.getGroupCount(), 0);
         for (int position = 0; position < Math.min(list.size, SUMMED_COUNT); position++) {
             if (list.slots[position] != RivalList.GAP) {
                 addTerms(tiles.getTerms(clouds.getCloud(list.slots[position])), firstGroup, 1);
@@ -91,7 +91,8 @@ final class RingSums {
     }
 
     private void addTerms(int[] terms, int firstGroup, int sign) {
-        for (int index = firstGroup * RING_COUNT; index < terms.length; index += INTS.length()) {
+        int end = Math.min(terms.length, tiles.getGroupCount() * RING_COUNT);
+        for (int index = firstGroup * RING_COUNT; index < end; index += INTS.length()) {
             IntVector packed = IntVector.fromArray(INTS, terms, index);
             int offset = index + (index & -RING_COUNT);
             IntVector.fromArray(INTS, sums, offset)

@@ -26,6 +26,9 @@ final class RingTiles {
     /** Adding this to a float in [0, 2^22) leaves the nearest integer in the low bits. */
     static final float ROUNDING_BIAS = 0x1.8p23f;
 
+    /** Replacing the arrays of all trucks gives the collector tens of MB to copy, so they grow by this many groups. */
+    private static final int GROUPS_PER_GROWTH = 4;
+
     /** Includes a margin for the rounding of floats. */
     private static final float TERMS_PER_NAT = (float) (0.9999 * TERM_SCALE / Math.log(2));
 
@@ -55,8 +58,8 @@ final class RingTiles {
         }
     }
 
-    /** A cloud's terms for the first {@code tileCount} tiles, by group and ring. Immutable. */
-    @SuppressWarnings("ArrayRecordComponent") // Terms are never compared or modified.
+    /** A cloud's terms for the first {@code tileCount} tiles, by group and ring. Its successor may share and extend {@code values}. */
+    @SuppressWarnings("ArrayRecordComponent") // Terms are never compared.
     record Terms(RingTiles tiles, int tileCount, int[] values) {}
 
     private final List<RingTile> tiles = new ArrayList<>();
@@ -69,6 +72,10 @@ final class RingTiles {
         return Math.ceilDiv(tiles.size(), TILES_PER_GROUP);
     }
 
+    int getGroupCapacity() {
+        return Math.ceilDiv(getGroupCount(), GROUPS_PER_GROWTH) * GROUPS_PER_GROWTH;
+    }
+
     RingTile getTile(int index) {
         return tiles.get(index);
     }
@@ -77,25 +84,29 @@ final class RingTiles {
         tiles.add(tile);
     }
 
-    /** Returns the terms of {@code cloud} for all tiles. Trailing groups without a term are omitted. */
+    /** Returns the terms of {@code cloud} for all tiles. The array may omit trailing groups without a term, or have spare ones. */
     int[] getTerms(Cloud cloud) {
         Terms terms = cloud.terms;
-        boolean isCached = terms != null && equals(terms.tiles);
-        if (terms == null || !isCached || terms.tileCount < tiles.size()) {
-            terms = extendTerms(cloud, terms != null && isCached ? terms : new Terms(this, 0, new int[0]));
-            cloud.terms = terms;
+        if (terms != null && equals(terms.tiles) && terms.tileCount == tiles.size()) {
+            return terms.values;
         }
-        return terms.values;
+        synchronized (cloud) {
+            terms = cloud.terms;
+            terms = extendTerms(cloud, terms != null && equals(terms.tiles) ? terms : new Terms(this, 0, new int[0]));
+            cloud.terms = terms;
+            return terms.values;
+        }
     }
 
+    /** No other thread reads the array meanwhile, because all need the new tiles. */
     private Terms extendTerms(Cloud cloud, Terms known) {
         int[] values = known.values;
-        boolean isCopied = false;
         for (int index = known.tileCount; index < tiles.size(); index++) {
             RingTile tile = tiles.get(index);
             if (cloud.mayLieWithin(tile.innerRadius + RING_COUNT * tile.ringWidth, tile.x, tile.y, tile.z)) {
-                values = isCopied ? values : Arrays.copyOf(values, getGroupCount() * RING_COUNT);
-                isCopied = true;
+                if (values.length <= index / TILES_PER_GROUP * RING_COUNT) {
+                    values = Arrays.copyOf(values, getGroupCapacity() * RING_COUNT);
+                }
                 for (int ring = 0; ring < RING_COUNT; ring += FLOATS.length()) {
                     writeTerms(cloud, index, ring, values);
                 }

@@ -19,6 +19,11 @@ final class Site {
     /** A pickup gets a new tile if its slack in each other exceeds this share of its depth. */
     private static final double MAX_SLACK_SHARE = 0.25;
 
+    /** A new tile costs a pass over all rival lists. Unless the queries become more, it needs this much more slack. */
+    private static final double STEADY_SLACK_FACTOR = 2;
+
+    private static final double MIN_QUERY_GROWTH = 1.05;
+
     /** A tile with this many pickups allows half of that, since they share the cost of another tile. */
     private static final double HALF_SLACK_PICKUP_COUNT = 100;
 
@@ -47,6 +52,8 @@ final class Site {
 
     private final List<TilePickups> pickupsByTile = new ArrayList<>();
     private @Nullable FixSample sample;
+    /** The number of queries when their growth last allowed new tiles. */
+    private int tiledQueryCount;
 
     Site(Point origin, double radius) {
         this.radius = radius;
@@ -62,15 +69,19 @@ final class Site {
                 || pickupsByTile.stream().filter(TilePickups::isEmpty).count() > MAX_EMPTY_TILE_COUNT) {
             sample = sampler.get();
             addedTruckCount = 0;
+            tiledQueryCount = 0;
             tiles = new RingTiles();
             pickupsByTile.clear();
             unassigned = IntArrayList.toList(
                     IntStream.range(0, queries.getHandleLimit()).filter(queries::contains));
         }
+        boolean hasGrown = queries.getQueryCount() > MIN_QUERY_GROWTH * tiledQueryCount;
+        tiledQueryCount = hasGrown ? queries.getQueryCount() : Math.min(tiledQueryCount, queries.getQueryCount());
+        double maxSlackShare = (hasGrown ? 1 : STEADY_SLACK_FACTOR) * MAX_SLACK_SHARE;
         Map<Integer, IntList> additions = new TreeMap<>();
         for (int position = 0; position < unassigned.size(); position++) {
             int handle = unassigned.getInt(position);
-            int tile = selectTile(sample.createView(queries.getRequest(handle).pickup()), additions);
+            int tile = selectTile(sample.createView(queries.getRequest(handle).pickup()), maxSlackShare, additions);
             additions.computeIfAbsent(tile, _ -> new IntArrayList()).add(handle);
         }
         newPickups = new ArrayList<>();
@@ -84,7 +95,7 @@ final class Site {
                 pickupsByTile.stream().filter(pickups -> !pickups.isEmpty()).toList();
     }
 
-    private int selectTile(FixSample.View view, Map<Integer, IntList> additions) {
+    private int selectTile(FixSample.View view, double maxSlackShare, Map<Integer, IntList> additions) {
         int bestTile = 0;
         double bestSlack = Double.POSITIVE_INFINITY;
         for (int tile = 0; tile < tiles.getTileCount(); tile++) {
@@ -98,7 +109,7 @@ final class Site {
                 ? 0
                 : pickupsByTile.get(bestTile).handles.length
                         + additions.getOrDefault(bestTile, IntList.of()).size();
-        if (bestSlack * (1 + pickupCount / HALF_SLACK_PICKUP_COUNT) <= MAX_SLACK_SHARE * view.depth()
+        if (bestSlack * (1 + pickupCount / HALF_SLACK_PICKUP_COUNT) <= maxSlackShare * view.depth()
                 || tiles.getTileCount() == MAX_TILE_COUNT) {
             return bestTile;
         }

@@ -26,7 +26,7 @@ final class ZoneDividers {
 
     /** A zone with a site gives up each side beyond it that has trucks of {@code minSeparatedWeight}. */
     ZoneDividers(List<TruckSite> sites, double minSeparatedWeight) {
- this.minSeparatedWeight = minSeparatedWeight;
+        this.minSeparatedWeight = minSeparatedWeight;
         this.sites = sites;
     }
 
@@ -53,7 +53,11 @@ final class ZoneDividers {
                 .flatMap(site -> Stream.of(Axis.AXIS_U, Axis.AXIS_V)
                         .flatMap(axis -> site.listSides(axis).stream())
                         .filter(side -> canDivide(side, tile))
-                        .map(side -> new Separation(side, side.isLow(site.centre()) ? trucks.selectHigh(side).sumWeights() : trucks.selectLow(side).sumWeights())))
+                        .map(side -> new Separation(
+                                side,
+                                side.isLow(site.centre())
+                                        ? trucks.selectHigh(side).sumWeights()
+                                        : trucks.selectLow(side).sumWeights())))
                 .filter(separation -> separation.weight() >= minSeparatedWeight)
                 .max(Comparator.comparingDouble(Separation::weight))
                 .map(Separation::divider)
@@ -109,8 +113,8 @@ final class ZoneDividers {
     }
 
     private boolean canDivide(Divider divider, Tile tile) {
- return Samples.isInside(divider, tile) && !crossesSite(divider, tile);
-}
+        return Samples.isInside(divider, tile) && !crossesSite(divider, tile);
+    }
 
     private boolean crossesSite(Divider divider, Tile tile) {
         return sites.stream().anyMatch(site -> site.isCrossedBy(divider, tile, NEW_MARGIN_SHARE));

@@ -75,10 +75,12 @@ final class ZoneResizer {
 
     ZoneResizer(ControlPolicy policy, ZoneActivity activity, History history, Samples trucks) {
         allTrucks = trucks;
-        dividers = new ZoneDividers(TruckSite.findSites(
-                trucks,
-                MIN_SITE_SHARE_OF_LIMIT * policy.getZoneTruckLimit(),
-                MAX_SITE_SHARE_OF_LIMIT * policy.getZoneTruckLimit()), MIN_SEPARATED_SHARE_OF_LIMIT * policy.getZoneTruckLimit());
+        dividers = new ZoneDividers(
+                TruckSite.findSites(
+                        trucks,
+                        MIN_SITE_SHARE_OF_LIMIT * policy.getZoneTruckLimit(),
+                        MAX_SITE_SHARE_OF_LIMIT * policy.getZoneTruckLimit()),
+                MIN_SEPARATED_SHARE_OF_LIMIT * policy.getZoneTruckLimit());
         this.policy = policy;
         this.activity = activity;
         this.history = history;
@@ -166,8 +168,11 @@ final class ZoneResizer {
             return divided;
         }
 
-        Node isolated = isWarm && !activity.isDense(tile) ? leaf : dividers.isolateSites(tile, trucks, leaf.values().getFirst());
-        if (history.hasPersisted(createKey(Condition.UNISOLATED, leaf), isolated instanceof Split, isWarm ? HOT_DURATION_MS : 0)
+        Node isolated = isWarm && !activity.isDense(tile)
+                ? leaf
+                : dividers.isolateSites(tile, trucks, leaf.values().getFirst());
+        if (history.hasPersisted(
+                        createKey(Condition.UNISOLATED, leaf), isolated instanceof Split, isWarm ? HOT_DURATION_MS : 0)
                 && activity.tryReserveChange(tile)) {
             return isolated;
         }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.control.plan;
 import static com.dellwyn.skyline.server.control.plan.SimulatedCluster.createMembers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
@@ -16,7 +17,6 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import com.dellwyn.skyline.engine.geometry.FacePoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +28,8 @@ final class SitePlanningTest {
     private static final Position METRO = new Position(38, -97);
     private static final FacePoint CENTRE = METRO.project();
     private static final double SIDE = 7 / 6371.0;
-    private static final Tile PORT_SQUARE = new Tile(0, CENTRE.u() - SIDE, CENTRE.u() + SIDE, CENTRE.v() - SIDE, CENTRE.v() + SIDE);
+    private static final Tile PORT_SQUARE =
+            new Tile(0, CENTRE.u() - SIDE, CENTRE.u() + SIDE, CENTRE.v() - SIDE, CENTRE.v() + SIDE);
     private static final int PORT_TRUCK_COUNT = 50_000;
 
     @ParameterizedTest
