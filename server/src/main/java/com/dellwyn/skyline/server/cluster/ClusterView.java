@@ -32,8 +32,11 @@ public interface ClusterView {
     /** Returns whether {@code nodeId} keeps {@code zone} warm after its last query. */
     boolean isZoneAssigned(ZoneKey zone, int nodeId);
 
-    /** Returns the nodes to which {@code ownerId} sends its log of {@code zone}: its first fallback, and its successors. */
-    List<Integer> findStandbyNodeIds(ZoneKey zone, int ownerId);
+    /**
+     * Returns the nodes to which {@code ownerId} sends its log of {@code zone}: its successors, and its first fallback outside
+     * {@code unreachableIds}.
+     */
+    List<Integer> findStandbyNodeIds(ZoneKey zone, int ownerId, List<Integer> unreachableIds);
 
     /** Returns the zones that {@code nodeId} must load now, because queries move to them once they are ready. */
     List<ZoneKey> getWarmingZones(int nodeId);

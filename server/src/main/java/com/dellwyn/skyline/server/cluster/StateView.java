@@ -163,10 +163,10 @@ public final class StateView implements ClusterView {
     }
 
     @Override
-    public List<Integer> findStandbyNodeIds(ZoneKey zone, int ownerId) {
+    public List<Integer> findStandbyNodeIds(ZoneKey zone, int ownerId, List<Integer> unreachableIds) {
         Stream<Integer> fallbackId = findRoute(zone).stream()
                 .flatMap(route -> route.nodeIds().stream())
-                .filter(nodeId -> nodeId != ownerId)
+                .filter(nodeId -> nodeId != ownerId && !unreachableIds.contains(nodeId))
                 .limit(1);
         Stream<Integer> successorIds = state.getWarmingZonesList().stream()
                 .filter(successor -> ZoneKeys.covers(zone, successor.getZone()))

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -18,12 +20,18 @@ import java.util.concurrent.atomic.AtomicLong;
  * coordinator needs no leader discovery. Thread-safe.
  */
 final class PartitionLinks {
+    /** A gateway repeats its request several times within this time. */
+    private static final long PROBE_VALIDITY_NS = TimeUnit.MILLISECONDS.toNanos(600);
+
+    private record FailedProbe(List<Integer> nodeIds, long timeNs) {}
+
     private final PeerChannels channels;
     private final NodeRuntime runtime;
     private final AtomicLong lastSubscriptionId = new AtomicLong();
     private final Map<Integer, PartitionLink> links = new ConcurrentHashMap<>();
     private final Set<ZoneFeed> zones = new LinkedHashSet<>();
     private final Set<Integer> nodeIds = new HashSet<>();
+    private volatile @Nullable FailedProbe latestFailure;
     private long viewVersion = -1;
 
     PartitionLinks(PeerChannels channels, NodeRuntime runtime) {
@@ -62,7 +70,17 @@ final class PartitionLinks {
     List<Integer> probeNodes(List<Integer> leaderIds) {
         long nowNs = runtime.getMonotonicNs();
         leaderIds.stream().map(links::get).filter(Objects::nonNull).forEach(link -> link.probeIfSilent(nowNs));
-        return leaderIds.stream().filter(channels.getLiveness()::isUnreachable).toList();
+        List<Integer> unreachableIds = leaderIds.stream().filter(channels.getLiveness()::isUnreachable).toList();
+        if (!unreachableIds.isEmpty()) {
+            latestFailure = new FailedProbe(unreachableIds, nowNs);
+        }
+        return unreachableIds;
+    }
+
+    /** Returns the leaders that a gateway has recently reached, and this node has not. */
+    List<Integer> listUnreachableLeaderIds() {
+        FailedProbe failure = latestFailure;
+        return failure != null && runtime.getMonotonicNs() - failure.timeNs() < PROBE_VALIDITY_NS ? failure.nodeIds() : List.of();
     }
 
     synchronized void subscribe(ZoneFeed zone) {

@@ -264,8 +264,9 @@ final class ZoneLifecycle {
         queries.runMoves();
         long startNs = services.runtime().getMonotonicNs();
         ZoneLogEntry entry = feed.assembleCut(zone.getAssembler());
-        // A standby must have every cut that a client holds.
-        log.appendRecord(entry, queries.hasClients());
+        List<Integer> unreachableIds = shared.links().listUnreachableLeaderIds();
+        // A standby must have every cut that a client holds. No zone may follow a log that lacks a partition's updates.
+        log.appendRecord(entry, queries.hasClients() && unreachableIds.isEmpty());
         if (entry != null) {
             publishEntry(entry);
             queries.runCommands(services.runtime().getMonotonicNs() - startNs);
@@ -276,7 +277,7 @@ final class ZoneLifecycle {
             enterState(ZoneState.LIVE);
         }
         if (state == ZoneState.LIVE && (!hasTakenOver || startNs - stateStartNs > STANDBY_DELAY_NS)) {
-            log.updateStreams(services.views().get().findStandbyNodeIds(key, services.nodeId()), startNs);
+            log.updateStreams(services.views().get().findStandbyNodeIds(key, services.nodeId(), unreachableIds), startNs);
         }
         return entry != null;
     }

@@ -67,7 +67,7 @@ final class GatewayFixture implements AutoCloseable {
         }
 
         @Override
-        public List<Integer> findStandbyNodeIds(ZoneKey zone, int ownerId) {
+        public List<Integer> findStandbyNodeIds(ZoneKey zone, int ownerId, List<Integer> unreachableIds) {
             return List.of();
         }
 

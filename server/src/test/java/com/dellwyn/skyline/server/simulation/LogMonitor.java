@@ -22,17 +22,22 @@ final class LogMonitor extends TurboFilter {
             // Unlike POSIX, the file system in memory deletes no open file.
             "file still open");
 
+    /** The monitor of the simulation to which a thread belongs. */
+    private static final InheritableThreadLocal<LogMonitor> THREAD_MONITOR = new InheritableThreadLocal<>();
+
     private final Simulation simulation;
     private final Thread driverThread = Thread.currentThread();
     private final LoggerContext loggers = (LoggerContext) LoggerFactory.getILoggerFactory();
 
     LogMonitor(Simulation simulation) {
         this.simulation = simulation;
+        THREAD_MONITOR.set(this);
         start();
         loggers.addTurboFilter(this);
     }
 
     void uninstall() {
+        THREAD_MONITOR.remove();
         loggers.getTurboFilterList().remove(this);
     }
 
@@ -45,7 +50,7 @@ final class LogMonitor extends TurboFilter {
             Object @Nullable [] arguments,
             @Nullable Throwable thrown) {
         Thread thread = Thread.currentThread();
-        if (thread != driverThread && !thread.getName().startsWith(SimulatedProcess.THREAD_PREFIX)) {
+        if (THREAD_MONITOR.get() != this || (thread != driverThread && !thread.getName().startsWith(SimulatedProcess.THREAD_PREFIX))) {
             return FilterReply.NEUTRAL;
         }
         if (format != null

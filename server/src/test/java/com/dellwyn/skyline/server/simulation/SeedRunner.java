@@ -1,5 +1,14 @@
 package com.dellwyn.skyline.server.simulation;
 
+import java.util.stream.LongStream;
+import java.util.stream.Collectors;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,23 +28,33 @@ public final class SeedRunner {
         }
     }
 
+    /** Calls {@link #findViolations(int, int, Consumer)} with one thread by default. */
+    public static List<String> findViolations(int defaultSeedCount, Consumer<Simulation> scenario) {
+        return findViolations(defaultSeedCount, 1, scenario);
+    }
+
     /**
      * Runs the seeds that the system properties {@code simulation.firstSeed} and {@code simulation.seedCount} name, by
-     * default 1 to {@code defaultSeedCount}. Prints and returns the violations.
+     * default 1 to {@code defaultSeedCount}, on {@code simulation.threadCount} threads. Prints and returns the violations.
      */
-    public static List<String> findViolations(int defaultSeedCount, Consumer<Simulation> scenario) {
+    public static List<String> findViolations(int defaultSeedCount, int defaultThreadCount, Consumer<Simulation> scenario) {
         long firstSeed = Long.getLong("simulation.firstSeed", 1);
         int seedCount = Integer.getInteger("simulation.seedCount", defaultSeedCount);
         List<String> violations = new ArrayList<>();
         long combinedHash = 0;
-        for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
-            try {
-                combinedHash = 31 * combinedHash + runSeed(seed, scenario);
-            } catch (AssertionError | RuntimeException failure) {
-                violations.add("seed " + seed + " " + failure.getMessage());
-                System.out.println(violations.getLast());
-                if (seedCount == 1) {
-                    failure.printStackTrace(System.out);
+        try (ExecutorService pool = Executors.newFixedThreadPool(Integer.getInteger("simulation.threadCount", defaultThreadCount))) {
+            Queue<CompletableFuture<Long>> runs = LongStream.range(firstSeed, firstSeed + seedCount)
+                    .mapToObj(seed -> CompletableFuture.supplyAsync(() -> runSeed(seed, scenario), pool))
+                    .collect(Collectors.toCollection(ArrayDeque::new));
+            for (long seed = firstSeed; !runs.isEmpty(); seed++) {
+                try {
+                    combinedHash = 31 * combinedHash + runs.remove().join();
+                } catch (CompletionException failure) {
+                    violations.add("seed " + seed + " " + Objects.requireNonNull(failure.getCause()).getMessage());
+                    System.out.println(violations.getLast());
+                    if (seedCount == 1) {
+                        failure.printStackTrace(System.out);
+                    }
                 }
             }
         }

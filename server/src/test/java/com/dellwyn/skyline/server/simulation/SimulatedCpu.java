@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.simulation;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import com.google.protobuf.MessageLite;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -22,6 +24,7 @@ public final class SimulatedCpu {
 
     private final Simulation simulation;
     private final Queue<Run> runs = new PriorityQueue<>(Comparator.comparingLong(Run::endNs));
+    private final Set<Runnable> slowCompletions = new LinkedHashSet<>();
     private int totalWeight;
     private int coreCount = 2;
     private double costFactor;
@@ -37,8 +40,15 @@ public final class SimulatedCpu {
         this.costFactor = costFactor;
     }
 
+    /** A factor of 1 ends the slowdown, and with it the runs whose costs it has multiplied. */
     public void setSlowdownFactor(double factor) {
         slowdownFactor = factor;
+        if (!isSlowedDown()) {
+            runs.clear();
+            totalWeight = 0;
+            slowCompletions.forEach(completion -> simulation.schedule(0, completion));
+            slowCompletions.clear();
+        }
     }
 
     boolean isSlowedDown() {
@@ -72,8 +82,23 @@ public final class SimulatedCpu {
         var _ = startRun((long) (costNs * costFactor * slowdownFactor), Thread.MAX_PRIORITY);
     }
 
+    /** Calls {@code completion} when a run of {@code costNs} has ended. */
+    void scheduleRun(long costNs, int priority, Runnable completion) {
+        long durationNs = startRun(costNs, priority);
+        if (isSlowedDown()) {
+            slowCompletions.add(completion);
+            simulation.schedule(durationNs, () -> {
+                if (slowCompletions.remove(completion)) {
+                    completion.run();
+                }
+            });
+        } else {
+            simulation.schedule(durationNs, completion);
+        }
+    }
+
     /** Returns how long a run of {@code costNs} takes, at the share of the cores that it gets now. */
-    long startRun(long costNs, int priority) {
+    private long startRun(long costNs, int priority) {
         while (!runs.isEmpty() && runs.element().endNs() <= simulation.getTimeNs()) {
             totalWeight -= runs.remove().weight();
         }

@@ -227,10 +227,10 @@ public final class SimulatedProcess implements NodeRuntime {
         if (costNs == 0) {
             continuation.run();
         } else {
-            schedule(cpu.startRun(costNs, priority), () -> {
+            cpu.scheduleRun(costNs, priority, () -> runAction(() -> {
                 unreportedCostNs = costNs;
                 continuation.run();
-            });
+            }));
         }
     }
 

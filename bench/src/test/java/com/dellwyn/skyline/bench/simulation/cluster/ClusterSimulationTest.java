@@ -11,15 +11,17 @@ import org.junit.jupiter.api.Test;
 
 /** docs/simulation.md explains how to run more seeds, and how to replay one. */
 final class ClusterSimulationTest {
+    private static final int THREAD_COUNT = 4;
+
     @Test
     void randomFaultsKeepAllPromises() {
-        assertThat(SeedRunner.findViolations(10, ClusterSimulationTest::runRandomFaults))
+        assertThat(SeedRunner.findViolations(10, THREAD_COUNT, ClusterSimulationTest::runRandomFaults))
                 .isEmpty();
     }
 
     @Test
     void singleEventsStayWithinTheirBounds() {
-        assertThat(SeedRunner.findViolations(12, ClusterSimulationTest::runSingleEvent))
+        assertThat(SeedRunner.findViolations(12, THREAD_COUNT, ClusterSimulationTest::runSingleEvent))
                 .isEmpty();
     }
 
@@ -29,12 +31,12 @@ final class ClusterSimulationTest {
                 .isEqualTo(SeedRunner.runSeed(1, ClusterSimulationTest::runRandomFaults));
     }
 
-    /** Runs without Maven, so that several processes can share a range of seeds. */
+    /** Runs without Maven. */
     public static void main(String[] arguments) {
         Consumer<Simulation> scenario = Boolean.getBoolean("simulation.singleEvent")
                 ? ClusterSimulationTest::runSingleEvent
                 : ClusterSimulationTest::runRandomFaults;
-        System.exit(SeedRunner.findViolations(20, scenario).isEmpty() ? 0 : 1);
+        System.exit(SeedRunner.findViolations(20, THREAD_COUNT, scenario).isEmpty() ? 0 : 1);
     }
 
     private static void runRandomFaults(Simulation simulation) {

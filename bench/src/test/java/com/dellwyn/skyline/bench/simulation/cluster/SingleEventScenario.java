@@ -19,11 +19,18 @@ final class SingleEventScenario {
         KILL(1_000, 2_000),
         POWER_LOSS(1_000, 2_000),
 
-        /** A power loss and an immediate start, which leave half-open streams to a node that answers pings. */
+        /**
+         * A power loss and an immediate start, which leave half-open streams to a node that answers pings. A gateway that has
+         * not noticed the loss opens queries at the empty owner, which resets them.
+         */
         REBOOT(1_000, 2_000),
 
         PAUSE(2_000, 3_000),
         ISOLATION(2_000, 3_000),
+
+        /** Two nodes lose their link. Handoffs between their leaders wait, so writes have no bound. */
+        LINK_LOSS(Long.MAX_VALUE, 3_000),
+
         RESTART(1_000, 1_000),
         DRAIN(1_000, 1_000),
         ADD(1_000, 1_000),
@@ -89,13 +96,16 @@ final class SingleEventScenario {
         History.Interval event = new History.Interval(startNs, simulation.getTimeNs());
         simulation.log("all faults end");
         run.cluster.network.healLinks();
+        run.watchers.forEach(watcher -> watcher.avoidGateways(Set.of()));
         victim.getProcess().setPaused(false);
         run.cluster.machines.forEach(SimulatedMachine::start);
         run.awaitRecovery();
         History.Interval bounded = kind.isPlanned() ? new History.Interval(startNs, simulation.getTimeNs()) : event;
         checkResets(unloggedAnswers, event);
         run.checkHistory(true);
-        checkWrites(bounded);
+        if (kind != Kind.LINK_LOSS) {
+            checkWrites(bounded);
+        }
         checkAnswerAges(bounded);
     }
 
@@ -122,10 +132,12 @@ final class SingleEventScenario {
             }
             case PAUSE -> victim.getProcess().setPaused(true);
             case ISOLATION ->
-                others.forEach(other -> {
-                    run.cluster.network.blockLink(victim.getNodeId(), other.getNodeId());
-                    run.cluster.network.blockLink(other.getNodeId(), victim.getNodeId());
-                });
+                    separateNodes(victim, others);
+            case LINK_LOSS -> {
+                SimulatedMachine other = simulation.drawElement(others);
+                affectedNodeIds.add(other.getNodeId());
+                separateNodes(victim, List.of(other));
+            }
             case RESTART -> victim.restart();
             case DRAIN -> run.requests.drainNode(victim.getNodeId());
             case ADD -> run.cluster.addNode();
@@ -143,13 +155,15 @@ final class SingleEventScenario {
                 simulation.runFor(REJOIN_TIME);
             }
         }
-        if (kind == Kind.ISOLATION) {
-            // A client that could still reach the gateway would wait for 3 s of stale frames before it leaves.
-            run.watchers.stream()
-                    .filter(watcher -> watcher.getGatewayId() == victim.getNodeId())
-                    .forEach(watcher -> simulation.schedule(
-                            WatchClient.SILENCE_TIMEOUT_NS, () -> watcher.closeConnection("the gateway is isolated")));
+    }
+
+    /** The clients leave the affected gateways as if those were silent, so that the bounds measure only the servers. */
+    private void separateNodes(SimulatedMachine victim, List<SimulatedMachine> others) {
+        for (SimulatedMachine other : others) {
+            run.cluster.network.blockLink(victim.getNodeId(), other.getNodeId());
+            run.cluster.network.blockLink(other.getNodeId(), victim.getNodeId());
         }
+        simulation.schedule(WatchClient.SILENCE_TIMEOUT_NS, () -> run.watchers.forEach(watcher -> watcher.avoidGateways(affectedNodeIds)));
     }
 
     private void checkWrites(History.Interval interval) {
@@ -196,7 +210,7 @@ final class SingleEventScenario {
     private void checkResets(UnloggedAnswers unloggedAnswers, History.Interval event) {
         for (WatchClient watcher : run.watchers) {
             watcher.queries.forEach((name, query) -> query.resets.stream()
-                    .filter(_ -> kind != Kind.SECOND_RESTART)
+                    .filter(_ -> kind != Kind.SECOND_RESTART && kind != Kind.REBOOT)
                     .filter(reset -> kind.isPlanned() || !unloggedAnswers.explainsReset(reset, event))
                     .forEach(reset -> run.clients.violations.addViolation(
                             Promise.RECOVERY, reset.timeNs(), "after %s, a reset of %s".formatted(kind, name))));

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
+import java.util.Set;
+import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.PackedFrame;
@@ -39,6 +41,7 @@ final class WatchClient {
     private final String name;
     private final boolean canResume;
     private int gatewayId;
+    private Set<Integer> avoidedGatewayIds = Set.of();
     private boolean isStopped;
     private @Nullable Connection connection;
 
@@ -57,8 +60,11 @@ final class WatchClient {
         simulation.repeat(TICK.multipliedBy(2), this::onTick);
     }
 
-    int getGatewayId() {
-        return gatewayId;
+    void avoidGateways(Set<Integer> gatewayIds) {
+        avoidedGatewayIds = gatewayIds;
+        if (gatewayIds.contains(gatewayId)) {
+            closeConnection("the gateway is cut off");
+        }
     }
 
     void moveRandomQuery() {
@@ -88,12 +94,13 @@ final class WatchClient {
         if (isStopped) {
             return;
         }
-        if (connection != null
-                && !clients.cluster.machines.get(gatewayId - 1).getProcess().isRunningAtFullSpeed()) {
+        if (connection != null && !connection.gateway.isRunningAtFullSpeed()) {
             endListingIntervals();
         }
         if (connection == null) {
-            gatewayId = gatewayId % clients.cluster.machines.size() + 1;
+            do {
+                gatewayId = gatewayId % clients.cluster.machines.size() + 1;
+            } while (avoidedGatewayIds.contains(gatewayId));
             openConnection();
         } else if (simulation.getTimeNs() - connection.lastMessageNs > SILENCE_TIMEOUT_NS) {
             closeConnection("the stream is silent");
@@ -107,6 +114,10 @@ final class WatchClient {
         queries.values().forEach(query -> query.trace.disconnectTimesNs().add(simulation.getTimeNs()));
     }
 
+    private SimulatedProcess getGatewayProcess() {
+        return clients.cluster.machines.get(gatewayId - 1).getProcess();
+    }
+
     private void openConnection() {
         Connection opened = new Connection();
         connection = opened;
@@ -117,8 +128,10 @@ final class WatchClient {
     private final class Connection extends ClientCall.Listener<PackedFrames> {
         final ClientCall<WatchCommand, PackedFrames> call =
                 clients.getChannel(gatewayId).newCall(SkylineGrpc.getWatchPackedMethod(), CallOptions.DEFAULT);
+        SimulatedProcess gateway = getGatewayProcess();
         long lastMessageNs = simulation.getTimeNs();
         long lastFreshNs = simulation.getTimeNs();
+        private boolean hasMessage;
         private long[] cut = new long[clients.history.getPartitionCount()];
 
         @Override
@@ -127,6 +140,8 @@ final class WatchClient {
                 return;
             }
             lastMessageNs = simulation.getTimeNs();
+            gateway = hasMessage ? gateway : getGatewayProcess();
+            hasMessage = true;
             for (PackedFrame frame : message.getFramesList()) {
                 cut = cut.clone();
                 for (int partition = 0; partition < frame.getCutDeltaCount(); partition++) {

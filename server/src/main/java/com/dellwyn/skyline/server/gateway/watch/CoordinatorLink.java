@@ -71,6 +71,8 @@ final class CoordinatorLink {
     /** The consecutive lag checks in which the coordinator has not reached a leader. */
     private int cutOffReportCount;
 
+    private List<Integer> unreachableLeaderIds = List.of();
+
     CoordinatorLink(int nodeId, QueryRouter router, WatchServices services, Executor eventLoop) {
         this.nodeId = nodeId;
         this.router = router;
@@ -85,6 +87,11 @@ final class CoordinatorLink {
 
     boolean isUsable() {
         return getState() != LinkHealth.State.FAILED && getState() != LinkHealth.State.CUT_OFF;
+    }
+
+    /** Returns the leaders that the coordinator cannot reach, if it is cut off. */
+    List<Integer> listUnreachableLeaderIds() {
+        return getState() == LinkHealth.State.CUT_OFF ? unreachableLeaderIds : List.of();
     }
 
     /** Returns how long this link has had no opening. */
@@ -206,7 +213,7 @@ final class CoordinatorLink {
      * makes the coordinator probe its own streams. So a healthy or idle cluster needs no keep-alive messages.
      */
     private void checkLag() {
-        if (stream != null && (health.getState() == LinkHealth.State.CUT_OFF || isLagging(MAX_HEALTHY_LAG_NS))) {
+        if (stream != null && (health.getState() == LinkHealth.State.CUT_OFF || router.isEndOfBrokenLink(nodeId) || isLagging(MAX_HEALTHY_LAG_NS))) {
             stream.call.sendMessage(QueryCommands.newBuilder()
                     .setReachableLeaders(NodeIds.newBuilder().addAllNodeIds(router.listReachableLeaderIds()))
                     .build());
@@ -224,15 +231,17 @@ final class CoordinatorLink {
 
     /** Another coordinator can do better only if every partition has a leader. */
     private void onUnreachableLeaders(List<Integer> nodeIds) {
+        unreachableLeaderIds = nodeIds;
         cutOffReportCount = nodeIds.isEmpty() ? 0 : cutOffReportCount + 1;
         if (health.getState() == LinkHealth.State.CUT_OFF) {
             if (nodeIds.isEmpty()) {
                 health.onLeadersReached();
                 router.invalidateRoutes();
             }
-        } else if (cutOffReportCount >= CUT_OFF_REPORT_COUNT
+        } else if (!nodeIds.isEmpty()
                 && services.freshness().isEveryPartitionConfirmed()
-                && isLagging(FreshnessMonitor.VALIDITY_NANOS)) {
+                && (router.isEndOfBrokenLink(nodeId)
+                        || (cutOffReportCount >= CUT_OFF_REPORT_COUNT && isLagging(FreshnessMonitor.VALIDITY_NANOS)))) {
             LOGGER.warn(
                     "The coordinator on node {} cannot reach the leaders on nodes {}, so its {} queries move",
                     nodeId,

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ final class QueryRouter {
     private final WatchServices services;
     private final Executor eventLoop;
     private final Map<Integer, CoordinatorLink> links = new HashMap<>();
+    private final Set<Integer> brokenLinkEndIds = new HashSet<>();
     private long viewVersion;
 
     /** Rises whenever a route may have changed. Sessions compare it with their queries' epochs as they flush. */
@@ -83,6 +86,11 @@ final class QueryRouter {
                 .toList();
     }
 
+    /** Returns whether a coordinator that is cut off cannot reach {@code nodeId}, which may therefore be cut off too. */
+    boolean isEndOfBrokenLink(int nodeId) {
+        return brokenLinkEndIds.contains(nodeId);
+    }
+
     /** Closes a deferred opening. The next flush advances the client, and then opens the query again. */
     void repeatRelocation(Opening opening) {
         opening.query.closeOpening(opening);
@@ -114,6 +122,8 @@ final class QueryRouter {
             viewVersion = latestVersion;
             invalidateRoutes();
         }
+        brokenLinkEndIds.clear();
+        links.values().forEach(link -> brokenLinkEndIds.addAll(link.listUnreachableLeaderIds()));
         for (Map.Entry<Integer, CoordinatorLink> entry : new HashMap<>(links).entrySet()) {
             CoordinatorLink link = entry.getValue();
             link.maintain(elapsedNanos);
@@ -146,6 +156,10 @@ final class QueryRouter {
         List<Integer> nodeIds = route.nodeIds();
         CoordinatorLink cutOffLink = null;
         for (int index = 0; index < nodeIds.size(); index++) {
+            if (cutOffLink != null && cutOffLink.listUnreachableLeaderIds().contains(nodeIds.get(index))) {
+                // It has no standby, and the broken link probably cuts it off too.
+                continue;
+            }
             CoordinatorLink link = getLink(nodeIds.get(index));
             switch (link.getState()) {
                 case INITIAL, HEALTHY -> {

@@ -31,7 +31,7 @@ final class RolePlanningTest {
         StateView view = new StateView(cluster.state);
 
         assertThat(cluster.getZones())
-                .allSatisfy(zone -> assertThat(view.findStandbyNodeIds(zone.getZone(), zone.getNodeId()))
+                .allSatisfy(zone -> assertThat(view.findStandbyNodeIds(zone.getZone(), zone.getNodeId(), List.of()))
                         .hasSize(1)
                         .isSubsetOf(listPool(cluster, Roles.COORDINATOR))
                         .noneMatch(nodeId -> nodeId % 3 == zone.getNodeId() % 3));
