@@ -22,23 +22,25 @@ final class LogMonitor extends TurboFilter {
             // Unlike POSIX, the file system in memory deletes no open file.
             "file still open");
 
+    /** Static, because SLF4J returns a substitute to other threads during its initialization. */
+    private static final LoggerContext LOGGERS = (LoggerContext) LoggerFactory.getILoggerFactory();
+
     /** The monitor of the simulation to which a thread belongs. */
     private static final InheritableThreadLocal<LogMonitor> THREAD_MONITOR = new InheritableThreadLocal<>();
 
     private final Simulation simulation;
     private final Thread driverThread = Thread.currentThread();
-    private final LoggerContext loggers = (LoggerContext) LoggerFactory.getILoggerFactory();
 
     LogMonitor(Simulation simulation) {
         this.simulation = simulation;
         THREAD_MONITOR.set(this);
         start();
-        loggers.addTurboFilter(this);
+        LOGGERS.addTurboFilter(this);
     }
 
     void uninstall() {
         THREAD_MONITOR.remove();
-        loggers.getTurboFilterList().remove(this);
+        LOGGERS.getTurboFilterList().remove(this);
     }
 
     @Override

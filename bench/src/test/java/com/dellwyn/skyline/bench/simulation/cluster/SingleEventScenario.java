@@ -28,7 +28,10 @@ final class SingleEventScenario {
         PAUSE(2_000, 3_000),
         ISOLATION(2_000, 3_000),
 
-        /** Two nodes lose their link. Handoffs between their leaders wait, so writes have no bound. */
+        /**
+         * Two nodes lose their link. Handoffs between their leaders wait, so writes have no bound. A query that leaves an owner
+         * after the takeover holds a cut that the fallback lacks.
+         */
         LINK_LOSS(Long.MAX_VALUE, 3_000),
 
         RESTART(1_000, 1_000),
@@ -43,6 +46,10 @@ final class SingleEventScenario {
         Kind(long maxWriteMs, long maxAnswerAgeMs) {
             this.maxWriteMs = maxWriteMs;
             this.maxAnswerAgeMs = maxAnswerAgeMs;
+        }
+
+        boolean allowsResets() {
+            return this == REBOOT || this == LINK_LOSS || this == SECOND_RESTART;
         }
 
         boolean isPlanned() {
@@ -210,7 +217,7 @@ final class SingleEventScenario {
     private void checkResets(UnloggedAnswers unloggedAnswers, History.Interval event) {
         for (WatchClient watcher : run.watchers) {
             watcher.queries.forEach((name, query) -> query.resets.stream()
-                    .filter(_ -> kind != Kind.SECOND_RESTART && kind != Kind.REBOOT)
+                    .filter(_ -> !kind.allowsResets())
                     .filter(reset -> kind.isPlanned() || !unloggedAnswers.explainsReset(reset, event))
                     .forEach(reset -> run.clients.violations.addViolation(
                             Promise.RECOVERY, reset.timeNs(), "after %s, a reset of %s".formatted(kind, name))));

@@ -94,6 +94,10 @@ final class CoordinatorLink {
         return getState() == LinkHealth.State.CUT_OFF ? unreachableLeaderIds : List.of();
     }
 
+    boolean isLagging(ZoneProgress zone) {
+        return services.freshness().computeAgeNanos(zone.cut) >= MAX_HEALTHY_LAG_NS;
+    }
+
     /** Returns how long this link has had no opening. */
     long getIdleNanos() {
         return idleNanos;
@@ -213,7 +217,7 @@ final class CoordinatorLink {
      * makes the coordinator probe its own streams. So a healthy or idle cluster needs no keep-alive messages.
      */
     private void checkLag() {
-        if (stream != null && (health.getState() == LinkHealth.State.CUT_OFF || router.isEndOfBrokenLink(nodeId) || isLagging(MAX_HEALTHY_LAG_NS))) {
+        if (stream != null && (health.getState() == LinkHealth.State.CUT_OFF || router.isEndOfBrokenLink(nodeId) || hasLagOf(MAX_HEALTHY_LAG_NS))) {
             stream.call.sendMessage(QueryCommands.newBuilder()
                     .setReachableLeaders(NodeIds.newBuilder().addAllNodeIds(router.listReachableLeaderIds()))
                     .build());
@@ -223,7 +227,7 @@ final class CoordinatorLink {
     }
 
     /** Returns whether a cut or an unanswered opening is at least {@code minAgeNs} old. */
-    private boolean isLagging(long minAgeNs) {
+    private boolean hasLagOf(long minAgeNs) {
         return (!unansweredOpenings.isEmpty()
                         && services.getMonotonicNs() - unansweredOpenings.getFirst().requestNanos >= minAgeNs)
                 || zones.values().stream().anyMatch(zone -> services.freshness().computeAgeNanos(zone.cut) >= minAgeNs);
@@ -241,7 +245,7 @@ final class CoordinatorLink {
         } else if (!nodeIds.isEmpty()
                 && services.freshness().isEveryPartitionConfirmed()
                 && (router.isEndOfBrokenLink(nodeId)
-                        || (cutOffReportCount >= CUT_OFF_REPORT_COUNT && isLagging(FreshnessMonitor.VALIDITY_NANOS)))) {
+                        || (cutOffReportCount >= CUT_OFF_REPORT_COUNT && hasLagOf(FreshnessMonitor.VALIDITY_NANOS)))) {
             LOGGER.warn(
                     "The coordinator on node {} cannot reach the leaders on nodes {}, so its {} queries move",
                     nodeId,

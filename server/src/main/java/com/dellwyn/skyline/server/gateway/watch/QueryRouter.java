@@ -192,7 +192,7 @@ final class QueryRouter {
 
     private static boolean canServeMeanwhile(Opening source, ZoneKey zone) {
         return source.progress != null
-                && source.link.isUsable()
+                && (source.link.isUsable() || !source.link.isLagging(source.progress))
                 && (source.requestedRevision == source.query.getRevision() || source.window.zone.equals(zone));
     }
 
