@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.server.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -13,7 +11,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Subscribes every zone to every node that hosts a partition. Whichever leads a partition then streams it, so a
@@ -70,7 +70,8 @@ final class PartitionLinks {
     List<Integer> probeNodes(List<Integer> leaderIds) {
         long nowNs = runtime.getMonotonicNs();
         leaderIds.stream().map(links::get).filter(Objects::nonNull).forEach(link -> link.probeIfSilent(nowNs));
-        List<Integer> unreachableIds = leaderIds.stream().filter(channels.getLiveness()::isUnreachable).toList();
+        List<Integer> unreachableIds =
+                leaderIds.stream().filter(channels.getLiveness()::isUnreachable).toList();
         if (!unreachableIds.isEmpty()) {
             latestFailure = new FailedProbe(unreachableIds, nowNs);
         }
@@ -80,7 +81,9 @@ final class PartitionLinks {
     /** Returns the leaders that a gateway has recently reached, and this node has not. */
     List<Integer> listUnreachableLeaderIds() {
         FailedProbe failure = latestFailure;
-        return failure != null && runtime.getMonotonicNs() - failure.timeNs() < PROBE_VALIDITY_NS ? failure.nodeIds() : List.of();
+        return failure != null && runtime.getMonotonicNs() - failure.timeNs() < PROBE_VALIDITY_NS
+                ? failure.nodeIds()
+                : List.of();
     }
 
     synchronized void subscribe(ZoneFeed zone) {

@@ -277,7 +277,8 @@ final class ZoneLifecycle {
             enterState(ZoneState.LIVE);
         }
         if (state == ZoneState.LIVE && (!hasTakenOver || startNs - stateStartNs > STANDBY_DELAY_NS)) {
-            log.updateStreams(services.views().get().findStandbyNodeIds(key, services.nodeId(), unreachableIds), startNs);
+            log.updateStreams(
+                    services.views().get().findStandbyNodeIds(key, services.nodeId(), unreachableIds), startNs);
         }
         return entry != null;
     }

@@ -52,7 +52,8 @@ final class LogMonitor extends TurboFilter {
             Object @Nullable [] arguments,
             @Nullable Throwable thrown) {
         Thread thread = Thread.currentThread();
-        if (THREAD_MONITOR.get() != this || (thread != driverThread && !thread.getName().startsWith(SimulatedProcess.THREAD_PREFIX))) {
+        if (THREAD_MONITOR.get() != this
+                || (thread != driverThread && !thread.getName().startsWith(SimulatedProcess.THREAD_PREFIX))) {
             return FilterReply.NEUTRAL;
         }
         if (format != null

@@ -1,18 +1,18 @@
 package com.dellwyn.skyline.server.simulation;
 
-import java.util.stream.LongStream;
-import java.util.stream.Collectors;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Runs a scenario for a range of seeds. */
 public final class SeedRunner {
@@ -37,12 +37,14 @@ public final class SeedRunner {
      * Runs the seeds that the system properties {@code simulation.firstSeed} and {@code simulation.seedCount} name, by
      * default 1 to {@code defaultSeedCount}, on {@code simulation.threadCount} threads. Prints and returns the violations.
      */
-    public static List<String> findViolations(int defaultSeedCount, int defaultThreadCount, Consumer<Simulation> scenario) {
+    public static List<String> findViolations(
+            int defaultSeedCount, int defaultThreadCount, Consumer<Simulation> scenario) {
         long firstSeed = Long.getLong("simulation.firstSeed", 1);
         int seedCount = Integer.getInteger("simulation.seedCount", defaultSeedCount);
         List<String> violations = new ArrayList<>();
         long combinedHash = 0;
-        try (ExecutorService pool = Executors.newFixedThreadPool(Integer.getInteger("simulation.threadCount", defaultThreadCount))) {
+        try (ExecutorService pool =
+                Executors.newFixedThreadPool(Integer.getInteger("simulation.threadCount", defaultThreadCount))) {
             Queue<CompletableFuture<Long>> runs = LongStream.range(firstSeed, firstSeed + seedCount)
                     .mapToObj(seed -> CompletableFuture.supplyAsync(() -> runSeed(seed, scenario), pool))
                     .collect(Collectors.toCollection(ArrayDeque::new));
@@ -50,7 +52,8 @@ public final class SeedRunner {
                 try {
                     combinedHash = 31 * combinedHash + runs.remove().join();
                 } catch (CompletionException failure) {
-                    violations.add("seed " + seed + " " + Objects.requireNonNull(failure.getCause()).getMessage());
+                    violations.add("seed " + seed + " "
+                            + Objects.requireNonNull(failure.getCause()).getMessage());
                     System.out.println(violations.getLast());
                     if (seedCount == 1) {
                         failure.printStackTrace(System.out);

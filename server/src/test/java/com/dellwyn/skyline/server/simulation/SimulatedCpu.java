@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.server.simulation;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import com.google.protobuf.MessageLite;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**

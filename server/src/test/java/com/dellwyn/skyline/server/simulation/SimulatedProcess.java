@@ -227,10 +227,13 @@ public final class SimulatedProcess implements NodeRuntime {
         if (costNs == 0) {
             continuation.run();
         } else {
-            cpu.scheduleRun(costNs, priority, () -> runAction(() -> {
-                unreportedCostNs = costNs;
-                continuation.run();
-            }));
+            cpu.scheduleRun(
+                    costNs,
+                    priority,
+                    () -> runAction(() -> {
+                        unreportedCostNs = costNs;
+                        continuation.run();
+                    }));
         }
     }
 

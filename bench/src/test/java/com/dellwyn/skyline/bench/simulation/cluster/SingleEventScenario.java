@@ -138,8 +138,7 @@ final class SingleEventScenario {
                 simulation.schedule(simulation.drawDuration(30, 1_500), victim::start);
             }
             case PAUSE -> victim.getProcess().setPaused(true);
-            case ISOLATION ->
-                    separateNodes(victim, others);
+            case ISOLATION -> separateNodes(victim, others);
             case LINK_LOSS -> {
                 SimulatedMachine other = simulation.drawElement(others);
                 affectedNodeIds.add(other.getNodeId());
@@ -170,7 +169,9 @@ final class SingleEventScenario {
             run.cluster.network.blockLink(victim.getNodeId(), other.getNodeId());
             run.cluster.network.blockLink(other.getNodeId(), victim.getNodeId());
         }
-        simulation.schedule(WatchClient.SILENCE_TIMEOUT_NS, () -> run.watchers.forEach(watcher -> watcher.avoidGateways(affectedNodeIds)));
+        simulation.schedule(
+                WatchClient.SILENCE_TIMEOUT_NS,
+                () -> run.watchers.forEach(watcher -> watcher.avoidGateways(affectedNodeIds)));
     }
 
     private void checkWrites(History.Interval interval) {

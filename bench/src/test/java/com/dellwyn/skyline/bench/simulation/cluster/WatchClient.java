@@ -1,7 +1,5 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
-import java.util.Set;
-import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.PackedFrame;
@@ -9,6 +7,7 @@ import com.dellwyn.skyline.api.PackedFrames;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.bench.history.Promise;
+import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -19,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -217,7 +217,10 @@ final class CoordinatorLink {
      * makes the coordinator probe its own streams. So a healthy or idle cluster needs no keep-alive messages.
      */
     private void checkLag() {
-        if (stream != null && (health.getState() == LinkHealth.State.CUT_OFF || router.isEndOfBrokenLink(nodeId) || hasLagOf(MAX_HEALTHY_LAG_NS))) {
+        if (stream != null
+                && (health.getState() == LinkHealth.State.CUT_OFF
+                        || router.isEndOfBrokenLink(nodeId)
+                        || hasLagOf(MAX_HEALTHY_LAG_NS))) {
             stream.call.sendMessage(QueryCommands.newBuilder()
                     .setReachableLeaders(NodeIds.newBuilder().addAllNodeIds(router.listReachableLeaderIds()))
                     .build());
@@ -226,11 +229,18 @@ final class CoordinatorLink {
         }
     }
 
-    /** Returns whether a cut or an unanswered opening is at least {@code minAgeNs} old. */
+    /** Returns whether a zone's cut, the oldest unanswered opening or the answer that it names is at least {@code minAgeNs} old. */
     private boolean hasLagOf(long minAgeNs) {
-        return (!unansweredOpenings.isEmpty()
-                        && services.getMonotonicNs() - unansweredOpenings.getFirst().requestNanos >= minAgeNs)
-                || zones.values().stream().anyMatch(zone -> services.freshness().computeAgeNanos(zone.cut) >= minAgeNs);
+        FreshnessMonitor freshness = services.freshness();
+        if (!unansweredOpenings.isEmpty()) {
+            Opening oldest = unansweredOpenings.getFirst();
+            if (services.getMonotonicNs() - oldest.requestNanos >= minAgeNs
+                    || (oldest.resumePoint != null
+                            && freshness.computeAgeNanos(oldest.query.getMinCut()) >= minAgeNs)) {
+                return true;
+            }
+        }
+        return zones.values().stream().anyMatch(zone -> freshness.computeAgeNanos(zone.cut) >= minAgeNs);
     }
 
     /** Another coordinator can do better only if every partition has a leader. */

@@ -1,12 +1,12 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
