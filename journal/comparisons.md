@@ -1,7 +1,7 @@
 # Engine mechanisms and parameters
 
 **Problem.** Feedback, the reserve, events and the Vector API each add code, and a cluster run shows only their sum. The
-tick lengths and the zone count were guesses. `bench/engine/run` measures each alone; docs/comparisons.md has the method,
+tick lengths and the zone count were guesses. `bench/engine/run` measures each alone; [engine-runs.md](engine-runs.md) has the method,
 the hardware and the tables. The figures here are medians of 3 seeds at scale 0.1, as independent / anticorrelated, for
 the engine at `a98b349`.
 

@@ -52,7 +52,7 @@ In the last, some queries did not advance for 226 s, and 6 failed. The cause is 
 | `anticorrelated`: feedback removes 35% | 47 to 49% | yes |
 | `resurface`: no refetch when one dominant truck vanishes | none at a reserve depth of 3; at the default, any workload has 0.6 to 2.4 a second | no |
 | `resurface`: fresh within 1 s when all vanish | 1.8 s at most | no |
-| `hotspot`: doubling costs at most 2.5 times the CPU | [1.3 to 1.5 times in all, but 2.2 to 3.6 times for the hot spot's own share](../docs/comparisons.md#hot-spot) | in all |
+| `hotspot`: doubling costs at most 2.5 times the CPU | [1.3 to 1.5 times in all, but 2.2 to 3.6 times for the hot spot's own share](engine-runs.md#hot-spot) | in all |
 | Cold start within 60 s | 46 s without updates, on 22 vCPUs, with an engine from before `3143b91` | yes |
 | Fresh within 2 s after a node is killed | [11 to 13 s](#faults) | no |
 

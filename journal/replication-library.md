@@ -21,6 +21,8 @@ jobs were also using, so CPU per system call and latency are inflated and noisy.
 | RaftHost, seed 23 | 120 | 0.69 | 5.2 / 11.8 / 26 | 699 ms |
 | Ratis, seed 23 | 85 | 4.64 | 14.8 / 40.4 / 65 | 969 ms |
 
+One run of RaftHost with `--groups 400 --batch-ms 100` took 0.87 cores, with a p50 / p99 of 10.6 / 18 ms and a failover of 787 ms.
+
 No append failed in any run before the kill, so the overload caused no visible election.
 
 Ratis used the [design study](design-study.md)'s settings and took no snapshots. RaftHost took its snapshots, of 16 bytes each, and deleted

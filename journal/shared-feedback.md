@@ -32,7 +32,7 @@ first row is from another VM, so differences below 10% in cores mean little.
 
 The last three changes were not measured apart. In the profile before them, searches took 0.43 cores in partitions and 0.37 in zones, and comparing generations 0.1.
 
-So at scale 1 the redesign saves no CPU time. It gains a state that does not depend on the partitions, and with that the zone log. Its [size up to scale 10](../docs/comparisons.md#zone-size) is within 15% of the model's.
+So at scale 1 the redesign saves no CPU time. It gains a state that does not depend on the partitions, and with that the zone log. Its [size up to scale 10](engine-runs.md#zone-size) is within 15% of the model's.
 
 **Wrong guess:** that zones would hold 30% more candidates. They hold 47% more, and the largest twice as many. One distance cannot tell that a supporter lies
 between a truck and the zone, so little is hidden within about a zone's radius of its corners. That distance is relative to the median truck rather than the centre,
@@ -41,7 +41,7 @@ because zones at the coast are mostly water; this choice has no measurement of i
 ## Depth
 
 At scale 0.1 with seed 101, a depth of 3 had no refetch on `anticorrelated`, and none on `resurface` until all dominant trucks vanished; a depth of 2 had 6 in 5 s and 31 in 20 s.
-It costs 5 to 6% more shipping and candidates ([comparisons](../docs/comparisons.md#filter-depth)).
+It costs 5 to 6% more shipping and candidates ([comparisons](engine-runs.md#filter-depth)).
 
 On `resurface` at scale 1 with seed 78, over 4 to 18 s, both at once on a shared machine:
 
