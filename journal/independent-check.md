@@ -12,7 +12,7 @@ It did so at f1c1550, and again at 799d7a7, the last change of the code. Each se
 | Monotonic cuts | The same | Held |
 | Freshness | History checker | Held from readiness on. **Failed** from the rejoin on, in two of seven runs. |
 | No mixing | History checker | Held |
-| Error codes, linearizable reads, exports, the feed, revisions | History checker | Held. The simulation has [found a gap in the feed](server-simulation.md#open) that these runs did not reach. |
+| Error codes, linearizable reads, exports, the feed, revisions | History checker | Held. The simulation has [found a gap in the feed](server-simulation.md) that these runs did not reach. |
 | A query is listed once a second | History checker | **Failed** in six of seven runs |
 | Partitions with a majority take writes; every node recovers | History checker | Held |
 | After a kill, writes within 1.5 s and answers within 2 s | History checker | Held in 6 of 6 kills at scale 0.02. Answers **missed** it in 2 of 2 at scale 0.1. |

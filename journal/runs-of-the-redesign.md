@@ -160,3 +160,24 @@ At scale 0.1, every query was fresh 2.6 and 2.8 s after a kill, 3.6 and 4.3 s af
 At scale 1.0 on six such VMs, [two kills](zone-log.md#scale-10) delayed answers by up to 3.9 and 4.1 s, without the history checker.
 
 The engine's simulation passed seeds 500,000 to 599,999 at commit f1c1550, with assertions on. The server has [its own simulation](../docs/simulation.md).
+
+## Command line
+
+Wall time by `time bin/skyline ...` against 3 local nodes with 40 partitions, from one to three runs. The machine had 32
+cores and was oversubscribed by other work (load average 30 for the small fleet, 60 to 80 for the large one). About 1.4 s of
+each command is JVM start-up.
+
+| command | 4 trucks | 2,000,000 trucks |
+| --- | --- | --- |
+| `query` (4,340 trucks in the large answer) | 1.5 s | 2.1 s |
+| `watch` to its first answer, `explain`, `status` | | 2.0 s, 1.8 s, 1.7 s |
+| `cluster start` on a new directory | 8 s | |
+| `cluster stop` | | 3 s |
+
+Single runs on the same machine and cluster, at a load average near 50:
+
+| command | 4 trucks | 500,000 trucks (235 MB) |
+| --- | --- | --- |
+| `import` of CSV | 1.6 s | 16.8 s |
+| `import` of a JSON Lines backup into an empty cluster | | 15.0 s |
+| `export` to CSV, to JSON Lines | | 4.7 s, 3.6 s |
