@@ -31,6 +31,7 @@ final class PreVoteArbiter {
     private boolean isFirstElection = true;
     private long contendingUntilMs;
     private long pausedUntilMs;
+    private long votePauseEndMs;
 
     /** {@code durationScaler} lengthens the pauses while peers are slow. */
     PreVoteArbiter(int groupId, int localNodeId, LongUnaryOperator durationScaler) {
@@ -56,14 +57,19 @@ final class PreVoteArbiter {
         return true;
     }
 
-    /** The followers notice the end of a process at different times, and the first would win every group. */
-    void onLeaderEnded(List<Integer> otherVoterNodeIds, long nowMs) {
+    /**
+     * Returns whether this replica is the preferred successor. The followers notice the end of a process at different
+     * times, and the first would win every group.
+     */
+    boolean onLeaderEnded(List<Integer> otherVoterNodeIds, long nowMs) {
         long rank = otherVoterNodeIds.stream()
                 .filter(nodeId -> nodeId < localNodeId)
                 .count();
-        if (rank != selectRank(otherVoterNodeIds.size())) {
+        boolean isPreferred = rank == selectRank(otherVoterNodeIds.size());
+        if (!isPreferred) {
             pauseCampaign(SUCCESSION_DELAY_MS, nowMs);
         }
+        return isPreferred;
     }
 
     void onPreVoteGranted(long nowMs) {
@@ -72,6 +78,7 @@ final class PreVoteArbiter {
 
     void onVoteGranted(long nowMs) {
         pauseCampaign(VOTE_PAUSE_MS, nowMs);
+        votePauseEndMs = pausedUntilMs;
     }
 
     /** Records that the group has a leader. */
@@ -80,6 +87,10 @@ final class PreVoteArbiter {
     }
 
     boolean shouldDrop(int senderNodeId, RaftEnvelope envelope, GroupState local, long nowMs) {
+        if (envelope.getVoteResult().getPreVote() && envelope.getVoteResult().getGranted()) {
+            // It answers a request from before the vote, and MicroRaft would count it for the term after the winner's.
+            return nowMs < votePauseEndMs;
+        }
         if (!envelope.getVoteRequest().getPreVote() || nowMs >= contendingUntilMs) {
             return false;
         }

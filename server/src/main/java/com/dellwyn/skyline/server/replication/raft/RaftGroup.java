@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class RaftGroup {
     public static final int MAX_UNCOMMITTED_ENTRIES = 2_048;
 
+    /** The other follower must have noticed the end of the leader too, or it refuses the pre-vote. */
+    private static final long SUCCESSOR_START_DELAY_MS = 15;
+
     private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
 
     private final int id;
@@ -133,7 +136,20 @@ public final class RaftGroup {
         if (getState().role() == RaftRole.FOLLOWER
                 && new NodeEndpoint(nodeId).equals(getState().leader())) {
             timing.expireLeaderTimeout();
-            link.onLeaderEnded(nodeId);
+            if (link.onLeaderEnded(nodeId)) {
+                host.loop().schedule(SUCCESSOR_START_DELAY_MS, () -> runTimer(this::startPreVoteIfLeaderless));
+            }
+        }
+    }
+
+    /** Does what the next heartbeat would. By then the takeovers of zones saturate the node, and votes time out. */
+    private void startPreVoteIfLeaderless() {
+        if (getState().role() == RaftRole.FOLLOWER
+                && getState().leader() != null
+                && getState().preCandidateState() == null
+                && node.isLeaderHeartbeatTimeoutElapsed()) {
+            node.leader(null);
+            node.runPreVote();
         }
     }
 

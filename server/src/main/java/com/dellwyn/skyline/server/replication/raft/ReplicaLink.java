@@ -72,8 +72,9 @@ final class ReplicaLink implements Transport {
         arbiter = new PreVoteArbiter(group.getId(), host.nodeId(), group::scaleDurationMs);
     }
 
-    void onLeaderEnded(int leaderNodeId) {
-        arbiter.onLeaderEnded(
+    /** Returns whether this replica is the preferred successor. */
+    boolean onLeaderEnded(int leaderNodeId) {
+        return arbiter.onLeaderEnded(
                 NodeEndpoint.toNodeIds(group.getState().votingMembers()).stream()
                         .filter(nodeId -> nodeId != leaderNodeId)
                         .toList(),

@@ -30,8 +30,8 @@ class PreVoteArbiterTest {
     void leavesTheSuccessionOfAnEndedLeaderToOneFollower() {
         PreVoteArbiter first = createFollower(1);
         PreVoteArbiter second = createFollower(2);
-        first.onLeaderEnded(List.of(1, 2), 0);
-        second.onLeaderEnded(List.of(1, 2), 0);
+        assertThat(first.onLeaderEnded(List.of(1, 2), 0)).isTrue();
+        assertThat(second.onLeaderEnded(List.of(1, 2), 0)).isFalse();
 
         assertThat(first.tryRequestPreVote(VOTERS, 1)).isTrue();
         assertThat(second.tryRequestPreVote(VOTERS, 1)).isFalse();
@@ -50,6 +50,22 @@ class PreVoteArbiterTest {
             }
             assertThat(campaignCount).as("stride %d", stride).isBetween(8, 12);
         }
+    }
+
+    @Test
+    void dropsALateGrantOfItsPreVoteAfterVotingForAnotherNode() {
+        RaftEnvelope grant = RaftEnvelope.newBuilder()
+                .setVoteResult(
+                        RaftEnvelope.VoteResult.newBuilder().setPreVote(true).setGranted(true))
+                .build();
+        PreVoteArbiter arbiter = createFollower(1);
+        arbiter.onPreVoteGranted(0);
+        assertThat(arbiter.shouldDrop(2, grant, new GroupState(), 1)).isFalse();
+
+        arbiter.onVoteGranted(10);
+
+        assertThat(arbiter.shouldDrop(2, grant, new GroupState(), 309)).isTrue();
+        assertThat(arbiter.shouldDrop(2, grant, new GroupState(), 310)).isFalse();
     }
 
     @Test
