@@ -1,6 +1,6 @@
 # Where failover time goes
 
-These are diagnoses. No change has been measured against them.
+These are diagnoses. [takeover.md](takeover.md) follows up on the kill.
 
 ## Partitions
 
