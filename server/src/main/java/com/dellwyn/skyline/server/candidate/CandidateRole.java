@@ -53,7 +53,10 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
     private record Restart(long timeNs, long delayNs) {}
 
     public CandidateRole(NodeRuntime runtime, ScheduledExecutorService enginePool, MeterRegistry registry) {
-        services = new Leadership.Services(runtime, enginePool, runtime.createScheduler("peer-coalescer"), registry);
+        // A single thread runs the due ticks of all partitions before the timer, so their batches share one write.
+        ScheduledExecutorService timer =
+                runtime.getCoreCount() == 1 ? enginePool : runtime.createScheduler("peer-coalescer");
+        services = new Leadership.Services(runtime, enginePool, timer, registry);
     }
 
     public List<BindableService> getServices() {

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.runtime.TickSchedule;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -33,6 +34,7 @@ public final class StateView implements ClusterView {
     private final Map<Integer, Member> members;
     private final List<List<Integer>> replicaNodeIds;
     private final Set<ZoneAssignment> assignments;
+    private final TickSchedule tickSchedule;
 
     /** By shard. Computed on first use, because ranking every coordinator for every zone grows quadratically. */
     private final Map<Tile, List<ZoneRoute>> routes = new ConcurrentHashMap<>();
@@ -50,6 +52,20 @@ public final class StateView implements ClusterView {
                 .map(StateView::getHostNodeIds)
                 .toList();
         this.assignments = new LinkedHashSet<>(listAssignments(zones));
+        this.tickSchedule = TickSchedule.selectSchedule(state.getMembersCount(), computeMedianCoreCount(state));
+    }
+
+    public TickSchedule getTickSchedule() {
+        return tickSchedule;
+    }
+
+    public static int computeMedianCoreCount(ClusterState state) {
+        return state.getMembersList().stream()
+                .mapToInt(Member::getCoreCount)
+                .sorted()
+                .skip(state.getMembersCount() / 2)
+                .findFirst()
+                .orElse(1);
     }
 
     /** Returns the view of a node that has no state yet: version 0, and no node for any partition or zone. */

@@ -10,7 +10,6 @@ import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.runtime.HeapReserve;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
-import com.dellwyn.skyline.server.transport.Ticks;
 import io.grpc.BindableService;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -28,9 +27,6 @@ import java.util.function.ToIntFunction;
 /** Serves the zones that gateways ask for. Its state is rebuilt from a standby, or from the partitions. */
 public final class CoordinatorRole implements AutoCloseable {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(80);
-
-    /** A gateway must get several heartbeats within its timeout. */
-    private static final int MAX_HEARTBEAT_FACTOR = 2;
 
     /** What a takeover allocates, with shares for new partition leaders and for the young generation, which then grows. */
     private static final long TAKEOVER_BYTES_PER_TRUCK = 3_000;
@@ -50,7 +46,8 @@ public final class CoordinatorRole implements AutoCloseable {
     public CoordinatorRole(ZoneServices services, long standbyLimitBytes) {
         this.services = services;
         MeterRegistry registry = services.meters();
-        links = new PartitionLinks(services.channels(), services.runtime());
+        timer = services.runtime().createUrgentScheduler("coordinator-timer");
+        links = new PartitionLinks(services.channels(), services.runtime(), timer);
         zones = new ZoneRegistry(services, links, standbyLimitBytes);
         Gauge.builder("skyline.standby.zones", zones.getStandbys()::countReadyStandbys)
                 .register(registry);
@@ -58,12 +55,11 @@ public final class CoordinatorRole implements AutoCloseable {
         registerGauge(registry, "skyline.zone.queries", ZoneLoad::getQueryCount);
         registerGauge(registry, "skyline.zone.candidates", ZoneLoad::getCandidateCount);
         registerGauge(registry, "skyline.zone.filters", ZoneLoad::getFilterCount);
-        timer = services.runtime().createUrgentScheduler("coordinator-timer");
         TaskGuard.repeatTask(timer, MAINTENANCE_INTERVAL, this::runMaintenance);
-        var unused = TaskGuard.repeatAtFixedRate(
+        TaskGuard.repeatWhile(
                 timer,
-                EngineTicks.computeZoneDelayNanos(services.runtime()),
-                EngineTicks.PERIOD,
+                () -> EngineTicks.computeZoneDelayNanos(services.runtime()),
+                () -> true,
                 () -> zones.listZones().forEach(ZoneActor::onTimer));
     }
 
@@ -88,7 +84,8 @@ public final class CoordinatorRole implements AutoCloseable {
     }
 
     private void runMaintenance() {
-        if (++maintenanceCount % Math.min(Ticks.FACTOR, MAX_HEARTBEAT_FACTOR) == 0) {
+        Duration heartbeatInterval = services.runtime().getTickSchedule().answerHeartbeatInterval();
+        if (++maintenanceCount % heartbeatInterval.dividedBy(MAINTENANCE_INTERVAL) == 0) {
             streams.removeIf(stream -> !stream.sendHeartbeat());
         }
         ClusterView view = services.views().get();

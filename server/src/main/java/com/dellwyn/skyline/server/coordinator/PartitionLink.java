@@ -28,6 +28,7 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
     private final LongSupplier subscriptionIds;
     private final Map<Long, ZoneFeed> zones = new ConcurrentHashMap<>();
     private final CallStreamObserver<SubscriptionCommands> commands;
+    private final SubscriptionCommands.Builder unsentFeedback = SubscriptionCommands.newBuilder();
     private volatile boolean isClosed;
     private volatile boolean hasNewBatch;
     private long probeNs;
@@ -86,17 +87,20 @@ final class PartitionLink implements StreamObserver<SealedBatches> {
         }
     }
 
-    /** Sends the feedback that is for this link's subscriptions. */
-    void sendFeedback(SubscriptionCommands feedback) {
-        SubscriptionCommands.Builder message = SubscriptionCommands.newBuilder();
+    /** Queues the feedback that is for this link's subscriptions. */
+    synchronized void addFeedback(SubscriptionCommands feedback) {
         feedback.getFiltersList().stream()
                 .filter(filters -> zones.containsKey(filters.getSubscription()))
-                .forEach(message::addFilters);
+                .forEach(unsentFeedback::addFilters);
         feedback.getInventoriesList().stream()
                 .filter(inventory -> zones.containsKey(inventory.getSubscription()))
-                .forEach(message::addInventories);
-        if (message.getFiltersCount() + message.getInventoriesCount() > 0) {
-            send(message);
+                .forEach(unsentFeedback::addInventories);
+    }
+
+    synchronized void flushFeedback() {
+        if (unsentFeedback.getFiltersCount() + unsentFeedback.getInventoriesCount() > 0) {
+            send(unsentFeedback);
+            unsentFeedback.clear();
         }
     }
 

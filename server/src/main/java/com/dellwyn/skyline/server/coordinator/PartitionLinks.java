@@ -3,6 +3,8 @@ package com.dellwyn.skyline.server.coordinator;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -11,7 +13,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,8 @@ final class PartitionLinks {
 
     private final PeerChannels channels;
     private final NodeRuntime runtime;
+    private final ScheduledExecutorService timer;
+    private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
     private final AtomicLong lastSubscriptionId = new AtomicLong();
     private final Map<Integer, PartitionLink> links = new ConcurrentHashMap<>();
     private final Set<ZoneFeed> zones = new LinkedHashSet<>();
@@ -34,7 +40,8 @@ final class PartitionLinks {
     private volatile @Nullable FailedProbe latestFailure;
     private long viewVersion = -1;
 
-    PartitionLinks(PeerChannels channels, NodeRuntime runtime) {
+    PartitionLinks(PeerChannels channels, NodeRuntime runtime, ScheduledExecutorService timer) {
+        this.timer = timer;
         this.runtime = runtime;
         this.channels = channels;
     }
@@ -100,8 +107,21 @@ final class PartitionLinks {
         links.values().forEach(link -> link.resubscribe(subscriptionId));
     }
 
+    /** Partitions use filters only at a seal, so the filters of all zones can share a message just before it. */
     void sendFeedback(SubscriptionCommands feedback) {
-        links.values().forEach(link -> link.sendFeedback(feedback));
+        if (feedback.getFiltersCount() + feedback.getInventoriesCount() == 0) {
+            return;
+        }
+        links.values().forEach(link -> link.addFeedback(feedback));
+        Tick tick = runtime.getTickSchedule().feedback();
+        if (tick == null) {
+            links.values().forEach(PartitionLink::flushFeedback);
+        } else if (isFlushScheduled.compareAndSet(false, true)) {
+            TaskGuard.scheduleTask(timer, tick.computeDelayNanos(runtime), () -> {
+                isFlushScheduled.set(false);
+                links.values().forEach(PartitionLink::flushFeedback);
+            });
+        }
     }
 
     void close() {

@@ -24,13 +24,6 @@ import org.slf4j.LoggerFactory;
 final class ZoneActor {
     private static final Logger LOG = LoggerFactory.getLogger(ZoneActor.class);
 
-    /** The timer is not exact, so half a period is left out. */
-    private static final long MIN_TICK_GAP_NS =
-            EngineTicks.PUBLISH_INTERVAL.minus(EngineTicks.PERIOD.dividedBy(2)).toNanos();
-
-    /** A tick visits most dense trucks however short it is, so their zone takes every second one. */
-    private static final long MIN_DENSE_TICK_GAP_NS = MIN_TICK_GAP_NS + EngineTicks.PUBLISH_INTERVAL.toNanos();
-
     /** Above this, one thread would fall behind whenever the machine is busy. See journal/hot-zones.md. */
     private static final double MAX_SINGLE_THREAD_UTILIZATION = 0.6;
 
@@ -88,7 +81,8 @@ final class ZoneActor {
         }
         if (isTickUrgent
                 || services.runtime().getMonotonicNs() - tickRequestNs
-                        >= (getLoad().getDense() ? MIN_DENSE_TICK_GAP_NS : MIN_TICK_GAP_NS)) {
+                        >= EngineTicks.computeMinCutGapNanos(
+                                services.runtime(), getLoad().getDense())) {
             queueTick();
         }
     }

@@ -5,7 +5,6 @@ import com.dellwyn.skyline.server.node.ClassArchive;
 import com.dellwyn.skyline.server.node.CompilerDirectives;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.proto.NodeSettings;
-import com.dellwyn.skyline.server.transport.Ticks;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -27,8 +26,6 @@ public final class JvmOptions {
 
     /** Little survives a collection, so a larger young generation would only add resident memory. */
     private static final long MAX_YOUNG_MB = 384;
-
-    private static final int MAX_SMALL_CLUSTER_NODE_COUNT = 8;
 
     private static final long INITIAL_HEAP_MB = 1024;
     private static final long MAX_HEAP_MB = 24 * 1024;
@@ -122,8 +119,6 @@ public final class JvmOptions {
                 // The JVM would discard the idle machine code that a failover needs. See journal/takeover.md.
                 "-XX:NmethodSweepActivity=0",
                 "-XX:+ExitOnOutOfMemoryError"));
-        flags.add("-D%s=%d"
-                .formatted(Ticks.FACTOR_PROPERTY, computeTickFactor(settings.getInitialNodeCount(), coreCount)));
         flags.addAll(CompilerDirectives.createFlags(coreCount, settings.getNodesPerMachine(), extraFlags));
         flags.addAll(VectorKernels.createFlags());
         if (!hasHeapSize) {
@@ -145,14 +140,6 @@ public final class JvmOptions {
         }
         flags.addAll(extraFlags);
         return flags;
-    }
-
-    /** A node's messages grow with the number of its peers, and the time that it has for them with its cores. */
-    static int computeTickFactor(int nodeCount, int coreCount) {
-        if (nodeCount <= MAX_SMALL_CLUSTER_NODE_COUNT) {
-            return 1;
-        }
-        return nodeCount <= 4 * coreCount ? 2 : 4;
     }
 
     private static List<String> createHeapFlags(long heapMb, List<String> extraFlags) {

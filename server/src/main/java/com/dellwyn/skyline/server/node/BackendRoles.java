@@ -132,7 +132,9 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
 
     @Override
     public OptionalDouble measureLateCutShare() {
-        return lateCuts.measureShare(environment.runtime().getMonotonicNs());
+        return lateCuts.measureShare(
+                environment.runtime().getMonotonicNs(),
+                environment.runtime().getTickSchedule().ageAllowance());
     }
 
     @Override

@@ -56,15 +56,30 @@ public final class CompilerDirectives {
         }
     }
 
+    /** Methods that have become hot by now keep their quick compilation. */
+    static void removeDirectives() {
+        try {
+            runCommand("compilerDirectivesClear");
+            LOG.info("This node has one role in a large cluster, so all code is compiled with full optimization");
+        } catch (JMException e) {
+            LOG.warn("Cannot remove the compiler directives, so the peak throughput is lower: {}", e.toString());
+        }
+    }
+
+    private static void runCommand(String command, String... arguments) throws JMException {
+        boolean hasArguments = arguments.length > 0;
+        ManagementFactory.getPlatformMBeanServer()
+                .invoke(
+                        new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                        command,
+                        hasArguments ? new Object[] {arguments} : new Object[0],
+                        hasArguments ? new String[] {String[].class.getName()} : new String[0]);
+    }
+
     private static void addDirectives(Path file) throws IOException, JMException {
         try {
             Files.writeString(file, DIRECTIVES);
-            ManagementFactory.getPlatformMBeanServer()
-                    .invoke(
-                            new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                            "compilerDirectivesAdd",
-                            new Object[] {new String[] {'"' + file.toString() + '"'}},
-                            new String[] {String[].class.getName()});
+            runCommand("compilerDirectivesAdd", '"' + file.toString() + '"');
         } finally {
             Files.deleteIfExists(file);
         }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.node;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -26,7 +27,7 @@ final class LateCutMeter {
     }
 
     /** Returns empty if there was no sample since the latest call that is older than the window. */
-    OptionalDouble measureShare(long nowNs) {
+    OptionalDouble measureShare(long nowNs, Duration ageAllowance) {
         Timer cutAges = registry.find("skyline.gateway.cut.age").timer();
         if (cutAges == null) {
             return OptionalDouble.empty();
@@ -34,7 +35,8 @@ final class LateCutMeter {
         // The buckets are cumulative. They are read after the total, so that a concurrent sample does not seem late.
         long totalCount = cutAges.count();
         long totalTimelyCount = (long) Arrays.stream(cutAges.takeSnapshot().histogramCounts())
-                .filter(bucket -> bucket.bucket(TimeUnit.MILLISECONDS) <= MAX_TIMELY_CUT_AGE_MS)
+                .filter(bucket ->
+                        bucket.bucket(TimeUnit.MILLISECONDS) <= MAX_TIMELY_CUT_AGE_MS + ageAllowance.toMillis())
                 .mapToDouble(CountAtBucket::count)
                 .max()
                 .orElse(0);

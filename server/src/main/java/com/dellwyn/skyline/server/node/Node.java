@@ -9,11 +9,13 @@ import com.dellwyn.skyline.server.gateway.GatewayRole;
 import com.dellwyn.skyline.server.partition.FleetClient;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.replication.StorageOptions;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.security.Credentials;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.dellwyn.skyline.server.security.TokenTable;
 import com.dellwyn.skyline.server.transport.HostPort;
+import com.dellwyn.skyline.server.transport.MeteredChannels;
 import com.dellwyn.skyline.server.transport.MonitoredChannels;
 import com.dellwyn.skyline.server.transport.PeerIdentity;
 import com.dellwyn.skyline.server.transport.PeerNetwork;
@@ -63,6 +65,7 @@ final class Node implements AutoCloseable {
         CompilerDirectives.applyIfEnabled(config.getDataDirectory());
         HeapTrimmer.startIfSupported(resources);
         ViewStore views = new ViewStore(config.getDataDirectory(), config.getNodeId(), settings.getPartitionCount());
+        NodeRuntime runtime = new SystemRuntime(() -> views.get().getTickSchedule());
         NodeMetrics metrics = resources.addResource(new NodeMetrics());
         PeerNetwork network = resources.addResource(new PeerNetwork(
                 new PeerIdentity(
@@ -73,12 +76,13 @@ final class Node implements AutoCloseable {
                         views::getClusterId),
                 nodeId -> findPeerAddress(views, nodeId),
                 config.getSecurityDirectory().map(Credentials::getNodeTlsFiles).orElse(null)));
-        MonitoredChannels channels = resources.addResource(new MonitoredChannels(network, SystemRuntime.INSTANCE));
+        MonitoredChannels channels = resources.addResource(
+                new MonitoredChannels(new MeteredChannels(network, metrics.getRegistry()), runtime));
         BackendRoles roles = resources.addResource(new BackendRoles(
                 config,
                 views,
                 new NodeEnvironment(
-                        SystemRuntime.INSTANCE,
+                        runtime,
                         channels,
                         StorageOptions.DEFAULT,
                         metrics.getRegistry(),
@@ -86,8 +90,8 @@ final class Node implements AutoCloseable {
                         warmup::isRunning)));
         lostNodeIds.ifPresent(roles::forceRecovery);
         resources.addResource(gatewayResources);
-        ControlAgent agent = resources.addResource(
-                new ControlAgent(config.toControlOptions(), views, channels, roles, SystemRuntime.INSTANCE));
+        ControlAgent agent =
+                resources.addResource(new ControlAgent(config.toControlOptions(), views, channels, roles, runtime));
         lostNodeIds.ifPresent(agent::forceRecovery);
         List<BindableService> services = new ArrayList<>(roles.getServices());
         services.addAll(agent.getServices());
@@ -106,16 +110,10 @@ final class Node implements AutoCloseable {
         CompletableFuture.anyOf(CompletableFuture.allOf(agent.getJoined(), warmup.getKernelsEnd()), agent.getFailure())
                 .join();
         if (config.hasRole(Roles.GATEWAY)) {
-            FleetClient fleet = gatewayResources.addResource(
-                    new FleetClient(channels, views, metrics.getRegistry(), SystemRuntime.INSTANCE));
+            FleetClient fleet =
+                    gatewayResources.addResource(new FleetClient(channels, views, metrics.getRegistry(), runtime));
             gatewayResources.addResource(new GatewayRole(
-                    SystemRuntime.INSTANCE,
-                    gatewayOptions,
-                    fleet,
-                    channels,
-                    views,
-                    agent.getAdmin(),
-                    metrics.getRegistry()));
+                    runtime, gatewayOptions, fleet, channels, views, agent.getAdmin(), metrics.getRegistry()));
         } else {
             gatewayResources.addResource(new ProbeServer(gatewayOptions, agent.getAdmin(), metrics.getRegistry()));
         }
@@ -123,6 +121,7 @@ final class Node implements AutoCloseable {
                 "Node {} has joined the cluster at {}",
                 config.getNodeId(),
                 config.toMember().getUrl());
+        PooledCompilation.startIfNeeded(config, views, warmup, resources);
         agent.getFailure().join();
     }
 

@@ -43,6 +43,13 @@ final class WarmupSchedule {
         return hasFewCores ? List.of(Size.KERNELS) : List.of(Size.KERNELS, Size.FULL);
     }
 
+    /** Runs the stage that a node with few cores has skipped. Unlike at the start, control does not wait for it. */
+    CompletableFuture<Void> startSkippedStage() {
+        return stages.equals(List.of(Size.KERNELS))
+                ? startStage(kernelsEnd, Size.FULL, EnginePools.LOADING_PRIORITY)
+                : lastStageEnd;
+    }
+
     /** Returns whether a stage has neither ended nor timed out. */
     boolean isRunning() {
         return !lastStageEnd.isDone();
@@ -54,9 +61,10 @@ final class WarmupSchedule {
     }
 
     private CompletableFuture<Void> appendStage(CompletableFuture<Void> previousEnd, Size size, int priority) {
-        if (!stages.contains(size)) {
-            return previousEnd;
-        }
+        return stages.contains(size) ? startStage(previousEnd, size, priority) : previousEnd;
+    }
+
+    private CompletableFuture<Void> startStage(CompletableFuture<Void> previousEnd, Size size, int priority) {
         return previousEnd
                 .thenRunAsync(
                         () -> runner.accept(size),

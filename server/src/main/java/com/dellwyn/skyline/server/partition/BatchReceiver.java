@@ -29,7 +29,7 @@ final class BatchReceiver implements StreamObserver<UpdateBatches> {
         this.partitions = partitions;
         this.batcher = batcher;
         this.groupExecutor = groupExecutor;
-        this.replies = new ReplyStream(call, groupExecutor);
+        this.replies = new ReplyStream(call, groupExecutor, batcher);
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.server.partition.routing.Confirmation;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -39,6 +40,11 @@ public interface Fleet {
      * index, or -1 if the partition confirmed none within about 1.3 s. Concurrent calls share their messages.
      */
     CompletableFuture<long[]> confirmSequences();
+
+    /** Returns what the results of this gateway's updates have confirmed, which costs no message. */
+    default Optional<Confirmation> findLatestConfirmation() {
+        return Optional.empty();
+    }
 
     /** Returns whether the node has confirmed a sequence within the last 2 s, and so is a leader that this gateway reaches. */
     boolean isLiveLeader(int nodeId);

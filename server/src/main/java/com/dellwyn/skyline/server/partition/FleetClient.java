@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.partition.routing.Confirmation;
 import com.dellwyn.skyline.server.partition.routing.FeedReader;
 import com.dellwyn.skyline.server.partition.routing.Leaders;
 import com.dellwyn.skyline.server.partition.routing.OwnerCache;
@@ -19,6 +20,7 @@ import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -44,10 +46,10 @@ public final class FleetClient implements Fleet, AutoCloseable {
         this.views = views;
         this.leaders = new Leaders(peers, views);
         OwnerCache owners = new OwnerCache();
-        router = new UpdateRouter(peers, views, leaders, owners, registry);
+        confirmer = new SequenceConfirmer(peers, views, leaders);
+        router = new UpdateRouter(peers, views, leaders, owners, confirmer, registry);
         truckReader = new TruckReader(peers, views, leaders, owners);
         feedReader = new FeedReader(peers, views, leaders);
-        confirmer = new SequenceConfirmer(peers, views, leaders);
     }
 
     @Override
@@ -86,6 +88,11 @@ public final class FleetClient implements Fleet, AutoCloseable {
     @Override
     public CompletableFuture<long[]> confirmSequences() {
         return confirmer.confirmSequences();
+    }
+
+    @Override
+    public Optional<Confirmation> findLatestConfirmation() {
+        return confirmer.findLatestConfirmation();
     }
 
     @Override

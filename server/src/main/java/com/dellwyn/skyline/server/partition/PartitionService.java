@@ -31,6 +31,7 @@ import com.dellwyn.skyline.server.proto.partition.StepRequest;
 import com.dellwyn.skyline.server.proto.partition.StepResponse;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.TickSchedule;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -91,6 +92,11 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
 
     @Override
     public void confirmSequences(ConfirmRequest request, StreamObserver<ConfirmResponse> observer) {
+        // The reads of all gateways then share the round of the heartbeats.
+        batcher.runAtTick(TickSchedule::raftHeartbeat, () -> readSequences(request, observer));
+    }
+
+    private void readSequences(ConfirmRequest request, StreamObserver<ConfirmResponse> observer) {
         List<CompletableFuture<Map.Entry<Integer, Long>>> reads = request.getPartitionsList().stream()
                 .map(partitions::get)
                 .filter(Objects::nonNull)

@@ -2,7 +2,6 @@ package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.server.partition.routing.Pacer;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
-import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Command;
@@ -10,9 +9,10 @@ import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
-import com.dellwyn.skyline.server.transport.Ticks;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.dellwyn.skyline.server.runtime.TickSchedule;
+import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import io.grpc.Status;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -24,16 +24,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Merges the batches of all gateways into one log entry per partition. All partitions of the node propose at the same
  * moment, so their entries can share an fsync and a message per follower. Thread-safe.
  */
 final class ProposalBatcher {
-    private static final Duration FLUSH_PERIOD = UpdateRouter.FLUSH_PERIOD.multipliedBy(2);
-
-    /** Leaves time for the batches that gateways sent at the same tick to arrive, and for their redirects. */
-    private static final Duration FLUSH_PHASE = Duration.ofMillis(6 + 5L * Ticks.FACTOR);
 
     private static final int MAX_ENTRY_BYTES = 256 << 10;
 
@@ -47,10 +44,14 @@ final class ProposalBatcher {
 
     private final Queue<Submission> queue = new ConcurrentLinkedQueue<>();
     private final Map<Integer, AtomicLong> pendingBytesByPartition = new ConcurrentHashMap<>();
+    private final NodeRuntime runtime;
+    private final ScheduledExecutorService executor;
     private final Pacer pacer;
 
     ProposalBatcher(ScheduledExecutorService executor, NodeRuntime runtime) {
-        pacer = new Pacer(executor, FLUSH_PERIOD, FLUSH_PHASE, this::flushQueue, runtime);
+        this.executor = executor;
+        this.runtime = runtime;
+        pacer = new Pacer(executor, TickSchedule::proposal, this::flushQueue, runtime);
     }
 
     /** Queues {@code batch} until the next flush. {@code callback} must not block. */
@@ -74,6 +75,16 @@ final class ProposalBatcher {
             callback.accept(reply);
         }));
         pacer.requestFlush();
+    }
+
+    /** Runs {@code task} at the next instant of a tick if the schedule holds replies and the node is under load, else at once. */
+    void runAtTick(Function<TickSchedule, Tick> tickSelector, Runnable task) {
+        TickSchedule schedule = runtime.getTickSchedule();
+        if (!schedule.holdsReplies() || !pacer.isLoaded()) {
+            task.run();
+        } else {
+            TaskGuard.scheduleTask(executor, tickSelector.apply(schedule).computeDelayNanos(runtime), task);
+        }
     }
 
     private int flushQueue() {

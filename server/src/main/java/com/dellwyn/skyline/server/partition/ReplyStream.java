@@ -5,6 +5,8 @@ import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
+import com.dellwyn.skyline.server.runtime.TickSchedule;
+import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -13,16 +15,18 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 
 /**
- * Sends the replies to one gateway. Those that the groups' thread adds before it reaches the queued send share a
+ * Sends the replies to one gateway. Those that the groups' thread adds before it reaches the queued send, or before the seal, share a
  * message, so a slow partition delays no other. Thread-safe.
  */
 final class ReplyStream {
     private final StreamObserver<BatchReplies> call;
     private final Executor groupExecutor;
+    private final ProposalBatcher batcher;
     private final BatchReplies.Builder unsentReplies = BatchReplies.newBuilder();
     private boolean isClosed;
 
-    ReplyStream(ServerCallStreamObserver<BatchReplies> call, Executor groupExecutor) {
+    ReplyStream(ServerCallStreamObserver<BatchReplies> call, Executor groupExecutor, ProposalBatcher batcher) {
+        this.batcher = batcher;
         this.call = call;
         this.groupExecutor = groupExecutor;
         // With a handler, a write to a cancelled call is discarded instead of throwing.
@@ -32,11 +36,16 @@ final class ReplyStream {
     synchronized void addReply(BatchReply reply) {
         if (unsentReplies.addReplies(reply).getRepliesCount() == 1) {
             try {
-                groupExecutor.execute(this::sendReplies);
+                groupExecutor.execute(() -> batcher.runAtTick(ReplyStream::getReplyTick, this::sendReplies));
             } catch (RejectedExecutionException exception) {
                 sendReplies();
             }
         }
+    }
+
+    /** Replies leave at the seal. Those of a late commit wait only half a period. */
+    private static Tick getReplyTick(TickSchedule schedule) {
+        return new Tick(schedule.seal().period().dividedBy(2), schedule.seal().phase());
     }
 
     private synchronized void sendReplies() {

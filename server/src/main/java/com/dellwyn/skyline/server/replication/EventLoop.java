@@ -1,9 +1,8 @@
 package com.dellwyn.skyline.server.replication;
 
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
-import com.dellwyn.skyline.server.transport.Ticks;
+import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -24,15 +23,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class EventLoop implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
-    /** Batches grow for this long after a busy cycle. See journal/replication-library.md. */
-    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
     private static final long MAX_TASK_PHASE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long MAX_CLOCK_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long TIMER_RESOLUTION_MS = 10;
+    private static final Tick TIMER_TICK = Tick.ofMillis(10, 0);
 
     /** A multiple of every period of {@link #scheduleAtTick}. */
-    private static final Duration TICK_CYCLE = Duration.ofMillis(100);
+    private static final Tick TICK_CYCLE = Tick.ofMillis(200, 0);
 
     private record ScheduledTask(long deadlineMs, Runnable task) {}
 
@@ -80,16 +76,21 @@ public final class EventLoop implements Executor {
 
     /** Runs {@code task} after {@code delayMs}. For the loop's own thread only. */
     public void schedule(long delayMs, Runnable task) {
-        scheduleAtTick(delayMs, TIMER_RESOLUTION_MS, task);
+        scheduleAtTick(delayMs, TIMER_TICK, task);
     }
 
     /**
-     * Runs {@code task} at the first of the {@link Ticks} of {@code periodMs} that is at least {@code minDelayMs} away.
+     * Runs {@code task} at the first instant of {@code tick} that is at least {@code minDelayMs} away.
      * For the loop's own thread only.
      */
-    public void scheduleAtTick(long minDelayMs, long periodMs, Runnable task) {
+    public void scheduleAtTick(long minDelayMs, Tick tick, Runnable task) {
         long earliestMs = getTimeMs() + minDelayMs;
-        timers.add(new ScheduledTask(earliestMs + Math.floorMod(tickTimeMs - earliestMs, periodMs), task));
+        timers.add(new ScheduledTask(
+                earliestMs
+                        + Math.floorMod(
+                                tickTimeMs + tick.phase().toMillis() - earliestMs,
+                                tick.period().toMillis()),
+                task));
     }
 
     public long getTimeMs() {
@@ -110,13 +111,15 @@ public final class EventLoop implements Executor {
             clockNanos += Math.min(startNanos - previousStartNanos, MAX_CLOCK_STEP_NANOS);
             previousStartNanos = startNanos;
             alignTicks();
-            boolean ranTask = runTasks(startNanos + MAX_TASK_PHASE_NANOS);
+            // Batches grow for this long after a busy cycle. See journal/replication-library.md.
+            long cycleNanos = runtime.getTickSchedule().raftCycle().toNanos();
+            boolean ranTask = runTasks(startNanos + Math.max(MAX_TASK_PHASE_NANOS, 2 * cycleNanos));
             while (!timers.isEmpty() && timers.element().deadlineMs() <= getTimeMs()) {
                 runLogged(timers.remove().task());
             }
             runLogged(endOfCycleAction);
             if (ranTask) {
-                runtime.parkThread(startNanos + BATCH_INTERVAL_NANOS - runtime.getMonotonicNs());
+                runtime.parkThread(startNanos + cycleNanos - runtime.getMonotonicNs());
             } else {
                 parkUntilWork();
             }
@@ -128,9 +131,8 @@ public final class EventLoop implements Executor {
 
     /** Ignores a difference of 1 ms, which is rounding, so that timers for the same tick have equal deadlines. */
     private void alignTicks() {
-        long nextTickMs =
-                TimeUnit.NANOSECONDS.toMillis(clockNanos + Ticks.computeDelayNanos(runtime, TICK_CYCLE, Duration.ZERO));
-        if (Math.floorMod(nextTickMs - tickTimeMs + 1, TICK_CYCLE.toMillis()) > 2) {
+        long nextTickMs = TimeUnit.NANOSECONDS.toMillis(clockNanos + TICK_CYCLE.computeDelayNanos(runtime));
+        if (Math.floorMod(nextTickMs - tickTimeMs + 1, TICK_CYCLE.period().toMillis()) > 2) {
             tickTimeMs = nextTickMs;
         }
     }
@@ -154,7 +156,9 @@ public final class EventLoop implements Executor {
             runtime.parkThread(
                     next == null
                             ? MAX_CLOCK_STEP_NANOS
-                            : TimeUnit.MILLISECONDS.toNanos(next.deadlineMs()) - clockNanos);
+                            : Math.min(
+                                    MAX_CLOCK_STEP_NANOS,
+                                    TimeUnit.MILLISECONDS.toNanos(next.deadlineMs()) - clockNanos));
         }
         idle = false;
     }

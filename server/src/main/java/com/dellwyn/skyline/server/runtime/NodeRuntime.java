@@ -33,6 +33,11 @@ public interface NodeRuntime {
 
     int getCoreCount();
 
+    /** Returns the schedule of the node's cluster, which changes as the cluster grows. */
+    default TickSchedule getTickSchedule() {
+        return TickSchedule.selectSchedule(1, 1);
+    }
+
     /** Returns a fast generator for the calling thread. */
     RandomGenerator getRandom();
 

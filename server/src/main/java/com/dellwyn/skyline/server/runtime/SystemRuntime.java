@@ -22,7 +22,7 @@ import java.util.random.RandomGenerator;
 
 /** The clocks, randomness and threads of the JVM. */
 public final class SystemRuntime implements NodeRuntime {
-    public static final NodeRuntime INSTANCE = new SystemRuntime();
+    public static final NodeRuntime INSTANCE = new SystemRuntime(() -> TickSchedule.selectSchedule(1, 1));
 
     private final SecureRandom uniqueIds = new SecureRandom();
     private final ThreadFactory virtualThreads = Thread.ofVirtual().factory();
@@ -30,7 +30,16 @@ public final class SystemRuntime implements NodeRuntime {
     /** Lazy, because loading the management classes delays a start. */
     private final Supplier<ThreadMXBean> threadMeter = Suppliers.memoize(ManagementFactory::getThreadMXBean);
 
-    private SystemRuntime() {}
+    private final Supplier<TickSchedule> schedules;
+
+    public SystemRuntime(Supplier<TickSchedule> schedules) {
+        this.schedules = schedules;
+    }
+
+    @Override
+    public TickSchedule getTickSchedule() {
+        return schedules.get();
+    }
 
     @Override
     public long getMonotonicNs() {

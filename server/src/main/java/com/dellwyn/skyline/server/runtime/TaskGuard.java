@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +49,17 @@ public final class TaskGuard {
             ScheduledExecutorService executor, long firstDelayNs, Duration period, Runnable task) {
         return executor.scheduleAtFixedRate(
                 () -> runLogged(task), firstDelayNs, period.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** Runs {@code task} after each delay that {@code delaysNs} returns, while {@code isActive} and the executor runs. */
+    public static void repeatWhile(
+            ScheduledExecutorService executor, LongSupplier delaysNs, BooleanSupplier isActive, Runnable task) {
+        scheduleTask(executor, delaysNs.getAsLong(), () -> {
+            if (isActive.getAsBoolean()) {
+                repeatWhile(executor, delaysNs, isActive, task);
+                task.run();
+            }
+        });
     }
 
     /** Sends the failure that ends any thread of the process to the log. */

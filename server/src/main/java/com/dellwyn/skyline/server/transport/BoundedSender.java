@@ -2,18 +2,18 @@ package com.dellwyn.skyline.server.transport;
 
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import com.google.protobuf.MessageLite;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ScheduledExecutorService;
 
 /** The thread-safe sending side of a server stream, which it ends when the peer leaves too many bytes unread. */
 public final class BoundedSender<T extends MessageLite> {
-    private static final Duration COALESCING_PERIOD = Duration.ofNanos(2_500_000);
+    private static final Tick COALESCING_TICK = Tick.ofMillis(2.5, 0);
     private static final int MAX_COALESCED_MESSAGE_BYTES = 64 << 10;
 
     private final Queue<T> heldMessages = new ArrayDeque<>();
@@ -52,8 +52,7 @@ public final class BoundedSender<T extends MessageLite> {
             return;
         }
         if (heldMessages.isEmpty()) {
-            TaskGuard.scheduleTask(
-                    timer, Ticks.computeDelayNanos(runtime, COALESCING_PERIOD, Duration.ZERO), this::onCoalescingTimer);
+            TaskGuard.scheduleTask(timer, COALESCING_TICK.computeDelayNanos(runtime), this::onCoalescingTimer);
         }
         heldMessages.add(message);
     }

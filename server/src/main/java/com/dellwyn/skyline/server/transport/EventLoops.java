@@ -36,7 +36,9 @@ import java.util.stream.Stream;
  */
 final class EventLoops {
     private static final int MAX_LANE_THREAD_COUNT = 4;
-    private static final int SERVER_THREAD_COUNT = 16;
+
+    /** With one core, more threads would only add context switches. */
+    private static final int SERVER_THREAD_COUNT = Runtime.getRuntime().availableProcessors() == 1 ? 2 : 16;
 
     private final Map<Lane, EventLoopGroup> clientGroups = new EnumMap<>(Lane.class);
     private final EventLoopGroup serverGroup = new LeastLoadedGroup();

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.transport;
 
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,7 +65,7 @@ final class LivenessMonitor implements Liveness {
     }
 
     private void scheduleTimer() {
-        TaskGuard.scheduleTask(executor, Ticks.computeDelayNanos(runtime, PERIOD, Duration.ZERO), () -> {
+        TaskGuard.scheduleTask(executor, new Tick(PERIOD, Duration.ZERO).computeDelayNanos(runtime), () -> {
             TaskGuard.runLogged(this::onTimer);
             if (!pingOrder.isEmpty()) {
                 scheduleTimer();

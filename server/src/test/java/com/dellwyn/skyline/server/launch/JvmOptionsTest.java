@@ -33,13 +33,6 @@ final class JvmOptionsTest {
         assertThat(createFlags(1, 4000, "-XX:+DisableExplicitGC")).doesNotContain(flag);
     }
 
-    @Test
-    void lengthensTicksWithThePeersPerCore() {
-        assertThat(JvmOptions.computeTickFactor(8, 1)).isEqualTo(1);
-        assertThat(JvmOptions.computeTickFactor(18, 8)).isEqualTo(2);
-        assertThat(JvmOptions.computeTickFactor(18, 2)).isEqualTo(4);
-    }
-
     private static List<String> createFlags(int nodesPerMachine, long memoryMb, String extraOptions) {
         NodeSettings settings =
                 NodeSettings.newBuilder().setNodesPerMachine(nodesPerMachine).build();

@@ -11,19 +11,21 @@ final class LateCutMeterTest {
     void measuresTheShareOfRecentCutsOlderThanOneSecond() {
         try (NodeMetrics metrics = new NodeMetrics()) {
             LateCutMeter meter = new LateCutMeter(metrics.getRegistry());
-            assertThat(meter.measureShare(0)).isEmpty();
+            assertThat(meter.measureShare(0, Duration.ZERO)).isEmpty();
 
             Timer cutAges = Timer.builder("skyline.gateway.cut.age")
                     .serviceLevelObjectives(Duration.ofMillis(500), Duration.ofMillis(1000), Duration.ofMillis(1500))
                     .register(metrics.getRegistry());
-            assertThat(meter.measureShare(0)).isEmpty();
+            assertThat(meter.measureShare(0, Duration.ZERO)).isEmpty();
             for (long ageMs : new long[] {100, 900, 1200, 1850}) {
                 cutAges.record(Duration.ofMillis(ageMs));
             }
-            assertThat(meter.measureShare(Duration.ofMillis(100).toNanos())).hasValue(0.5);
+            assertThat(meter.measureShare(Duration.ofMillis(100).toNanos(), Duration.ZERO))
+                    .hasValue(0.5);
 
             cutAges.record(Duration.ofMillis(100));
-            assertThat(meter.measureShare(Duration.ofMillis(700).toNanos())).hasValue(0);
+            assertThat(meter.measureShare(Duration.ofMillis(700).toNanos(), Duration.ZERO))
+                    .hasValue(0);
         }
     }
 }

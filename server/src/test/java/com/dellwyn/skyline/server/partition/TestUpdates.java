@@ -41,6 +41,7 @@ public final class TestUpdates {
                 new Class<?>[] {ClusterView.class},
                 (_, method, arguments) -> switch (method.getName()) {
                     case "getPartitionCount" -> placement.size();
+                    case "getNodeCount" -> 3;
                     case "getReplicaNodeIds" -> placement.get((int) arguments[0]);
                     case "findRegion" -> {
                         double u = ((FacePoint) arguments[0]).u();

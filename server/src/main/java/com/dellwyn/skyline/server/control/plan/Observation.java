@@ -33,6 +33,13 @@ public final class Observation {
     public record GroupLeader(int nodeId, long stateVersion, ReplicaReport replica) {}
 
     private static final long MIN_REPORT_INTERVAL_MS = 500;
+
+    /** Reports at this rate take about a tenth of a small machine's core. */
+    private static final long REPORTS_PER_SECOND = 60;
+
+    /** Views spread with the responses to reports, so larger clusters exceed that rate instead. */
+    private static final long MAX_BUDGETED_INTERVAL_MS = 1250;
+
     private static final long REPORT_INTERVAL_MS_PER_NODE = 2;
     private static final long MIN_FAILURE_TIMEOUT_MS = 5000;
     private static final int MISSED_REPORT_LIMIT = 4;
@@ -61,7 +68,9 @@ public final class Observation {
 
     /** The interval grows with the cluster, which limits the leader to 500 reports per second. */
     public static long computeReportIntervalMs(int nodeCount) {
-        return Math.max(MIN_REPORT_INTERVAL_MS, REPORT_INTERVAL_MS_PER_NODE * nodeCount);
+        long budgetedMs =
+                Math.clamp(1000L * nodeCount / REPORTS_PER_SECOND, MIN_REPORT_INTERVAL_MS, MAX_BUDGETED_INTERVAL_MS);
+        return Math.max(budgetedMs, REPORT_INTERVAL_MS_PER_NODE * nodeCount);
     }
 
     public static long computeFailureTimeoutMs(int nodeCount) {

@@ -21,11 +21,14 @@ final class RolePlanner {
     /** Up to this size, every node works in all its roles: the loss of a node would take a third of a pool. */
     static final int MAX_UNDIVIDED_NODE_COUNT = 12;
 
+    /** From this size, the control replicas stay outside the pools, so that no zone delays the reports. */
+    private static final int MIN_RESERVING_NODE_COUNT = 40;
+
     private static final List<String> POOLED_ROLES = List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
 
     // For a partition of 50,000 trucks with 1,500 updates per second and 750 queries.
-    private static final double PARTITION_CORES_PER_PARTITION = 0.5;
-    private static final double GATEWAY_CORES_PER_PARTITION = 0.5;
+    private static final double PARTITION_CORES_PER_PARTITION = 0.55;
+    private static final double GATEWAY_CORES_PER_PARTITION = 0.85;
     private static final double ZONES_PER_PARTITION = 0.7;
     private static final double CORES_PER_ZONE = 1.1;
 
@@ -65,7 +68,7 @@ final class RolePlanner {
             GATEWAY_CORES_PER_PARTITION * partitionCount
         };
         double availableCoreCount = members.stream()
-                .filter(this::isRetained)
+                .filter(member -> isRetained(member) && !isReserved(member))
                 .mapToInt(RolePlanner::getCoreCount)
                 .sum();
         double supplyRatio = Math.min(1, availableCoreCount / (demands[0] + demands[1] + demands[2]));
@@ -91,7 +94,7 @@ final class RolePlanner {
                     pool.stream().mapToInt(RolePlanner::getCoreCount).sum() < targetCoreCount;
             Optional<Member> next = members.stream()
                     .filter(member -> member.getIdleRolesList().contains(role) && Observation.isAvailable(member))
-                    .filter(member -> (lacksCores && countActiveRoles(member) == 0)
+                    .filter(member -> (lacksCores && countActiveRoles(member) == 0 && !isReserved(member))
                             || addsFailureDomain(liveMachines, member.getMachine())
                             || addsFailureDomain(siteSizes.keySet(), member.getSite()))
                     .min(Comparator.comparingLong(RolePlanner::countActiveRoles)
@@ -103,6 +106,10 @@ final class RolePlanner {
             }
             members.set(members.indexOf(next.get()), activateRole(next.get(), role));
         }
+    }
+
+    private boolean isReserved(Member member) {
+        return members.size() >= MIN_RESERVING_NODE_COUNT && controlIds.contains(member.getNodeId());
     }
 
     private boolean isRetained(Member member) {

@@ -28,6 +28,8 @@ import java.util.function.Predicate;
  */
 final class ZonePlanner {
     private static final long WARMING_TIMEOUT_MS = 120_000;
+    private static final double MIN_SMALL_NODES_PER_PARTITION = 2.2;
+    private static final double SMALL_NODE_ZONE_SHARE = 0.75;
     private static final String WARMING_KEY = "warming";
 
     private final StateView view;
@@ -41,12 +43,27 @@ final class ZonePlanner {
         this.pacer = pacer;
         this.view = new StateView(state);
         this.observation = observation;
-        this.policy = policy;
+        this.policy = fitZoneSize(policy, state);
         this.history = history;
         this.assignableIds = state.getMembersList().stream()
                 .filter(member -> Observation.isAssignable(member, Roles.COORDINATOR))
                 .map(Member::getNodeId)
                 .toList();
+    }
+
+    /**
+     * A one-core coordinator also spends a third of its busy time on its zone's messages, so where there are enough of them,
+     * zones are smaller. See journal/tick-schedule.md.
+     */
+    private static ControlPolicy fitZoneSize(ControlPolicy policy, ClusterState state) {
+        boolean hasManySmallNodes = state.getDivided()
+                && state.getMembersCount() >= MIN_SMALL_NODES_PER_PARTITION * state.getPartitionsCount()
+                && StateView.computeMedianCoreCount(state) == 1;
+        return hasManySmallNodes
+                ? policy.toBuilder()
+                        .setZoneTruckLimit((int) Math.ceil(SMALL_NODE_ZONE_SHARE * policy.getZoneTruckLimit()))
+                        .build()
+                : policy;
     }
 
     /** Without {@code trucks}, zones only leave the coordinators that cannot keep them. */

@@ -1,9 +1,11 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
 import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.partition.routing.Confirmation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -21,17 +23,26 @@ import org.jspecify.annotations.Nullable;
  * cluster, so that a leader gets no more from idle gateways in a large cluster than in a small one.
  */
 final class FreshnessMonitor {
-    static final long PROBE_INTERVAL_MS = 250;
 
     /** The promised 2 s, less a margin for the time between a decision and the transmission. */
     static final long VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(1_850);
+
+    /** With long ticks, the longest time without a probe or a confirmation by updates. */
+    private static final long MAX_PROBE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(560);
 
     static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A multiple of the probe interval, less a margin for the timer. */
     private static final long MIN_IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
-    private static final long IDLE_INTERVAL_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final long MAX_IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(40);
+    private static final int SMALL_CLUSTER_NODE_COUNT = 8;
+    private static final long IDLE_INTERVAL_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Limits the repetitions of an idle gateway's failed probe, which would otherwise add to an overload. */
+    private static final long IDLE_RETRY_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final long MAX_IDLE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
     record Probe(long sentNanos, Cut confirmed) {}
 
@@ -84,21 +95,45 @@ final class FreshnessMonitor {
         var _ = startRecordedProbe();
     }
 
-    /** Must be called every {@link #PROBE_INTERVAL_MS}. */
+    /**
+     * Replaces {@link #sendProbeIfDue} where probes are costly. It keeps {@code confirmation} like the result of a probe,
+     * and sends none while either is recent.
+     */
+    void sendProbeUnlessConfirmed(Optional<Confirmation> confirmation, boolean hasQueries, int nodeCount) {
+        long nowNanos = nanoClock.getAsLong();
+        confirmation
+                .filter(latest ->
+                        latest.timeNanos() - lastSentNanos > 0 && nowNanos - latest.timeNanos() < MAX_PROBE_GAP_NANOS)
+                .ifPresent(latest -> {
+                    lastSentNanos = latest.timeNanos();
+                    addProbe(new Probe(latest.timeNanos(), new Cut(latest.sequences())));
+                });
+        if (nowNanos - lastSentNanos >= MAX_PROBE_GAP_NANOS) {
+            sendProbeIfDue(hasQueries, nodeCount);
+        } else if (hasQueries) {
+            var _ = recordUse();
+        }
+    }
+
+    /** Must be called at every probe tick. */
     void sendProbeIfDue(boolean hasQueries, int nodeCount) {
         if (hasQueries) {
             var _ = recordUse();
         }
         long nowNanos = nanoClock.getAsLong();
-        long idleIntervalNanos = Math.max(MIN_IDLE_INTERVAL_NANOS, nodeCount * IDLE_INTERVAL_NANOS_PER_NODE);
+        long idleIntervalNanos = Math.clamp(
+                (nodeCount - SMALL_CLUSTER_NODE_COUNT) * IDLE_INTERVAL_NANOS_PER_NODE,
+                MIN_IDLE_INTERVAL_NANOS,
+                MAX_IDLE_INTERVAL_NANOS);
         Probe latest = latestProbe;
+        boolean isConfirmed = latest != null
+                && latest.sentNanos() == lastSentNanos
+                && latest.confirmed().isFullyConfirmed();
+        long retryNanos = Math.min(nodeCount * IDLE_RETRY_NANOS_PER_NODE, MAX_IDLE_RETRY_NANOS);
         if (nowNanos - lastUseNanos < IDLE_DELAY_NANOS
-                || latest == null
-                || latest.sentNanos() != lastSentNanos
-                || !latest.confirmed().isFullyConfirmed()
-                || nowNanos - latest.sentNanos() >= idleIntervalNanos) {
+                || nowNanos - lastSentNanos >= (isConfirmed ? idleIntervalNanos : retryNanos)) {
             sendProbe();
-        } else {
+        } else if (isConfirmed) {
             idleValidityEndNanos = nowNanos + VALIDITY_NANOS;
         }
     }

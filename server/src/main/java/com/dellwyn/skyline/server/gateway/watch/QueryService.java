@@ -9,7 +9,6 @@ import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.PeerChannels;
-import com.dellwyn.skyline.server.transport.Ticks;
 import io.grpc.Status;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -20,7 +19,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -41,7 +39,7 @@ public final class QueryService implements AutoCloseable {
     private final WatchServices services;
     private final Explainer explainer;
     private final Map<ScheduledExecutorService, WatchLoop> loops = new LinkedHashMap<>();
-    private final Future<?> prober;
+    private volatile boolean isClosed;
     private volatile boolean isClosing;
 
     /** {@code eventLoops} serve the client connections, with one thread each. */
@@ -74,14 +72,23 @@ public final class QueryService implements AutoCloseable {
         this.explainer = new Explainer(fleet, services);
         eventLoops.forEach(eventLoop -> loops.put(eventLoop, new WatchLoop(eventLoop, services)));
         // Probes of several gateways that arrive together share the leaders' rounds of messages.
-        Duration probeInterval = Duration.ofMillis(FreshnessMonitor.PROBE_INTERVAL_MS);
         workers.execute(freshness::sendProbe);
-        this.prober = TaskGuard.repeatAtFixedRate(
+        TaskGuard.repeatWhile(
                 eventLoops.getFirst(),
-                Ticks.computeDelayNanos(runtime, probeInterval, Duration.ZERO),
-                probeInterval,
-                () -> freshness.sendProbeIfDue(
-                        services.metrics().queryCount.get() > 0, views.get().getNodeCount()));
+                () -> runtime.getTickSchedule().probe().computeDelayNanos(runtime),
+                () -> !isClosed,
+                this::onProbeTick);
+    }
+
+    private void onProbeTick() {
+        boolean hasQueries = services.metrics().queryCount.get() > 0;
+        int nodeCount = services.views().get().getNodeCount();
+        if (services.runtime().getTickSchedule().holdsReplies()) {
+            services.freshness()
+                    .sendProbeUnlessConfirmed(services.fleet().findLatestConfirmation(), hasQueries, nodeCount);
+        } else {
+            services.freshness().sendProbeIfDue(hasQueries, nodeCount);
+        }
     }
 
     /** Must be called on {@code eventLoop}, as must every method of the session. */
@@ -108,8 +115,12 @@ public final class QueryService implements AutoCloseable {
     /** See {@link WatchedZones#measureAges}. Also returns empty while a partition is unreachable. */
     public Optional<CutAges> measureCutAges() {
         FreshnessMonitor freshness = services.freshness();
+        long allowanceNs = services.runtime().getTickSchedule().ageAllowance().toNanos();
         return freshness.isEveryPartitionConfirmed()
-                ? services.watchedZones().measureAges(freshness::computeAgeNanos, services.getMonotonicNs())
+                ? services.watchedZones()
+                        .measureAges(
+                                cut -> Math.max(0, freshness.computeAgeNanos(cut) - allowanceNs),
+                                services.getMonotonicNs())
                 : Optional.empty();
     }
 
@@ -135,7 +146,7 @@ public final class QueryService implements AutoCloseable {
                 Math.min(MAX_DRAIN_NANOS, services.metrics().queryCount.get() * DRAIN_NANOS_PER_QUERY);
         loops.forEach((eventLoop, loop) -> eventLoop.execute(() -> loop.drainSessions(durationNanos)));
         services.runtime().startTimer(Duration.ofNanos(durationNanos)).join();
-        prober.cancel(false);
+        isClosed = true;
         loops.forEach((eventLoop, loop) -> CompletableFuture.runAsync(() -> TaskGuard.runLogged(loop::close), eventLoop)
                 .join());
     }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import com.dellwyn.skyline.server.runtime.TickSchedule;
 import io.grpc.Status;
 import java.util.concurrent.TimeUnit;
 
@@ -17,7 +18,8 @@ final class Readiness {
     /** Leaves more than two probe intervals until an outage is reported, and covers one interval of an idle gateway. */
     private static final long MAX_CONFIRMATION_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
 
-    private static final long SETTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(3 * FreshnessMonitor.PROBE_INTERVAL_MS);
+    private static final long SETTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(
+            3 * TickSchedule.SHORT.probe().period().toMillis());
 
     private volatile boolean isRecovering = true;
     private long lastOutageNanos;

@@ -26,9 +26,6 @@ final class WatchLoop {
     private static final long FLUSH_INTERVAL_MS =
             Math.clamp(Long.getLong("skyline.flushIntervalMs", 110), TICK_MS, 900);
 
-    /** Leaves time for two flushes before a query has gone unlisted for a second. */
-    static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(Math.max(0, 900 - 2 * FLUSH_INTERVAL_MS));
-
     private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -51,6 +48,7 @@ final class WatchLoop {
     private boolean isDraining;
     private boolean isMaintenanceScheduled;
     private boolean isClosed;
+    private int flushFactor = 1;
     private int flushSlotIndex;
     private int assignedSlotIndex;
     private long lastTickNanos;
@@ -72,7 +70,7 @@ final class WatchLoop {
     WatchSession openSession(FrameSink sink) {
         lastSessionNanos = services.getMonotonicNs();
         if (ticker == null && !isClosed) {
-            ticker = TaskGuard.repeatAtFixedRate(eventLoop, TICK_NANOS, Duration.ofNanos(TICK_NANOS), this::onTick);
+            startTicker();
         }
         WatchSession session = new WatchSession(this, services, router, sink);
         assignedSlotIndex = (assignedSlotIndex + 1) % slots.size();
@@ -81,6 +79,11 @@ final class WatchLoop {
             eventLoop.execute(() -> session.abort(SHUTDOWN_STATUS));
         }
         return session;
+    }
+
+    /** Leaves time for two flushes before a query has gone unlisted for a second. */
+    long getHeartbeatNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(Math.max(0, 900 - 2 * FLUSH_INTERVAL_MS * flushFactor));
     }
 
     void removeSession(WatchSession session) {
@@ -126,6 +129,12 @@ final class WatchLoop {
         stopTickerAndLinks();
     }
 
+    private void startTicker() {
+        flushFactor = services.runtime().getTickSchedule().flushFactor();
+        long periodNanos = TICK_NANOS * flushFactor;
+        ticker = TaskGuard.repeatAtFixedRate(eventLoop, periodNanos, Duration.ofNanos(periodNanos), this::onTick);
+    }
+
     private void stopTickerAndLinks() {
         if (ticker != null) {
             ticker.cancel(false);
@@ -135,13 +144,19 @@ final class WatchLoop {
     }
 
     private void onTick() {
+        if (ticker != null
+                && flushFactor != services.runtime().getTickSchedule().flushFactor()) {
+            ticker.cancel(false);
+            startTicker();
+        }
         long nowNanos = services.getMonotonicNs();
         if (nowNanos - lastTickNanos < TICK_NANOS / 4) {
             // The scheduler is replaying ticks that a stall made it miss.
             return;
         }
         // A starved loop flushes at half the rate at worst, so that queries are still listed once a second.
-        int slotCount = Math.clamp(Math.ceilDiv(nowNanos - lastTickNanos, 2 * TICK_NANOS), 1, slots.size());
+        int slotCount =
+                Math.clamp(Math.ceilDiv(nowNanos - lastTickNanos, 2 * TICK_NANOS * flushFactor), 1, slots.size());
         lastTickNanos = nowNanos;
         for (int count = 0; count < slotCount; count++) {
             flushSlotIndex = (flushSlotIndex + 1) % slots.size();

@@ -62,12 +62,13 @@ public final class WatchSession {
     private int flushIndex;
 
     private int unflushedQueryCount;
-    private long heartbeatNanos = WatchLoop.HEARTBEAT_NANOS;
+    private long heartbeatNanos;
     private boolean wasEveryPartitionConfirmed;
     private boolean isClosed;
 
     WatchSession(WatchLoop loop, WatchServices services, QueryRouter router, FrameSink sink) {
         this.loop = loop;
+        heartbeatNanos = loop.getHeartbeatNanos();
         this.services = services;
         this.router = router;
         this.sink = sink;
@@ -174,7 +175,7 @@ public final class WatchSession {
     /** The first flush after the loss of a partition lists every query, so the client can look for another gateway. */
     void startFlush() {
         boolean isConfirmed = services.freshness().isEveryPartitionConfirmed();
-        heartbeatNanos = wasEveryPartitionConfirmed && !isConfirmed ? 0 : WatchLoop.HEARTBEAT_NANOS;
+        heartbeatNanos = wasEveryPartitionConfirmed && !isConfirmed ? 0 : loop.getHeartbeatNanos();
         wasEveryPartitionConfirmed = isConfirmed;
         unflushedQueryCount = queries.size();
         loop.scheduleWrite(this);

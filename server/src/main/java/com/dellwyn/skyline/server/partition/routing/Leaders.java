@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.proto.partition.Leaderships;
 import com.dellwyn.skyline.server.proto.partition.LeadershipsRequest;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc.PartitionsBlockingStub;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.TickSchedule;
 import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
 import io.grpc.Status;
 import java.time.Duration;
@@ -41,6 +42,7 @@ public final class Leaders {
     /** Reports further apart than this are not evidence of one outage. */
     private static final long REPORT_GAP_NANOS = Duration.ofMillis(1_500).toNanos();
 
+    private static final long CLAIM_VALIDITY_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long NO_TERM = -1;
 
     /** In an overload every call is slow, and back-to-back polls would add to it. */
@@ -54,6 +56,7 @@ public final class Leaders {
         boolean isSuspected;
         long firstReportNanos;
         long lastReportNanos;
+        long lastClaimNanos;
     }
 
     private final NodeRuntime runtime;
@@ -98,6 +101,9 @@ public final class Leaders {
         synchronized (this) {
             long nowNanos = runtime.getMonotonicNs();
             Leadership leadership = getLeadership(partition);
+            if (isRecentlyClaimed(leadership, nowNanos)) {
+                return;
+            }
             if (!leadership.isSuspected || nowNanos - leadership.lastReportNanos >= REPORT_GAP_NANOS) {
                 leadership.isSuspected = true;
                 leadership.firstReportNanos = nowNanos;
@@ -181,8 +187,23 @@ public final class Leaders {
                 leadership.nodeId = nodeId;
                 leadership.term = term;
                 leadership.isSuspected = false;
+                leadership.lastClaimNanos = nowNanos;
             }
         });
+    }
+
+    /** With long ticks a slow leader is common, and its gateways are many, so they poll it less often. */
+    private boolean isRecentlyClaimed(Leadership leadership, long nowNanos) {
+        return runtime.getTickSchedule().holdsReplies()
+                && leadership.term != NO_TERM
+                && nowNanos - leadership.lastClaimNanos < CLAIM_VALIDITY_NANOS;
+    }
+
+    /** Returns how long a batch or a probe may be pending before its partition should be reported. */
+    long getSlowBatchNanos() {
+        TickSchedule schedule = runtime.getTickSchedule();
+        return SLOW_CALL.toNanos()
+                + (schedule.holdsReplies() ? schedule.send().period().toNanos() * 3 / 2 : 0);
     }
 
     private Leadership getLeadership(int partition) {

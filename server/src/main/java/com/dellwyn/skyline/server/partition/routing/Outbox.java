@@ -79,14 +79,14 @@ final class Outbox {
                 dueBatches.add(batch);
             }
         }
-        if (maxWaitNanos > Leaders.SLOW_CALL.toNanos()) {
+        if (maxWaitNanos > leaders.getSlowBatchNanos()) {
             leaders.reportDelay(partition);
         }
         while (dropFinishedTrucks()
                 && nextNumber - getFirstPendingNumber() < WINDOW_BATCH_COUNT
                 && (queue.size() >= MAX_BATCH_UPDATE_COUNT
                         || nowNanos - lastBatchNanos >= maxWaitNanos / WAIT_DIVISOR)) {
-            dueBatches.add(createBatch(view));
+            dueBatches.add(createBatch(view, nowNanos));
             lastBatchNanos = nowNanos;
         }
         return dueBatches;
@@ -122,7 +122,7 @@ final class Outbox {
         return !queue.isEmpty();
     }
 
-    private PendingBatch createBatch(ClusterView view) {
+    private PendingBatch createBatch(ClusterView view, long nowNanos) {
         UpdateBatch.Builder message = UpdateBatch.newBuilder()
                 .setPartition(partition)
                 .setSessionId(sessionId)
@@ -139,7 +139,7 @@ final class Outbox {
             updateCount += Math.max(1, operation.getUpdatesCount());
             byteCount += operation.getSerializedSize();
         }
-        PendingBatch batch = new PendingBatch(message.build(), trucks);
+        PendingBatch batch = new PendingBatch(message.build(), trucks, nowNanos);
         batches.put(nextNumber++, batch);
         return batch;
     }

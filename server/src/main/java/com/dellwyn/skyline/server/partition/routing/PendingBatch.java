@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class PendingBatch {
     static final int NO_NODE = -1;
 
+    /** No later than the first attempt. */
+    final long creationNanos;
+
     UpdateBatch message;
 
     /** The truck of each operation of the message, or null once the operation is withdrawn. */
@@ -31,7 +34,8 @@ final class PendingBatch {
     /** The attempts that were not definitely rejected, and so may apply. */
     int openAttemptCount;
 
-    PendingBatch(UpdateBatch message, List<PendingTruck> trucks) {
+    PendingBatch(UpdateBatch message, List<PendingTruck> trucks, long creationNanos) {
+        this.creationNanos = creationNanos;
         this.message = message;
         this.trucks = new ArrayList<>(trucks);
     }

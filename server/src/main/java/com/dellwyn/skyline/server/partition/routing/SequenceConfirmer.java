@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +43,7 @@ public final class SequenceConfirmer {
     private final Peers peers;
     private final Supplier<ClusterView> views;
     private final Leaders leaders;
+    private final BatchConfirmations batchConfirmations = new BatchConfirmations();
 
     /** By node, the start of the last round in which it confirmed a sequence. */
     private final Map<Integer, Long> confirmationTimesNanos = new ConcurrentHashMap<>();
@@ -71,6 +73,16 @@ public final class SequenceConfirmer {
         return latestRound.thenApply(long[]::clone);
     }
 
+    /** See {@link BatchConfirmations}. */
+    void recordCommit(int nodeId, PendingBatch batch, long sequence) {
+        confirmationTimesNanos.merge(nodeId, batch.creationNanos, Math::max);
+        batchConfirmations.recordCommit(batch.message.getPartition(), batch.creationNanos, sequence);
+    }
+
+    public Optional<Confirmation> findLatestConfirmation() {
+        return batchConfirmations.findConfirmation(views.get().getPartitionCount());
+    }
+
     public boolean isLiveLeader(int nodeId) {
         Long timeNanos = confirmationTimesNanos.get(nodeId);
         return timeNanos != null && runtime.getMonotonicNs() - timeNanos < LIVE_LEADER_DURATION.toNanos();
@@ -88,7 +100,7 @@ public final class SequenceConfirmer {
                     .filter(partition -> sequences[partition] == UNCONFIRMED)
                     .boxed()
                     .toList();
-            if (runtime.getMonotonicNs() - startNanos > Leaders.SLOW_CALL.toNanos()) {
+            if (runtime.getMonotonicNs() - startNanos > leaders.getSlowBatchNanos()) {
                 partitions.forEach(leaders::reportDelay);
             }
             if (partitions.stream().allMatch(leaders::isUnreachable)) {

@@ -15,7 +15,8 @@ import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
-import com.dellwyn.skyline.server.transport.Ticks;
+import com.dellwyn.skyline.server.runtime.TickSchedule;
+import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import io.grpc.Status;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -37,10 +38,9 @@ import org.jspecify.annotations.Nullable;
  * node and flush. Partitions execute a batch at most once, so every batch can be resent after a failure.
  */
 public final class UpdateRouter implements AutoCloseable {
-    public static final Duration FLUSH_PERIOD = Duration.ofNanos(12_500_000L * Ticks.FACTOR);
 
     private static final int MAX_REQUEST_UPDATE_COUNT = 10_000;
-    private static final Duration TIMER_PERIOD = FLUSH_PERIOD.multipliedBy(2);
+    private static final Tick TIMER_TICK = Tick.ofMillis(25, 0);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final long HANDOFF_RETRY_NANOS = Duration.ofMillis(2).toNanos();
     private static final long REDIRECT_DELAY_NANOS = Duration.ofMillis(1).toNanos();
@@ -54,6 +54,7 @@ public final class UpdateRouter implements AutoCloseable {
     private final Supplier<ClusterView> views;
     private final Leaders leaders;
     private final OwnerCache owners;
+    private final SequenceConfirmer confirmer;
     private final SearchQueue fallback;
     private final Counter redirectCounter;
     private final Counter resendCounter;
@@ -70,17 +71,24 @@ public final class UpdateRouter implements AutoCloseable {
     private boolean isClosed;
 
     public UpdateRouter(
-            Peers peers, Supplier<ClusterView> views, Leaders leaders, OwnerCache owners, MeterRegistry registry) {
+            Peers peers,
+            Supplier<ClusterView> views,
+            Leaders leaders,
+            OwnerCache owners,
+            SequenceConfirmer confirmer,
+            MeterRegistry registry) {
         runtime = peers.getRuntime();
         sessionId = runtime.createUniqueId();
         executor = runtime.createScheduler("update-router");
-        pacer = new Pacer(executor, FLUSH_PERIOD, Duration.ZERO, this::flushOutboxes, runtime);
-        admission = new UpdateAdmission(runtime::getMonotonicNs);
+        pacer = new Pacer(executor, TickSchedule::send, this::flushOutboxes, runtime);
+        admission =
+                new UpdateAdmission(runtime::getMonotonicNs, () -> views.get().getNodeCount());
 
         this.peers = peers;
         this.views = views;
         this.leaders = leaders;
         this.owners = owners;
+        this.confirmer = confirmer;
         this.fallback = new SearchQueue(new OwnerSearch(peers, views), executor, this::resumeAtOwner);
         redirectCounter = registry.counter("skyline.router.redirects");
         resendCounter = registry.counter("skyline.router.failed.attempts");
@@ -139,7 +147,9 @@ public final class UpdateRouter implements AutoCloseable {
                 && !(requests.isEmpty() && streams.values().stream().allMatch(BatchStream::isIdle))) {
             isTimerScheduled = true;
             TaskGuard.scheduleTask(
-                    executor, Ticks.computeDelayNanos(runtime, TIMER_PERIOD, Duration.ZERO), this::onTimer);
+                    executor,
+                    (isPaced() ? runtime.getTickSchedule().send() : TIMER_TICK).computeDelayNanos(runtime),
+                    this::onTimer);
         }
     }
 
@@ -167,9 +177,14 @@ public final class UpdateRouter implements AutoCloseable {
         return sendDueBatches();
     }
 
-    /** A request is as slow as its most redirected update, so redirects do not wait for the next tick. */
+    /** Returns whether the router sends only at its ticks. */
+    private boolean isPaced() {
+        return runtime.getTickSchedule().holdsReplies() && pacer.isLoaded();
+    }
+
+    /** A request is as slow as its most redirected update, so with short ticks redirects do not wait for the next. */
     private void scheduleRedirects() {
-        if (!areRedirectsScheduled) {
+        if (!areRedirectsScheduled && !isPaced()) {
             areRedirectsScheduled = true;
             TaskGuard.scheduleTask(executor, REDIRECT_DELAY_NANOS, () -> {
                 areRedirectsScheduled = false;
@@ -243,6 +258,7 @@ public final class UpdateRouter implements AutoCloseable {
             onFailedAttempt(
                     nodeId, batch, Status.fromCodeValue(reply.getErrorCode()).withDescription(reply.getErrorMessage()));
         } else if (outbox.removeBatch(batch)) {
+            confirmer.recordCommit(nodeId, batch, reply.getResult().getSequence());
             onResult(batch, reply.getResult());
             if (outbox.hasQueuedTrucks()) {
                 pacer.requestFlush();

@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.replication.snapshot.SnapshotFiles;
 import com.dellwyn.skyline.server.replication.snapshot.SnapshotStore;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -219,7 +220,7 @@ public final class RaftHost implements ReplicaHost {
     }
 
     private void onTick() {
-        context.loop().scheduleAtTick(1, TICK_INTERVAL_MS, this::onTick);
+        context.loop().scheduleAtTick(1, Tick.ofMillis(TICK_INTERVAL_MS, 0), this::onTick);
         replicas.values().forEach(RaftReplica::onTick);
         context.logs().compactLog().ifPresent(context.snapshots()::deleteSegment);
         logBytes.set(context.getWriteAheadLog().getClosedBytes());

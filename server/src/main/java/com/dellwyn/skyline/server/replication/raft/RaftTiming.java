@@ -2,6 +2,8 @@ package com.dellwyn.skyline.server.replication.raft;
 
 import com.dellwyn.skyline.server.replication.EventLoop;
 import com.dellwyn.skyline.server.replication.log.WriteAheadLog;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.TickSchedule.Tick;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.FlushTask;
@@ -33,6 +35,7 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
     private static final int MAX_DOUBLING_COUNT = 4;
     private static final int MAX_ENTRIES_PER_APPEND = 256;
 
+    private final NodeRuntime runtime;
     private final EventLoop loop;
     private final WriteAheadLog log;
     private final RandomGenerator random;
@@ -51,6 +54,7 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
     /** {@code timerRunner} runs each expired timer. {@code hasLiveLeader} is true while no election is near. */
     RaftTiming(HostContext host, Consumer<Runnable> timerRunner, BooleanSupplier hasLiveLeader) {
         this.hasLiveLeader = hasLiveLeader;
+        runtime = host.runtime();
         loop = host.loop();
         log = host.getWriteAheadLog();
         random = host.runtime().getRandom();
@@ -106,7 +110,10 @@ final class RaftTiming extends Clock implements RaftNodeExecutor {
         long delayMs = unit.toMillis(delay) / TIME_SCALE;
         if (task instanceof LeaderBackoffResetTask || (task instanceof HeartbeatTask && hasLiveLeader.getAsBoolean())) {
             // The timers of all groups share one cycle, and their heartbeats one message per peer.
-            loop.scheduleAtTick(1, delayMs, () -> timerRunner.accept(task));
+            Tick tick = task instanceof HeartbeatTask
+                    ? runtime.getTickSchedule().raftHeartbeat()
+                    : Tick.ofMillis((double) delayMs, 0);
+            loop.scheduleAtTick(1, tick, () -> timerRunner.accept(task));
             return;
         }
         // MicroRaft's own jitter shrinks with the scale, and would be too small to prevent split votes.

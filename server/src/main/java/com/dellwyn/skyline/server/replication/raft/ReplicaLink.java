@@ -275,7 +275,9 @@ final class ReplicaLink implements Transport {
                 && sendable.isEmpty() == request.getLogEntries().isEmpty();
         PeerStream stream = host.peers().getStream(followerNodeId);
         if (stream.isDropping()
-                || (!expectsResult && lastAppendTimeMs != null && nowMs - lastAppendTimeMs < COMMIT_NOTICE_DELAY_MS)) {
+                || (!expectsResult
+                        && lastAppendTimeMs != null
+                        && nowMs - lastAppendTimeMs < getCommitNoticeDelayMs())) {
             return;
         }
         lastAppendTimesMs.put(followerNodeId, nowMs);
@@ -293,6 +295,12 @@ final class ReplicaLink implements Transport {
             }
             offerSnapshot(followerNodeId, request.getQuerySequenceNumber(), request.getFlowControlSequenceNumber());
         }
+    }
+
+    private long getCommitNoticeDelayMs() {
+        return Math.max(
+                COMMIT_NOTICE_DELAY_MS,
+                host.runtime().getTickSchedule().proposal().period().toMillis() * 3 / 4);
     }
 
     /** Returns the entries before a promotion or demotion of the follower that it must not receive yet. */

@@ -2,8 +2,11 @@ package com.dellwyn.skyline.server.gateway.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.server.partition.routing.Confirmation;
+import com.dellwyn.skyline.server.runtime.TickSchedule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -67,9 +70,31 @@ class FreshnessMonitorTest {
         assertThat(monitor.isStale(new Cut(committed))).isFalse();
     }
 
+    @Test
+    void confirmationReplacesProbesAndExpiresFromItsOwnTime() {
+        nowNanos += TimeUnit.SECONDS.toNanos(1);
+        long confirmationNanos = nowNanos;
+        Optional<Confirmation> confirmation = Optional.of(new Confirmation(confirmationNanos, committed.clone()));
+
+        nowNanos += TimeUnit.MILLISECONDS.toNanos(400);
+        monitor.sendProbeUnlessConfirmed(confirmation, true, 100);
+        assertThat(probes).isEmpty();
+        assertThat(monitor.isStale(new Cut(committed))).isFalse();
+
+        nowNanos += TimeUnit.MILLISECONDS.toNanos(200);
+        monitor.sendProbeUnlessConfirmed(confirmation, true, 100);
+        assertThat(probes).hasSize(1);
+
+        nowNanos = confirmationNanos + FreshnessMonitor.VALIDITY_NANOS;
+        assertThat(monitor.isStale(new Cut(committed))).isTrue();
+    }
+
     private void runIdleSeconds(int seconds, long[] response) {
-        for (long tick = 0; tick < seconds * 1_000L / FreshnessMonitor.PROBE_INTERVAL_MS; tick++) {
-            nowNanos += TimeUnit.MILLISECONDS.toNanos(FreshnessMonitor.PROBE_INTERVAL_MS);
+        for (long tick = 0;
+                tick < seconds * 1_000L / TickSchedule.SHORT.probe().period().toMillis();
+                tick++) {
+            nowNanos += TimeUnit.MILLISECONDS.toNanos(
+                    TickSchedule.SHORT.probe().period().toMillis());
             monitor.sendProbeIfDue(false, 1_000);
             probes.forEach(probe -> probe.response.complete(response));
         }

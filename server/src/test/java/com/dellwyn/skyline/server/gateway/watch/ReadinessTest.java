@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.gateway.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.server.runtime.TickSchedule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +52,7 @@ class ReadinessTest {
         List<String> transitions = new ArrayList<>();
         Reachability previous = null;
         for (; nowMs.get() < 8_000; nowMs.addAndGet(50)) {
-            if (nowMs.get() % FreshnessMonitor.PROBE_INTERVAL_MS == 0) {
+            if (nowMs.get() % TickSchedule.SHORT.probe().period().toMillis() == 0) {
                 freshness.sendProbe();
             }
             long nowNanos = TimeUnit.MILLISECONDS.toNanos(nowMs.get());

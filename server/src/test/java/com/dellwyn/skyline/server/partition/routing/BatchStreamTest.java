@@ -34,7 +34,8 @@ class BatchStreamTest {
                     .addOperations(Operation.getDefaultInstance())
                     .addOperations(Operation.getDefaultInstance())
                     .build(),
-            List.of());
+            List.of(),
+            0);
 
     @AfterEach
     void closeExecutor() {

@@ -27,7 +27,7 @@ class PendingBatchTest {
             .addAllOperations(
                     trucks.stream().map(truck -> truck.createOperation(null)).toList())
             .build();
-    private final PendingBatch batch = new PendingBatch(message, trucks);
+    private final PendingBatch batch = new PendingBatch(message, trucks, 0);
 
     @Test
     void screeningOfTheOnlyAttemptWithdrawsItsTrucksFromLaterAttempts() {

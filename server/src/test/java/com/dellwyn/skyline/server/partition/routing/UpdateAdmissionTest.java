@@ -11,7 +11,7 @@ class UpdateAdmissionTest {
     private static final long SECOND_NANOS = 1_000_000_000;
 
     private long nowNanos;
-    private final UpdateAdmission admission = new UpdateAdmission(() -> nowNanos);
+    private final UpdateAdmission admission = new UpdateAdmission(() -> nowNanos, () -> 3);
 
     @Test
     void refusesBulkRequestsBeforeSmallOnes() {
