@@ -60,7 +60,7 @@ public final class DenseEvaluator {
     private final DenseFleet fleet = new DenseFleet();
     private final IntArrayList newHandles = new IntArrayList();
     private final BitSet isRecordChanged = new BitSet();
-    private ResultLog.Sorted results = ResultLog.Sorted.EMPTY;
+    private final SortedResults results = new SortedResults();
     private long byteCount;
     private int idleBatchCount = MAX_IDLE_BATCH_COUNT;
 
@@ -103,10 +103,10 @@ public final class DenseEvaluator {
     }
 
     /**
-     * Ends a batch, and returns the number of its results. {@code previousTrucks} gives what each of {@code changedSlots} held
+     * Ends a batch. {@code previousTrucks} gives what each of {@code changedSlots} held
      * before it, or null.
      */
-    public int applyChanges(IntList changedSlots, IntFunction<byte @Nullable []> previousTrucks) {
+    public void applyChanges(IntList changedSlots, IntFunction<byte @Nullable []> previousTrucks) {
         fleet.removeReleasedTrucks(truck -> {
             truck.visitMemberships(queries, handle -> logs.getFirst().addResult(handle, truck.slot, 0));
             sites.removeTruck(truck);
@@ -130,7 +130,11 @@ public final class DenseEvaluator {
                     (worker, truck) -> worker.applyChanges(truck, changes, isRecordChanged.get(truck.slot)));
         }
         collectResults();
-        return results.slots().length;
+    }
+
+    /** Returns the number of results of the last batch or new requests. */
+    public int getResultCount() {
+        return results.getCount();
     }
 
     /** Adds a query, whose first answer {@link #evaluateNewRequests} computes. */
@@ -189,8 +193,8 @@ public final class DenseEvaluator {
                 sent == null || query.isReplaced ? new Int2DoubleOpenHashMap(end - first) : sent;
         boolean isReplaced = query.isReplaced && sent != null;
         for (int position = first; position < end; position++) {
-            int slot = results.slots()[position];
-            double probability = results.probabilities()[position];
+            int slot = results.getSlot(position);
+            double probability = results.getProbability(position);
             double previous = sent == null ? 0 : isReplaced || probability == 0 ? sent.remove(slot) : sent.get(slot);
             boolean resends = query.isReplaced
                     ? query.resendsMembers
@@ -249,7 +253,7 @@ public final class DenseEvaluator {
 
     private void collectResults() {
         byteCount = countBytes();
-        results = ResultLog.drainLogs(logs, queries.getHandleLimit());
+        results.drainLogs(logs, queries.getHandleLimit());
     }
 
     /** Runs {@code step} for each truck. */

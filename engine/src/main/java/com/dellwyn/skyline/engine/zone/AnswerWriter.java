@@ -44,6 +44,11 @@ final class AnswerWriter {
         }
     }
 
+    /** Returns whether {@link #addChange} was called since the last {@link #sendRemovals}. */
+    boolean hasChanges() {
+ return !removedSlots.isEmpty() || !upsertedSlots.isEmpty();
+ }
+
     /** Ends the changes of one answer. */
     void sendRemovals(AnswerSink sink) {
         for (int position = 0; position < removedSlots.size(); position++) {

@@ -32,13 +32,17 @@ final class ChangeFanOut {
     }
 
     private final ChangeLog log;
+    private final DenseDelegate dense;
+    private final ZoneTrucks trucks;
     private final Query[] queries;
     private final byte[][] ids;
     private final IntervalIndex intervals;
     private final @Nullable SharedNode[] sharedNodes;
     private final Int2ObjectOpenHashMap<Group> groups = new Int2ObjectOpenHashMap<>();
 
-    ChangeFanOut(ChangeLog log, TruckOwners owners, Query[] queries) {
+    ChangeFanOut(ChangeLog log, DenseDelegate dense, TruckOwners owners, Query[] queries) {
+ this.dense = dense;
+ trucks = owners.trucks;
         this.log = log;
         this.queries = queries;
         ids = log.copyIds(owners.trucks);
@@ -78,7 +82,10 @@ final class ChangeFanOut {
                 unsharedLevels |= 1 << level;
             }
         }
-        if (unsharedLevels == 0 && ancestors.isEmpty()) {
+        if (dense.getResultCount() > 0) {
+ dense.drainResults(queries[index], (slot, value) -> writer.addChange(sink, includesDetails, slot, trucks.copyId(slot), value));
+ }
+        if (unsharedLevels == 0 && ancestors.isEmpty() && !writer.hasChanges()) {
             return;
         }
         ChangeConsumer output = (slot, id, value) -> writer.addChange(sink, includesDetails, slot, id, value);

@@ -13,11 +13,14 @@ import java.util.List;
 final class ChangeLog {
     private static final int RETAINED_CAPACITY = 1 << 15;
     private static final int MIN_CHANGES_PER_TASK = 200_000;
+    /** No queries share these, and each needs a look-up of the value that was last sent. */
+    private static final int MIN_DENSE_RESULTS_PER_TASK = 8_192;
+
     private static final int MAX_TASK_COUNT = 16;
     private static final int RANGE_SIZE = IntervalIndex.RANGE_SIZE;
 
     /** The index of a change that no other query shares, and its encoding with an id of ordinary length. */
-    private static final int BYTES_PER_CHANGE = 20;
+    static final int BYTES_PER_CHANGE = 20;
 
     private final IntArrayList owners = new IntArrayList();
     private final Prefetcher prefetcher = new Prefetcher();
@@ -62,13 +65,13 @@ final class ChangeLog {
         ranges.add(endQuery);
     }
 
-    /** Sends and clears the changes of all {@code logs}. Must precede the publication of the trucks and the owners. */
+    /** Sends and clears the changes of all {@code logs} and the results of {@code dense}. Must precede the publication of the trucks and the owners. */
     static void sendChanges(
-            List<ChangeLog> logs, TruckOwners owners, Query[] queries, AnswerWriter writer, Parallelism parallelism) {
+            List<ChangeLog> logs, DenseDelegate dense, TruckOwners owners, Query[] queries, AnswerWriter writer, Parallelism parallelism) {
         ChangeLog log = logs.getFirst();
         logs.subList(1, logs.size()).forEach(other -> other.moveTo(log));
-        ChangeFanOut fanOut = new ChangeFanOut(log, owners, queries);
-        int taskCount = Math.clamp(log.changeCount / MIN_CHANGES_PER_TASK, 1, MAX_TASK_COUNT);
+        ChangeFanOut fanOut = new ChangeFanOut(log, dense, owners, queries);
+        int taskCount = Math.clamp(log.changeCount / MIN_CHANGES_PER_TASK + dense.getResultCount() / MIN_DENSE_RESULTS_PER_TASK, 1, MAX_TASK_COUNT);
         parallelism.runAll(
                 taskCount,
                 task -> fanOut.sendChanges(

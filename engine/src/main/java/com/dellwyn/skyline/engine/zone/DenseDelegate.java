@@ -47,7 +47,6 @@ final class DenseDelegate {
     /** A prime, so that consecutive inspections are far apart and reach all queries. */
     private static final int INSPECTION_STRIDE = 1_000_003;
 
-    private static final int RESULTS_PER_WORKER = 8_192;
 
     /** What a truck's cloud and certificate were when it was delegated. */
     private record Delegation(float radius, float reach) {}
@@ -173,17 +172,13 @@ final class DenseDelegate {
         evaluator.adoptTruck(slot);
     }
 
-    /** Must follow the batch's certificates, and precede the publication of the trucks. */
-    void updateAnswers(Query[] queries, List<ChangeLog> logs) {
-        int resultCount = evaluator.applyChanges(trucks.changedSlots, slot -> owners.findTruck(slot, true, buffer));
-        int workerCount = Math.min(Math.ceilDiv(resultCount, RESULTS_PER_WORKER), logs.size());
-        parallelism.runAll(workerCount, worker -> {
-            ChangeLog log = logs.get(worker);
-            for (int index = worker; index < queries.length; index += workerCount) {
-                int queryIndex = index;
-                drainResults(queries[index], (slot, value) -> log.addChange(queryIndex, slot, value));
-            }
-        });
+    /** Must follow the batch's certificates, and precede the publication of the trucks. {@link #drainResults} must follow for each query. */
+    void applyChanges() {
+        evaluator.applyChanges(trucks.changedSlots, slot -> owners.findTruck(slot, true, buffer));
+    }
+
+    int getResultCount() {
+        return evaluator.getResultCount();
     }
 
     /** Evaluates queries that are new or have new parameters. {@link #drainResults} must follow for each. */

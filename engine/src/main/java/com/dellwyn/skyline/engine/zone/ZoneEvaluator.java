@@ -100,15 +100,16 @@ public final class ZoneEvaluator {
         partFleet.recertify(observers, verdictMap.startBatch() || !usesEvents);
         observers.forEach(BatchObserver::flush);
         stored.updateValues(tree.queries, logs.getFirst(), () -> checkQueryMemory(0));
-        dense.updateAnswers(tree.queries, logs);
+        dense.applyChanges();
         owners.arrivals.forEach(member -> reportMemberships(member, tree, false));
         resendDetails(tree);
         checkQueryMemory(
-                logs.stream().mapToLong(log -> log.countGroupBytes(owners)).sum());
+                logs.stream().mapToLong(log -> log.countGroupBytes(owners)).sum() + (long) dense.getResultCount() * ChangeLog.BYTES_PER_CHANGE);
         if (sendsChanges) {
-            ChangeLog.sendChanges(logs, owners, tree.queries, writer, parallelism);
+            ChangeLog.sendChanges(logs, dense, owners, tree.queries, writer, parallelism);
         } else {
             logs.forEach(ChangeLog::clear);
+            Stream.of(tree.queries).forEach(query -> dense.drainResults(query, (_, _) -> {}));
         }
         view.releaseView();
         parts.freeVacatedParts();
