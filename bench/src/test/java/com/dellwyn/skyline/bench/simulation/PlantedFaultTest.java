@@ -103,6 +103,16 @@ class PlantedFaultTest {
         assertFaultIsFound(EvaluatorSimulation.class, "runDenseSeeds", fault, className, correctCode, faultyCode);
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = ';', textBlock = """
+        ring without a margin ; dense/TilePickups ; + Lengths.getMargin(extent) ; + 0
+        changed rival without a margin ; dense/ChangeSet ; + MARGIN_CM ; + 0
+        """)
+    void denseRoundingTestFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
+            throws Exception {
+        assertFaultIsFound(DenseRoundingTest.class, "runSeeds", fault, className, correctCode, faultyCode);
+    }
+
     private void assertFaultIsFound(
             Class<?> simulation,
             String methodName,
