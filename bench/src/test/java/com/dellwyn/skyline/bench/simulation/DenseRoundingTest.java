@@ -49,7 +49,13 @@ public final class DenseRoundingTest {
         // From 200 m to 1,100 km.
         int distanceE7 = (int) Math.pow(10, random.nextDouble(4.3, 8));
         IntStream.range(0, TRUCK_COUNT)
-                .forEach(slot -> putTruck(evaluator, oracle, slot, 2 + random.nextInt(100) / 100.0, latE7 + random.nextInt(SPREAD_E7), lonE7));
+                .forEach(slot -> putTruck(
+                        evaluator,
+                        oracle,
+                        slot,
+                        2 + random.nextInt(100) / 100.0,
+                        latE7 + random.nextInt(SPREAD_E7),
+                        lonE7));
         evaluator.updateAnswers();
         SimulatedQuery query = new SimulatedQuery(
                 Subscribe.newBuilder()
@@ -78,7 +84,8 @@ public final class DenseRoundingTest {
                 .setPricePerMile(price)
                 .setRating(4)
                 .setHoursLeft(8)
-                .addFixes(Fix.newBuilder().setLat(latE7 / 1e7).setLon(lonE7 / 1e7).setWeight(1))
+                .addFixes(
+                        Fix.newBuilder().setLat(latE7 / 1e7).setLon(lonE7 / 1e7).setWeight(1))
                 .build();
         oracle.putTruck(truck);
         evaluator.putTruck(slot, Candidate.fromRecord(Messages.toRecord(truck)));

@@ -36,6 +36,8 @@ public final class DenseEvaluator {
     private static final int MAX_IDLE_BATCH_COUNT = 300;
 
     private static final int BYTE_SAMPLE_SIZE = 1_024;
+    /** That sample is read again at each batch, and when one in this many requests is new. */
+    private static final int REQUESTS_PER_UNCOUNTED = 64;
 
     /** Tasks are short, so that the other zones on the same threads wait little even while this one lags. */
     private static final int TRUCKS_PER_TASK = 512;
@@ -62,6 +64,7 @@ public final class DenseEvaluator {
     private final BitSet isRecordChanged = new BitSet();
     private final SortedResults results = new SortedResults();
     private long byteCount;
+    private int uncountedRequestCount;
     private int idleBatchCount = MAX_IDLE_BATCH_COUNT;
 
     /** {@code index} must be current for the trucks of {@code store} whenever answers are computed. */
@@ -83,13 +86,14 @@ public final class DenseEvaluator {
         return byteCount;
     }
 
-    private long countBytes() {
+    private void updateByteCount() {
         int step = 1 + fleet.order.size() / BYTE_SAMPLE_SIZE;
         long sum = 0;
         for (int position = 0; position < fleet.order.size(); position += step) {
             sum += fleet.order.get(position).countBytes();
         }
-        return step * sum;
+        byteCount = step * sum;
+        uncountedRequestCount = 0;
     }
 
     /** Evaluates the truck in {@code slot} from the next {@link #applyChanges} on. */
@@ -129,7 +133,8 @@ public final class DenseEvaluator {
                     TruckPrefetcher::prefetchForEvents,
                     (worker, truck) -> worker.applyChanges(truck, changes, isRecordChanged.get(truck.slot)));
         }
-        collectResults();
+        updateByteCount();
+        results.drainLogs(logs, queries.getHandleLimit());
     }
 
     /** Returns the number of results of the last batch or new requests. */
@@ -175,8 +180,12 @@ public final class DenseEvaluator {
         if (releasesHandles) {
             queries.releaseRetiredHandles();
         }
+        uncountedRequestCount += newHandles.size();
+        if (uncountedRequestCount * REQUESTS_PER_UNCOUNTED > queries.getQueryCount()) {
+            updateByteCount();
+        }
         newHandles.clear();
-        collectResults();
+        results.drainLogs(logs, queries.getHandleLimit());
     }
 
     /** Passes the changed entries of {@code query} to {@code consumer}. Calls for different queries may be concurrent. */
@@ -249,11 +258,6 @@ public final class DenseEvaluator {
             sites.clear();
             fleet.resetTrucks();
         }
-    }
-
-    private void collectResults() {
-        byteCount = countBytes();
-        results.drainLogs(logs, queries.getHandleLimit());
     }
 
     /** Runs {@code step} for each truck. */

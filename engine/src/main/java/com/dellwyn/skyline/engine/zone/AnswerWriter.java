@@ -46,8 +46,8 @@ final class AnswerWriter {
 
     /** Returns whether {@link #addChange} was called since the last {@link #sendRemovals}. */
     boolean hasChanges() {
- return !removedSlots.isEmpty() || !upsertedSlots.isEmpty();
- }
+        return !removedSlots.isEmpty() || !upsertedSlots.isEmpty();
+    }
 
     /** Ends the changes of one answer. */
     void sendRemovals(AnswerSink sink) {

@@ -41,8 +41,8 @@ final class ChangeFanOut {
     private final Int2ObjectOpenHashMap<Group> groups = new Int2ObjectOpenHashMap<>();
 
     ChangeFanOut(ChangeLog log, DenseDelegate dense, TruckOwners owners, Query[] queries) {
- this.dense = dense;
- trucks = owners.trucks;
+        this.dense = dense;
+        trucks = owners.trucks;
         this.log = log;
         this.queries = queries;
         ids = log.copyIds(owners.trucks);
@@ -83,8 +83,10 @@ final class ChangeFanOut {
             }
         }
         if (dense.getResultCount() > 0) {
- dense.drainResults(queries[index], (slot, value) -> writer.addChange(sink, includesDetails, slot, trucks.copyId(slot), value));
- }
+            dense.drainResults(
+                    queries[index],
+                    (slot, value) -> writer.addChange(sink, includesDetails, slot, trucks.copyId(slot), value));
+        }
         if (unsharedLevels == 0 && ancestors.isEmpty() && !writer.hasChanges()) {
             return;
         }

@@ -67,11 +67,19 @@ final class ChangeLog {
 
     /** Sends and clears the changes of all {@code logs} and the results of {@code dense}. Must precede the publication of the trucks and the owners. */
     static void sendChanges(
-            List<ChangeLog> logs, DenseDelegate dense, TruckOwners owners, Query[] queries, AnswerWriter writer, Parallelism parallelism) {
+            List<ChangeLog> logs,
+            DenseDelegate dense,
+            TruckOwners owners,
+            Query[] queries,
+            AnswerWriter writer,
+            Parallelism parallelism) {
         ChangeLog log = logs.getFirst();
         logs.subList(1, logs.size()).forEach(other -> other.moveTo(log));
         ChangeFanOut fanOut = new ChangeFanOut(log, dense, owners, queries);
-        int taskCount = Math.clamp(log.changeCount / MIN_CHANGES_PER_TASK + dense.getResultCount() / MIN_DENSE_RESULTS_PER_TASK, 1, MAX_TASK_COUNT);
+        int taskCount = Math.clamp(
+                log.changeCount / MIN_CHANGES_PER_TASK + dense.getResultCount() / MIN_DENSE_RESULTS_PER_TASK,
+                1,
+                MAX_TASK_COUNT);
         parallelism.runAll(
                 taskCount,
                 task -> fanOut.sendChanges(

@@ -47,7 +47,6 @@ final class DenseDelegate {
     /** A prime, so that consecutive inspections are far apart and reach all queries. */
     private static final int INSPECTION_STRIDE = 1_000_003;
 
-
     /** What a truck's cloud and certificate were when it was delegated. */
     private record Delegation(float radius, float reach) {}
 
@@ -63,7 +62,6 @@ final class DenseDelegate {
     private final Int2DoubleOpenHashMap detectedSlots = new Int2DoubleOpenHashMap();
 
     private final int minCloudPickupCount;
-    private final Parallelism parallelism;
     private final Int2ObjectOpenHashMap<Delegation> delegations = new Int2ObjectOpenHashMap<>();
     private final Certificate view = new Certificate();
     private final Frontier frontier = new Frontier();
@@ -83,7 +81,6 @@ final class DenseDelegate {
         this.meter = meter;
         detector = new OverlapDetector(fleet, owners, parts, limits.minOverlapFixCount());
         minCloudPickupCount = limits.minCloudPickupCount();
-        this.parallelism = parallelism;
         trucks = owners.trucks;
         evaluator = new DenseEvaluator(trucks.current, fleet.getIndex(), this::visitSlots, limits, parallelism);
     }

@@ -104,7 +104,8 @@ public final class ZoneEvaluator {
         owners.arrivals.forEach(member -> reportMemberships(member, tree, false));
         resendDetails(tree);
         checkQueryMemory(
-                logs.stream().mapToLong(log -> log.countGroupBytes(owners)).sum() + (long) dense.getResultCount() * ChangeLog.BYTES_PER_CHANGE);
+                logs.stream().mapToLong(log -> log.countGroupBytes(owners)).sum()
+                        + (long) dense.getResultCount() * ChangeLog.BYTES_PER_CHANGE);
         if (sendsChanges) {
             ChangeLog.sendChanges(logs, dense, owners, tree.queries, writer, parallelism);
         } else {
