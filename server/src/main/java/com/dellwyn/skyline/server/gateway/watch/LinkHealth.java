@@ -10,8 +10,8 @@ import java.util.concurrent.TimeUnit;
  * INITIAL -> HEALTHY        the first message arrives
  * FAILED -> HEALTHY         a new stream answers at once after a timeout, so one of the two nodes was only slow
  * FAILED -> RECOVERING      the first message of a new stream arrives otherwise
- * RECOVERING -> HEALTHY     the stream outlasts the probation, which doubles with each failure that follows it soon
- * any -> CUT_OFF            the coordinator cannot reach a leader that the gateway reaches, and its cuts are stale
+ * RECOVERING -> HEALTHY     the stream outlasts the probation
+ * any -> CUT_OFF            the coordinator cannot reach a leader that the gateway reaches
  * CUT_OFF -> RECOVERING     it reaches all those leaders
  * any -> FAILED             the stream ends, or the node is unreachable
  * </pre>
@@ -20,8 +20,8 @@ final class LinkHealth {
     /** Less than a fallback waits before it starts a zone whose owner is alive. */
     private static final long FALSE_ALARM_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    private static final long MIN_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(3);
-    private static final long MAX_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(60);
+    /** In this time a node that has returned gets the logs of the zones that others have served for it. */
+    private static final long PROBATION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     enum State {
         INITIAL,
@@ -33,7 +33,6 @@ final class LinkHealth {
 
     private State state = State.INITIAL;
     private long stateNanos;
-    private long probationNanos;
     private boolean wasHealthyUntilTimeout;
 
     State getState() {
@@ -49,7 +48,6 @@ final class LinkHealth {
     }
 
     void onCutOff() {
-        probationNanos = Math.max(probationNanos, MIN_PROBATION_NANOS);
         enterState(State.CUT_OFF);
     }
 
@@ -59,18 +57,12 @@ final class LinkHealth {
 
     void onFailure(boolean isTimeout) {
         wasHealthyUntilTimeout = state == State.HEALTHY && isTimeout;
-        if (state == State.INITIAL || state == State.HEALTHY) {
-            probationNanos = stateNanos > MAX_PROBATION_NANOS
-                    ? MIN_PROBATION_NANOS
-                    : Math.clamp(2 * probationNanos, MIN_PROBATION_NANOS, MAX_PROBATION_NANOS);
-        }
         enterState(State.FAILED);
     }
 
     void advance(long elapsedNanos) {
-
         stateNanos += elapsedNanos;
-        if (state == State.RECOVERING && stateNanos >= probationNanos) {
+        if (state == State.RECOVERING && stateNanos >= PROBATION_NANOS) {
             enterState(State.HEALTHY);
         }
     }

@@ -17,13 +17,21 @@ class LinkHealthTest {
     }
 
     @Test
-    void doublesTheProbationOfAFlappingCoordinator() {
+    void restartsTheProbationAfterEachFailure() {
         assertThat(failAndMeasureProbationMs()).isEqualTo(3_000);
-        assertThat(failAndMeasureProbationMs()).isEqualTo(6_000);
-        assertThat(failAndMeasureProbationMs()).isEqualTo(12_000);
+        health.onFailure(false);
+        receiveHeartbeatsForMs(2_000);
+        assertThat(failAndMeasureProbationMs()).isEqualTo(3_000);
+    }
 
-        receiveHeartbeatsForMs(61_000);
-        assertThat(failAndMeasureProbationMs()).isEqualTo(3_000);
+    @Test
+    void staysCutOffUntilTheCoordinatorReachesTheLeaders() {
+        health.onCutOff();
+        receiveHeartbeatsForMs(30_000);
+        assertThat(health.getState()).isEqualTo(LinkHealth.State.CUT_OFF);
+
+        health.onLeadersReached();
+        assertThat(health.getState()).isEqualTo(LinkHealth.State.RECOVERING);
     }
 
     private LinkHealth.State reconnectAfterSilence(long delayMs) {
