@@ -79,11 +79,11 @@ final class ClusterNode {
     }
 
     boolean hasInstalledSnapshot() {
-        return environment
-                        .registry()
-                        .counter("skyline.raft.snapshots.installed")
-                        .count()
-                > 0;
+        return getCount("skyline.raft.snapshots.installed") > 0;
+    }
+
+    double getCount(String counterName) {
+        return environment.registry().get(counterName).counter().count();
     }
 
     boolean hasRejoined() {
