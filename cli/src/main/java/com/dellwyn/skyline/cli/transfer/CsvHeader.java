@@ -23,6 +23,10 @@ record CsvHeader(
         CSVFormat format, long lineNumber, List<String> names, List<@Nullable Column> columns, int skippedLineCount) {
 
     private static final int MAX_LINE_NUMBER = 100;
+
+    /** The width of a spreadsheet. Each unknown name is compared with all known ones. */
+    private static final int MAX_COLUMN_COUNT = 16_384;
+
     private static final List<CSVFormat> FORMATS = List.of(",", ";", "\t", "|").stream()
             .map(separator -> CSVFormat.RFC4180
                     .builder()
@@ -43,7 +47,7 @@ record CsvHeader(
                 break;
             }
             for (CSVFormat format : FORMATS) {
-                List<String> names = splitLine(line, format);
+                List<String> names = splitLine(line, lineNumber, format);
                 List<Column> columns = names.stream()
                         .map(mapping::findColumn)
                         .filter(Objects::nonNull)
@@ -74,10 +78,11 @@ record CsvHeader(
         reader.reset();
         // Ends the mark, for which the reader's buffer would otherwise grow.
         reader.mark(0);
-        for (String line : lines) {
+        for (int index = 0; index < lines.size(); index++) {
+            String line = lines.get(index);
             // The comma is last, because it may be a decimal separator.
             for (CSVFormat format : FORMATS.reversed()) {
-                int cellCount = splitLine(line, format).size();
+                int cellCount = splitLine(line, index + 1, format).size();
                 if (cellCount >= minCellCount && !Column.normalizeName(line).isEmpty()) {
                     List<String> names = IntStream.rangeClosed(1, cellCount)
                             .mapToObj(Integer::toString)
@@ -129,12 +134,17 @@ record CsvHeader(
                 + "; for other names pass --columns, and for none also --no-header";
     }
 
-    private static List<String> splitLine(String line, CSVFormat format) throws IOException {
+    private static List<String> splitLine(String line, int lineNumber, CSVFormat format) throws IOException {
         try (CSVParser parser = CSVParser.parse(line, format)) {
-            return parser.stream()
+            List<String> cells = parser.stream()
                     .flatMap(CSVRecord::stream)
                     .map(SpreadsheetText::trimCell)
                     .toList();
+            if (cells.size() > MAX_COLUMN_COUNT) {
+                throw new IllegalArgumentException("line %d: it has %d columns; expected at most %d"
+                        .formatted(lineNumber, cells.size(), MAX_COLUMN_COUNT));
+            }
+            return cells;
         } catch (UncheckedIOException e) {
             // The quotes do not fit this separator.
             return List.of();

@@ -10,7 +10,8 @@ final class NumberParser {
     private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d++[.,]?\\d*+|[.,]\\d++)([eE][+-]?\\d{1,3})?");
     private static final Pattern ONE_THOUSANDS_GROUP = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
     private static final Pattern GROUPED_DECIMAL = Pattern.compile("[1-9]\\d{0,2}(,\\d{3}){1,4}\\.\\d+");
-    private static final Pattern CURRENCY = Pattern.compile("^(US\\$|USD|\\$)\\h*|\\h*(USD|\\$)$");
+    // Without the lookbehind, the search takes quadratic time in a run of spaces.
+    private static final Pattern CURRENCY = Pattern.compile("^(US\\$|USD|\\$)\\h*|(?<!\\h)\\h*+(USD|\\$)$");
 
     private boolean hasSeenDecimalComma;
 

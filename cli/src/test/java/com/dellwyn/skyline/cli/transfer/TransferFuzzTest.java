@@ -2,22 +2,31 @@ package com.dellwyn.skyline.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.csv.QuoteMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded tests of export and import. The system properties {@code fuzz.firstSeed} and {@code fuzz.seeds} select other seeds. */
 final class TransferFuzzTest {
@@ -110,6 +119,118 @@ final class TransferFuzzTest {
             }
         }
         assertThat(errorCount).isGreaterThan(SEED_COUNT);
+    }
+
+    /** The columns are shuffled and renamed. */
+    @Test
+    void mappedColumnsImportAsTheOriginalOnes() throws IOException {
+        for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 4; seed++) {
+            var random = new Random(seed);
+            List<Update> fleet = createFleet(random);
+            List<CSVRecord> rows = CSVParser.parse(
+                            new String(exportFleet(FileFormat.CSV, fleet), UTF_8).replaceFirst("^\ufeff", ""),
+                            CSVFormat.RFC4180)
+                    .getRecords();
+            List<String> fieldNames = rows.getFirst().toList();
+            List<Integer> order = new ArrayList<>(
+                    IntStream.range(0, fieldNames.size()).boxed().toList());
+            Collections.shuffle(order, random);
+            // Each column may get the name of another field.
+            List<String> names = new ArrayList<>(fieldNames);
+            Collections.shuffle(names, random);
+            List<String> assignments = new ArrayList<>();
+            for (int index = 0; index < order.size(); index++) {
+                if (random.nextBoolean()) {
+                    names.set(index, "Column " + index);
+                }
+                assignments.add(fieldNames.get(order.get(index)) + "=" + names.get(index));
+            }
+            var text = new StringBuilder();
+            try (CSVPrinter printer = CSVFormat.RFC4180
+                    .builder()
+                    .setQuoteMode(QuoteMode.ALL)
+                    .get()
+                    .print(text)) {
+                printer.printRecord(names);
+                for (CSVRecord row : rows.subList(1, rows.size())) {
+                    printer.printRecord(order.stream().map(row::get));
+                }
+            }
+
+            ParsedFile file = ParsedFile.parseBytes(
+                    text.toString().getBytes(UTF_8),
+                    new ImportOptions(null, UTF_8, null, null, true, new ColumnMapping(assignments, List.of(), null)));
+
+            assertThat(file.errors()).as("seed %d", seed).isEmpty();
+            assertThat(file.updates()).as("seed %d", seed).containsExactlyInAnyOrderElementsOf(fleet);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anyOptionsGiveUpdatesErrorsOrARefusalWithItsCause(FileFormat format) throws IOException {
+        int updateCount = 0;
+        for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 5; seed++) {
+            var random = new Random(seed);
+            byte[] bytes = exportFleet(format, createFleet(random));
+            try {
+                ParsedFile file = ParsedFile.parseBytes(
+                        random.nextBoolean() ? bytes : mutateBytes(bytes, random), createOptions(random));
+                updateCount += file.updates().size();
+                assertThat(file.errors())
+                        .as("seed %d", seed)
+                        .allMatch(error -> error.matches("(?s)line [1-9]\\d*: .+"));
+            } catch (IllegalArgumentException e) {
+                assertThat(e.getMessage()).as("seed %d", seed).containsPattern("^line \\d+: |^the file is |--[a-z]+");
+            }
+        }
+        assertThat(updateCount).isGreaterThan(SEED_COUNT / 100);
+    }
+
+    /** A parser that takes quadratic time in the length of a cell would need hours here. */
+    @ParameterizedTest
+    @ValueSource(strings = {" ", "7", "7.", "$", "'", "-", "aB", "\u0301\u0316"})
+    void longCellGivesUpdatesErrorsOrARefusal(String fragment) throws IOException {
+        String cell = "1" + fragment.repeat(400_000 / fragment.length()) + "x";
+        for (String name : List.of("price_per_mile", "lat", "observed_at", "equipment", "remove")) {
+            ParsedFile file = ParsedFile.parseText("truck_id,%s\nT,%s\nT,2\n".formatted(name, cell));
+
+            assertThat(file.updates()).isEmpty();
+            assertThat(file.errors()).isNotEmpty().allMatch(error -> error.length() < 400);
+        }
+    }
+
+    @Test
+    void lineWithTooManyColumnsIsRefused() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ParsedFile.parseText("title\ntruck_id,rating" + ",x".repeat(500_000)))
+                .withMessage("line 2: it has 500002 columns; expected at most 16384");
+    }
+
+    private static ImportOptions createOptions(Random random) {
+        boolean hasHeader = random.nextInt(4) > 0;
+        List<Column> columns = List.of(Column.values());
+        Supplier<String> fields = () ->
+                random.nextInt(10) == 0 ? createText(random) : columns.get(random.nextInt(columns.size())).fieldName;
+        Supplier<String> names = () -> hasHeader ? fields.get() : Integer.toString(random.nextInt(14));
+        var mapping = new ColumnMapping(
+                Stream.generate(() -> fields.get() + "=" + names.get())
+                        .limit(random.nextInt(4))
+                        .toList(),
+                Stream.generate(names).limit(random.nextInt(3)).toList(),
+                random.nextInt(4) == 0 ? createText(random) : null);
+        String timeFormat = random.nextInt(4) > 0
+                ? null
+                : List.of("yyyy-MM-dd'T'HH:mm:ss[.SSS]X", "M/d/yyyy H:mm", "y", "")
+                                .get(random.nextInt(4))
+                        + (random.nextBoolean() ? "" : createText(random));
+        return new ImportOptions(
+                null,
+                UTF_8,
+                random.nextBoolean() ? null : ZoneId.of("America/Chicago"),
+                timeFormat,
+                hasHeader,
+                mapping);
     }
 
     private static byte[] mutateBytes(byte[] bytes, Random random) {

@@ -52,9 +52,14 @@ final class CandidateStream {
      */
     void writeSnapshot(BitSet reachingSlots, byte[] inventory, long[] digests) {
         BitSet isOutdated = new BitSet();
+        // A bit set would grow with the value of a slot that this partition does not have.
+        IntArrayList unreachingSlots = new IntArrayList();
         Inventory.decode(inventory, (slot, digest) -> {
-            boolean isCurrent = reachingSlots.get(slot) && digest == digests[slot];
-            (isCurrent ? isShipped : isOutdated).set(slot);
+            if (reachingSlots.get(slot)) {
+                (digest == digests[slot] ? isShipped : isOutdated).set(slot);
+            } else {
+                unreachingSlots.add(slot);
+            }
         });
         sweepDivisor = isShipped.isEmpty() ? SWEEP_DIVISOR : FIRST_SWEEP_DIVISOR;
         IntArrayList slots = IntArrayList.toList(reachingSlots.stream().filter(slot -> !isShipped.get(slot)));
@@ -69,6 +74,7 @@ final class CandidateStream {
             }
         }
         isOutdated.stream().forEach(changes::addEmpty);
+        unreachingSlots.forEach(changes::addEmpty);
     }
 
     /** Records that {@code slot} is empty, or that its truck does not reach the zone. */

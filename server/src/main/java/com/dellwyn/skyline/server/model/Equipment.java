@@ -8,6 +8,10 @@ import java.util.regex.Pattern;
 /** Equipment names. "Dry Van", "dry-van" and "dry_van" are the same equipment. */
 public final class Equipment {
     private static final int MAX_BYTE_COUNT = 32;
+
+    /** Normalization takes quadratic time in a run of combining marks. */
+    private static final int MAX_INPUT_LENGTH = 256;
+
     private static final Pattern SEPARATORS = Pattern.compile("[\\s_-]+");
 
     private Equipment() {}
@@ -27,7 +31,11 @@ public final class Equipment {
         return left.equals(right) || toStoredForm(left).equals(toStoredForm(right));
     }
 
+    /** Returns a name of over {@link #MAX_INPUT_LENGTH} characters as it is, which {@link #normalize} refuses. */
     private static String toStoredForm(String name) {
+        if (name.length() > MAX_INPUT_LENGTH) {
+            return name;
+        }
         // NFKC also turns a no-break space into a space.
         String composed = Normalizer.normalize(name, Normalizer.Form.NFKC);
         return SEPARATORS.matcher(composed.strip().toLowerCase(Locale.ROOT)).replaceAll("_");

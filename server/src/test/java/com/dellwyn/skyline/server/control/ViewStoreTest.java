@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Planner;
+import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.Member;
 import java.io.IOException;
@@ -39,6 +41,22 @@ final class ViewStoreTest {
     @Test
     void restoresTheSavedState() {
         assertThat(new ViewStore(directory, 1, 4).get().getState()).isEqualTo(STATE);
+    }
+
+    @Test
+    void corruptFileGivesTheSavedStateOrNoneAndKeepsTheClusterId() {
+        Fuzz.runSeeds(100, random -> {
+            Path file = directory.resolve(random.nextInt(4) == 0 ? "cluster-id" : "cluster-state.gz");
+            byte[] intact = Files.readAllBytes(file);
+            Files.write(file, Fuzz.corruptBytes(intact, random));
+
+            ViewStore store = new ViewStore(directory, 1, 4);
+
+            assertThat(store.get().getState())
+                    .isIn(STATE, StateView.createEmpty(4).getState());
+            assertThat(store.getClusterId()).isEqualTo(STATE.getClusterId());
+            Files.write(file, intact);
+        });
     }
 
     @Test

@@ -1,7 +1,9 @@
 package com.dellwyn.skyline.server.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,5 +19,15 @@ final class EquipmentTest {
             })
     void spellingsOfANameHaveOneStoredForm(String name) {
         assertThat(Equipment.normalize(name)).isEqualTo("frigorífico_2");
+    }
+
+    /** Its normalization would take hours. */
+    @Test
+    void longRunOfCombiningMarksIsRefusedWithoutNormalization() {
+        String name = "a" + "\u0301".repeat(2_000_000) + "\u0316".repeat(2_000_000);
+
+        assertThatThrownBy(() -> Equipment.normalize(name))
+                .hasMessage("INVALID_ARGUMENT: equipment has 8000001 bytes of UTF-8, but must have at most 32");
+        assertThat(Equipment.isSame(name, "reefer")).isFalse();
     }
 }

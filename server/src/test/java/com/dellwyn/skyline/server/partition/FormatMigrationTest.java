@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.PositionExpiry;
@@ -16,8 +17,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,40 @@ class FormatMigrationTest {
 
         assertThat(countDueTrucks(state, 1_001)).isZero();
         assertThat(countDueTrucks(state, 1_000)).isEqualTo(state.getTrucks().getTruckCount());
+    }
+
+    @Test
+    void corruptEntryOrSnapshotIsRefusedOrLeavesAStateThatCanBeRestored() throws IOException {
+        List<Step> steps = readSteps();
+        Set<Boolean> refusals = new HashSet<>();
+        Fuzz.runSeeds(4_000, random -> {
+            int stepIndex = random.nextInt(1, steps.size());
+            List<byte[]> chunks = new ArrayList<>(steps.get(stepIndex - 1).snapshot());
+            byte[] entry = steps.get(stepIndex).command().toByteArray();
+            if (random.nextBoolean()) {
+                entry = Fuzz.corruptBytes(entry, random);
+            } else {
+                int chunkIndex = random.nextInt(chunks.size());
+                chunks.set(chunkIndex, Fuzz.corruptBytes(chunks.get(chunkIndex), random));
+            }
+            PartitionState state;
+            Command command;
+            try {
+                state = Snapshots.restoreState(0, chunks);
+                command = Formats.parseCommand(entry);
+            } catch (IllegalArgumentException e) {
+                refusals.add(true);
+                return;
+            }
+
+            state.apply(state.getSequence() + 1, command);
+
+            assertThat(captureChunks(Snapshots.restoreState(
+                            0, Snapshots.captureState(state).get())))
+                    .isEqualTo(captureChunks(state));
+            refusals.add(false);
+        });
+        assertThat(refusals).containsOnly(true, false);
     }
 
     private static long countDueTrucks(PartitionState state, long ttlMs) {

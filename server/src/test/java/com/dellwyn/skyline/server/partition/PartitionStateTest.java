@@ -31,6 +31,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -180,10 +181,12 @@ class PartitionStateTest {
 
     private static void assertIsUsable(PartitionState state) {
         RowRange rows = state.getTrucks().copyAll();
-        for (int slot = 0; slot < rows.getSlotCount(); slot++) {
-            assertThat(Messages.toTruck(rows.getRow(slot)).getFixesCount())
-                    .isLessThanOrEqualTo(TruckRecord.MAX_FIX_COUNT);
-        }
+        // A snapshot may name free slots, which have no row.
+        assertThat(IntStream.range(0, rows.getSlotCount())
+                        .mapToObj(rows::getRow)
+                        .filter(Objects::nonNull))
+                .hasSize(state.getTrucks().getRowCount())
+                .allMatch(row -> Messages.toTruck(row).getFixesCount() <= TruckRecord.MAX_FIX_COUNT);
         assertThat(new CapturedPartition(state).getSummary().getTruckCount()).isLessThanOrEqualTo(rows.getSlotCount());
     }
 

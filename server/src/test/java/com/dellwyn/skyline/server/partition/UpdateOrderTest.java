@@ -20,6 +20,9 @@ import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.google.common.collect.Collections2;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -114,6 +117,32 @@ class UpdateOrderTest {
     }
 
     @Test
+    void corruptBackupIsRefusedOrLeavesATruckThatCanBeRestored() {
+        Set<Boolean> refusals = new HashSet<>();
+        Fuzz.runSeeds(10_000, random -> {
+            SingleTruck original = new SingleTruck();
+            createUpdates(random).forEach(original::applyUpdate);
+            FieldUpdate backup;
+            try {
+                backup = validateUpdate(corruptFields(original.exportRow(), random));
+            } catch (StatusRuntimeException e) {
+                assertThat(e).hasMessageStartingWith("INVALID_ARGUMENT: ");
+                refusals.add(true);
+                return;
+            }
+            SingleTruck target = random.nextBoolean() ? original : new SingleTruck();
+            target.applyUpdate(backup);
+
+            SingleTruck restored = new SingleTruck();
+            restored.applyUpdate(validateUpdate(target.exportRow()));
+
+            assertThat(restored.exportRow()).isEqualTo(target.exportRow());
+            refusals.add(false);
+        });
+        assertThat(refusals).containsOnly(true, false);
+    }
+
+    @Test
     void restoreAfterNewerUpdatesEqualsTheReplayOfAllUpdates() {
         Fuzz.runSeeds(5_000, random -> {
             List<Integer> times = new ArrayList<>(IntStream.range(0, 8).boxed().toList());
@@ -165,6 +194,27 @@ class UpdateOrderTest {
         SingleTruck truck = new SingleTruck();
         Stream.of(updates).forEach(update -> truck.applyUpdate(validateUpdate(update.build())));
         return truck;
+    }
+
+    /** Clears or replaces up to three fields of {@code update} and of its times. */
+    private static Update corruptFields(Update update, Random random) {
+        Update.Builder corrupt = update.toBuilder();
+        for (int count = random.nextInt(1, 4); count > 0; count--) {
+            Message.Builder message = random.nextBoolean() ? corrupt : corrupt.getFieldTimesMsBuilder();
+            List<FieldDescriptor> fields = message.getDescriptorForType().getFields();
+            FieldDescriptor field = fields.get(random.nextInt(fields.size()));
+            message.clearField(field);
+            if (random.nextInt(4) > 0) {
+                switch (field.getJavaType()) {
+                    case LONG ->
+                        message.setField(field, random.nextInt(8) == 0 ? random.nextLong() : random.nextLong(-1, 14));
+                    case DOUBLE -> message.setField(field, Double.longBitsToDouble(random.nextLong()));
+                    case BOOLEAN -> message.setField(field, random.nextBoolean());
+                    default -> {}
+                }
+            }
+        }
+        return corrupt.build();
     }
 
     private static FieldUpdate validateUpdate(Update update) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.fuzz.Fuzz;
+import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.Status;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +112,29 @@ class ChangeFeedTest {
                 assertThat(page.getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
             }
             feed.deleteFeed();
+        });
+    }
+
+    @Test
+    void anyCursorYieldsTheChangesAfterItOrAGap() throws IOException {
+        long base = Sequences.drawBase(new Random(1));
+        addEntries(feed, base, base + 20);
+        addEntries(feed, base + 40, base + 60);
+        Fuzz.runSeeds(2_000, random -> {
+            long after = random.nextBoolean()
+                    ? base + random.nextInt(-5, 70)
+                    : random.nextLong(Long.MAX_VALUE) >> random.nextInt(Long.SIZE);
+
+            FeedPage page = feed.readPage(after, Long.MAX_VALUE);
+
+            long offset = after - base;
+            if ((offset >= 0 && offset < 20) || (offset >= 40 && offset < 60)) {
+                assertThat(FeedBlocks.decodePage(page).getChangesList())
+                        .extracting(Change::getSequence)
+                        .isEqualTo(listSequences(after / 2 * 2, base + (offset < 20 ? 20 : 60)));
+            } else {
+                assertThat(page.getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+            }
         });
     }
 
