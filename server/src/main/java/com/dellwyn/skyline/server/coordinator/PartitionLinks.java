@@ -114,7 +114,7 @@ final class PartitionLinks {
         }
         links.values().forEach(link -> link.addFeedback(feedback));
         Tick tick = runtime.getTickSchedule().feedback();
-        if (tick == null) {
+        if (tick == null || feedback.getInventoriesCount() > 0) {
             links.values().forEach(PartitionLink::flushFeedback);
         } else if (isFlushScheduled.compareAndSet(false, true)) {
             TaskGuard.scheduleTask(timer, tick.computeDelayNanos(runtime), () -> {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param probe when gateways confirm the partitions' sequences
  * @param raftCycle how long the Raft thread collects messages after a busy cycle
  * @param answerHeartbeatInterval the time between a coordinator's heartbeats to a gateway
- * @param ageAllowance the part of a cut's age that is due to long ticks, and so is no sign of overload
+ * @param ageAllowance the part of a cut's age, or of a peer's silence, that is due to long ticks, and so is no sign of overload
  * @param flushFactor multiplies the time between a gateway's writes to a client
  */
 public record TickSchedule(
@@ -82,7 +82,7 @@ public record TickSchedule(
             Tick.ofMillis(200, 45),
             Tick.ofMillis(200, 100),
             Tick.ofMillis(200, 180),
-            Tick.ofMillis(200, 70),
+            Tick.ofMillis(400, 70),
             Tick.ofMillis(200, 50),
             Tick.ofMillis(200, 160),
             Duration.ofMillis(8),

@@ -75,6 +75,8 @@ final class LivenessMonitor implements Liveness {
 
     /** Each run counts as one period however late it is, so a pause of this node is not attributed to its peers. */
     private void onTimer() {
+        // With long ticks, a busy peer is silent for longer between its messages.
+        long allowanceMs = runtime.getTickSchedule().ageAllowance().toMillis();
         int pingCount = 0;
         for (Map.Entry<Integer, MonitoredPeer> entry : List.copyOf(pingOrder.entrySet())) {
             Integer nodeId = entry.getKey();
@@ -84,7 +86,7 @@ final class LivenessMonitor implements Liveness {
                 pingOrder.remove(nodeId);
                 peers.remove(nodeId);
                 peer.closeStream();
-            } else if (peer.isPingDue() && pingCount++ < MAX_PINGS_PER_PERIOD) {
+            } else if (peer.isPingDue(allowanceMs) && pingCount++ < MAX_PINGS_PER_PERIOD) {
                 pingOrder.putLast(nodeId, peer);
                 peer.sendPing();
             }

@@ -85,8 +85,8 @@ final class MonitoredPeer {
     }
 
     /** A peer that is not silent needs a stream too, whose end shows at once that its process has ended. */
-    boolean isPingDue() {
-        return stream == null || (!isPingPending && clockMs - lastMessageMs >= PING_DELAY_MS);
+    boolean isPingDue(long allowanceMs) {
+        return stream == null || (!isPingPending && clockMs - lastMessageMs >= PING_DELAY_MS + allowanceMs);
     }
 
     void sendPing() {

@@ -28,7 +28,7 @@ final class RolePlanner {
 
     // For a partition of 50,000 trucks with 1,500 updates per second and 750 queries.
     private static final double PARTITION_CORES_PER_PARTITION = 0.55;
-    private static final double GATEWAY_CORES_PER_PARTITION = 0.85;
+    private static final double GATEWAY_CORES_PER_PARTITION = 0.72;
     private static final double ZONES_PER_PARTITION = 0.7;
     private static final double CORES_PER_ZONE = 1.1;
 

@@ -29,7 +29,7 @@ import java.util.function.Predicate;
 final class ZonePlanner {
     private static final long WARMING_TIMEOUT_MS = 120_000;
     private static final double MIN_SMALL_NODES_PER_PARTITION = 2.2;
-    private static final double SMALL_NODE_ZONE_SHARE = 0.75;
+    private static final double SMALL_NODE_ZONE_SHARE = 0.83;
     private static final String WARMING_KEY = "warming";
 
     private final StateView view;

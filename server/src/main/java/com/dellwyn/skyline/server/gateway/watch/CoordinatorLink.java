@@ -95,7 +95,11 @@ final class CoordinatorLink {
     }
 
     boolean isLagging(ZoneProgress zone) {
-        return services.freshness().computeAgeNanos(zone.cut) >= MAX_HEALTHY_LAG_NS;
+        return services.freshness().computeAgeNanos(zone.cut) >= MAX_HEALTHY_LAG_NS + getAgeAllowanceNs();
+    }
+
+    private long getAgeAllowanceNs() {
+        return services.runtime().getTickSchedule().ageAllowance().toNanos();
     }
 
     /** Returns how long this link has had no opening. */
@@ -159,7 +163,7 @@ final class CoordinatorLink {
             router.invalidateRoutes();
         }
         lagCheckNs += elapsedNanos;
-        if (lagCheckNs >= LAG_CHECK_INTERVAL_NS) {
+        if (lagCheckNs >= LAG_CHECK_INTERVAL_NS + getAgeAllowanceNs() / 2) {
             lagCheckNs = 0;
             checkLag();
         }
@@ -220,7 +224,7 @@ final class CoordinatorLink {
         if (stream != null
                 && (health.getState() == LinkHealth.State.CUT_OFF
                         || router.isEndOfBrokenLink(nodeId)
-                        || hasLagOf(MAX_HEALTHY_LAG_NS))) {
+                        || hasLagOf(MAX_HEALTHY_LAG_NS + getAgeAllowanceNs()))) {
             stream.call.sendMessage(QueryCommands.newBuilder()
                     .setReachableLeaders(NodeIds.newBuilder().addAllNodeIds(router.listReachableLeaderIds()))
                     .build());
