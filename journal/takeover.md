@@ -95,6 +95,9 @@ Timeline of the kill that took 2.5 s:
 The runs of the third and the last row also restarted the node, and then stopped another cleanly. The highest freshness was 0.9 and 0.6 s during the restart, and 1.5 and 1.0 s during the stop.
 No sampled answer was wrong in the last five rows, and each run reset 5 to 53 of the 15,000 queries.
 
+`bench --fault kill,restart` at scale 0.4 (seed 77) compared 368 answers on a busier machine, whose recorder stalled for 11 s in all. After the kill, writes resumed in 1.2 s, every query was fresh
+in 3.3 s, and 0.2% were reset. The clean stop delayed answers by up to 0.6 s, and the nodes' returns by 2.0 and 1.8 s, without a reset. Only `listing` failed, and its reported cases precede the faults.
+
 ## What is left
 
 - **The target of 2 s is missed on one shared machine,** whose CPUs are saturated: of about 22 busy cores, the driver takes 4 to 7, the steady work 8, and the compiler 2. Scale 1.0, and separate
