@@ -112,17 +112,59 @@ factors/s, and a tile slack of 0.2, 0.3 or 0.4 gave 5.8, 6.3 and 6.8. Their time
 At scale 1.0 (seed 21123, 40 zones, one run each), ticks plus moves took 14.6 + 6.8 cores with the first design, 12.1 + 4.6 with ring sums and
 batched moves, and 10.4 + 3.3 with witnesses for the pickups outside the port.
 
-### The cluster still does not hold `overlap`
+## Why the cluster collapsed
 
-| scale 1.0, seed 21123, one run each | freshness p99 | opening | verified / wrong | notes |
-| --- | --- | --- | --- | --- |
-| 4 machines of 8 vCPUs, before witnesses and short tasks | 32 s | 33 s | 17 / 0 | 26 refetches and 5 failed queries. Two of the port's zones shared a node. |
-| One machine of 32 vCPUs | 19 s | 34 s | 10 / 0 | The load average reached 85 with other work. 4 queries failed. |
-| 7 machines of 8 vCPUs | 23 s | 95 s | 1 / 0 | 19,504 disconnects and 4,900 updates/s on 8 cores, for an unknown reason. One zone's ticks took 1 to 1.6 s with their queue. |
+| scale 1.0, one run each | freshness p99 | opening | notes |
+| --- | --- | --- | --- |
+| 4 machines of 8 vCPUs, before witnesses and short tasks | 32 s | 33 s | 26 refetches and 5 failed queries. Two of the port's zones shared a node. |
+| One machine of 32 vCPUs, at a load average of 85 | 19 s | 34 s | 4 queries failed. |
+| 7 machines of 8 vCPUs | 23 s | 95 s | 19,504 disconnects and 4,900 updates/s. Its logs were not kept. |
+| 24 vCPUs at a load average of 80, with the port in one zone | 18 s | 38 s | One query failed, and some lagged by over 30 s. |
 
-- Zones are divided by truck count, so their boundaries tend to cross the port, and each of three zones then repeats the work per truck. Moving dividers
-  out of compact clusters did not prevent that in the first run. The zone map may have been fixed before the port's trucks arrived.
-- The cloud splitter searched the whole port for each of its trucks, on the zone's own thread: a fifth of one node's evaluator time while zones loaded. It now samples first.
-- An opening or a move reads all 50,000 trucks, which is bound by memory latency. A column of bounds per tile would spare most of that.
-- Replaced arrays of products reach the old generation, and the first run had pauses of up to 400 ms.
-- Some queries never advanced in these runs. The cause was not found.
+A profile of the last run shows no deadlock and no chain of refetches: the port's zone computed throughout its 12 s and ended one tick, on about seven
+threads that together got 0.9 cores. The failures that the driver logged, there and in a repetition of the second run, were one-shot queries that reached their deadline.
+The runs on several machines were not repeated.
+
+Other zones catch up because a longer batch costs less per update. A dense zone hardly does: its factors stay at 8 million a second, since each moved
+rival changes each product once. With less CPU time than the last column, each batch is longer than the one before, until it is a rebuild of about 25 CPU seconds.
+
+| tick | 200 ms | 1 s | 3 s |
+| --- | --- | --- | --- |
+| cores | 5.3 | 3.8 | 2.7 |
+
+These figures and the following are from a throwaway driver: one evaluator with the trucks, updates, queries and moves of scale 1.0 around the port. The machine had a load
+average of 50 to 130, which about doubles CPU times, so only runs that were made at the same time are compared. Each is one run.
+
+## A zone for the port
+
+| zone | queries | cores |
+| --- | --- | --- |
+| Two zones, with a divider through the port (`bench/engine/run`) | 2,077 | 5.8 + 4.6 |
+| The port and its metro area | 2,589 | 11.5 |
+| The port and 8 km around it (another seed) | 1,169 | 7.1 |
+| The metro area from 7.5 km, or 4 km, beside the port's centre | 664, 798 | 0.4, 0.7 |
+
+So a pickup outside the port costs 3 millicores among dense trucks, and under 1 with certificates. Ring sums are loose for it, and every truck screens its tile and then looks for a witness.
+
+| option | result | verdict |
+| --- | --- | --- |
+| Shifting a new divider out of a strip with many trucks | The benchmark loads the port last, so the dividers were there first. A median also tends to cross a metro's centre. | Replaced |
+| Sites from the density of all trucks, and shifting the dividers that cross one | With 12 yards in one metro area the map changed in most rounds and ended with 28 zones instead of 23. Yards near the limits came and went with the samples, and each shift met another. | No |
+| Sites from the trucks with wide clouds only, which partitions report | Yards are no sites. `SitePlanningTest` has the cases. | Chosen. It adds up to four zones. |
+| Witnesses for whole tiles of distant pickups | Would spare those zones, but leave the metro's queries behind the port's ticks. | Not built |
+
+A port that appears in loaded zones stays divided if over six of them lie along the divider. Rural ports get no tight zone, because few pickups are around them.
+
+## Memory traffic and garbage
+
+| change | gain by itself |
+| --- | --- |
+| Reading the state of 32 trucks in stages, so that the misses overlap | Moves from 2.3 to 1.75 cores; nothing for ticks |
+| Extending ring terms in place, growing arrays by 16 tiles, and twice the slack for a new tile unless the queries grow | 222 to 172 MB/s. A tile had been added every 2 s, and each replaced 60 to 190 MB of long-lived arrays (calculated). |
+| Dense results go straight to their queries, and their arrays are reused | 180 to 117 MB/s. CPU time is equal, but no longer serial. |
+| Prefetching the first 12 rivals for new pairs | None |
+| Keeping the kernels from being inlined | None in the steady state. It showed that the time is in misses on rivals' clouds, which the profile had charged to the sums. |
+| A tile slack of 0.35 or 0.5 | 4% and 8% more CPU time |
+| A column of ceilings per tile, for moves | Not built. A ceiling loses twice the tile's radius, so by an estimate 30% of the trucks would still be read. |
+
+The margins for float rounding have planted faults again. `DenseRoundingTest` needs trucks centimetres apart and a distant pickup, which the random fleets did not draw.
