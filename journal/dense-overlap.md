@@ -168,3 +168,8 @@ A port that appears in loaded zones stays divided if over six of them lie along 
 | A column of ceilings per tile, for moves | Not built. A ceiling loses twice the tile's radius, so by an estimate 30% of the trucks would still be read. |
 
 The margins for float rounding have planted faults again. `DenseRoundingTest` needs trucks centimetres apart and a distant pickup, which the random fleets did not draw.
+
+## The map of `depot`
+
+The driver reported that this zone map never settled. In a run at scale 1.0 it was constant 6 s after the load. The driver was waiting for handoffs: the region map was redrawn during
+the load and again a minute later, and a partition hands over only 500 trucks at a time. The one later change was the division from scratch, which was tried each minute and undone by the next split. It now waits 20 minutes.

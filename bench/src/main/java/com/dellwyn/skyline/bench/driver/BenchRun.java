@@ -164,7 +164,7 @@ public final class BenchRun implements AutoCloseable {
         figures.put(figure, seconds);
         log.accept("%s in %.1f s; waiting for a stable zone map".formatted(description, seconds));
         if (!monitor.awaitStableZones()) {
-            log.accept("the zone map is still changing; continuing");
+            log.accept("the zone map is still changing, or trucks are still changing partition; continuing");
         }
     }
 

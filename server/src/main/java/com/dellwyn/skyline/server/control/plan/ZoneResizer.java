@@ -54,6 +54,9 @@ final class ZoneResizer {
     private static final long OVERSIZED_DURATION_MS = 2000;
     private static final long HOT_DURATION_MS = 15_000;
     private static final long IDLE_DURATION_MS = 60_000;
+    /** For the same zone count. Ports and yards keep a map above it, so each attempt may only be undone. */
+    private static final long REDIVISION_INTERVAL_MS = 20 * 60_000;
+
     private static final double MERGE_SHARE_OF_LIMITS = 0.2;
     private static final double UNSHARD_SHARE_OF_LIMIT = 0.5;
     private static final double EFFECTIVE_UTILIZATION_RATIO = 0.85;
@@ -210,7 +213,7 @@ final class ZoneResizer {
         if (!split.tile().equals(ZoneKeys.CONTINENTAL_US)
                 || neededCount < DefaultMaps.MIN_US_ZONE_COUNT
                 || error <= ZONE_COUNT_TOLERANCE * neededCount
-                || history.hasActedWithin(key, IDLE_DURATION_MS)
+                || history.hasActedWithin(key, REDIVISION_INTERVAL_MS)
                 || leaves.stream().anyMatch(leaf -> activity.isWarm(leaf.tile()))) {
             return Optional.empty();
         }
