@@ -133,6 +133,10 @@ public final class RaftTestCluster implements AutoCloseable {
         }
     }
 
+    public void healLink(int fromNodeId, int toNodeId) {
+        blockedLinks.remove(new Link(fromNodeId, toNodeId));
+    }
+
     public void healLinks() {
         blockedLinks.clear();
     }
