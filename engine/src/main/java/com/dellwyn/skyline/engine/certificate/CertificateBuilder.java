@@ -26,7 +26,7 @@ final class CertificateBuilder {
 
     private static final float[] NO_BOUNDS = new float[Sectors.BOUNDS_SIZE];
 
-    private static final int TYPICAL_WITNESS_COUNT = 16;
+    private static final int TYPICAL_WITNESS_COUNT = 12;
 
     private final Scope scope;
     private final TruckIndex index;
@@ -58,7 +58,7 @@ final class CertificateBuilder {
         finder.reset(slot);
         if (mayKeepWitnesses
                 && previous != null
-                && (previous.isPartial() || previous.isClosed() || scope instanceof Scope.Everywhere)) {
+                && (previous.isPartial() || previous.isClosed() || scope instanceof Scope.Everywhere || isUnreached(previous, listener))) {
             finder.visitListed(previous);
             if (tryKeepWitnesses(previous, listener, result)) {
                 return;
@@ -87,10 +87,10 @@ final class CertificateBuilder {
             writeWitnesses(result);
             return true;
         }
-        if (!previous.isPartial()) {
+        if (previous.isClosed() || scope instanceof Scope.Everywhere) {
             return false;
         }
-        float searchedReach = previous.getSearchedReach();
+        float searchedReach = previous.isPartial() ? previous.getSearchedReach() : previous.getReach();
         if (previous.isCrowded() && previous.isNear(trucks.getBall(slot))) {
             if (!isReachWithin(CROWDED_REACH_GROWTH * searchedReach)) {
                 finder.clearRivals();
@@ -111,6 +111,11 @@ final class CertificateBuilder {
         }
         finder.sampleNeighbours(previous);
         return tryWriteUnreached(searchedReach, listener, result);
+    }
+
+    /** Returns whether a complete {@code certificate} has no standing pickup within its bounds, so that its witnesses suffice. */
+    private static boolean isUnreached(Certificate certificate, Listener listener) {
+        return listener.hasPickups() && listener.countReachedPickups(certificate, 1) == 0;
     }
 
     private boolean tryWriteUnreached(float searchedReach, Listener listener, Certificate result) {

@@ -23,7 +23,7 @@ final class Recertifier {
     private static final int RETAINED_ELEMENT_COUNT = 1 << 13;
 
     /** One changed certificate in this many is tested for a list that no pickup needs, as after a build without queries. */
-    private static final int REVIEW_INTERVAL = 8;
+    private static final int REVIEW_INTERVAL = 2;
 
     /** After a longer move, one box around both positions would meet more influences than a second search costs. */
     private static final float MAX_JOINT_CHORD = (float) (3_000 * Direction.METRE);
