@@ -10,7 +10,7 @@ package com.dellwyn.skyline.engine.certificate;
  * @param minNeighboursPerPart a wide cloud is split if it covers this many narrow clouds for each resulting part
  * @param maxTruckWork a truck is delegated once its recent exact products have cost more, in units of about 2 ns
  * @param minCloudPickupCount but only if a cluster of its fixes has this many different pickups within twice its radius
- * @param minOverlapFixCount all trucks around a pickup are delegated at once if the clouds that cover it have this many fixes
+ * @param minOverlapFixCount all trucks around a pickup are delegated at once if the clouds that cover it have this many fixes, or fewer for a very low threshold
  * @param maxDenseRivalCount a delegated truck with more rivals near it lists only a sample of them
  */
 public record WorkLimits(
@@ -23,7 +23,7 @@ public record WorkLimits(
         int minCloudPickupCount,
         int minOverlapFixCount,
         int maxDenseRivalCount) {
-    public static final WorkLimits DEFAULT = new WorkLimits(8, 256, 16, 64, 48, 500_000, 48, 40_000, 640);
+    public static final WorkLimits DEFAULT = new WorkLimits(8, 256, 16, 64, 48, 200_000, 48, 40_000, 640);
 
     public WorkLimits withMinOverlapFixCount(int count) {
         return new WorkLimits(

@@ -49,8 +49,9 @@ final class OverlapDetector {
     @Nullable
     Overlap findOverlap(Query query) {
         Ball pickup = Ball.encloseDirection(query.getDirection());
+        double requiredFixCount = minFixCount / QueryCost.computeThresholdFactor(query.parameters);
         int matchCount = searchBall(pickup);
-        if (matchCount < minFixCount / TruckRecord.MAX_FIX_COUNT) {
+        if (matchCount < requiredFixCount / TruckRecord.MAX_FIX_COUNT) {
             return null;
         }
         frontier.sampleResult(SAMPLE_SIZE);
@@ -67,7 +68,7 @@ final class OverlapDetector {
                 certifiedCount += fleet.isDelegated(part) ? 0 : 1;
             }
         }
-        if (fixSum * matchCount < (long) minFixCount * SAMPLE_SIZE
+        if ((double) (fixSum * matchCount) < requiredFixCount * SAMPLE_SIZE
                 || certifiedCount < MIN_CERTIFIED_SHARE * radii.size()) {
             return null;
         }

@@ -34,6 +34,11 @@ final class QueryCost {
         this.parts = parts;
     }
 
+    /** Returns the work of a query among overlapping clouds as a multiple of an ordinary query's. */
+    static double computeThresholdFactor(QueryParameters parameters) {
+        return Math.max(1, StrictMath.log(parameters.threshold()) / StrictMath.log(MIN_ORDINARY_THRESHOLD));
+    }
+
     /** Returns the cores that the query takes beyond an ordinary one, which is 0 for nearly all. */
     double estimateExtraCores(TruckIndex index, QueryParameters parameters) {
         if (parameters.threshold() >= MIN_ORDINARY_THRESHOLD) {
