@@ -58,7 +58,10 @@ final class CertificateBuilder {
         finder.reset(slot);
         if (mayKeepWitnesses
                 && previous != null
-                && (previous.isPartial() || previous.isClosed() || scope instanceof Scope.Everywhere || isUnreached(previous, listener))) {
+                && (previous.isPartial()
+                        || previous.isClosed()
+                        || scope instanceof Scope.Everywhere
+                        || isUnreached(previous, listener))) {
             finder.visitListed(previous);
             if (tryKeepWitnesses(previous, listener, result)) {
                 return;

@@ -32,7 +32,12 @@ final class VectorKernels {
             "feedback.Keys::matchCovering",
             "index.KeyTable::toggleMatches",
             "index.Quantizer::countPassed",
-            "zone.Probability::addRivals");
+            "zone.BlockProbability::applyFactors",
+            "zone.BlockProbability::computeFactors",
+            "zone.BlockProbability::computeKeys",
+            "zone.BlockProbability::resetWeights",
+            "zone.Probability::addRivals",
+            "zone.WatchList::matchDiscs");
 
     private VectorKernels() {}
 
