@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.Pickup;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.bench.measure.Cuts;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,13 +14,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The answer of one standing query, maintained through its deltas and moves. Thread-safe. */
+/**
+ * The answer of one standing query, maintained through its deltas and moves. It stays encoded: as objects, the members of one mass
+ * change would pause the driver's collector for long enough to raise the measured latencies. Thread-safe.
+ */
 public final class HeldAnswer {
+    private static final int MIN_COMPACTED_BYTES = 64 << 10;
+
     private final Subscribe query;
     /** The pickup of revision r is at index r - 1. */
     private final List<Pickup> pickups = new ArrayList<>();
 
-    private final Map<String, Member> members = new HashMap<>();
+    /** Changes that lead from no members to the answer. */
+    private final PackedChanges changes = new PackedChanges();
+
+    private int compactedByteCount;
     private long[] cut = {};
     private int revision;
     private int sampledRevision = 1;
@@ -36,11 +45,13 @@ public final class HeldAnswer {
 
     public synchronized void onAnswer(PackedAnswer answer, int newRevision, long[] newCut) {
         if (answer.getReset()) {
-            members.clear();
+            changes.clear();
+            compactedByteCount = answer.getChanges().size();
         }
-        if (!answer.getChanges().isEmpty()) {
-            PackedChanges.decodeMembers(
-                    answer.getChanges(), members::remove, member -> members.put(member.getTruckId(), member));
+        changes.addAll(answer.getChanges());
+        if (changes.getByteCount() > 2L * compactedByteCount + MIN_COMPACTED_BYTES) {
+            PackedChanges.splitLastChanges(changes.drain(), _ -> {}, changes::addAll);
+            compactedByteCount = changes.getByteCount();
         }
         revision = newRevision;
         cut = newCut;
@@ -56,6 +67,10 @@ public final class HeldAnswer {
             return Optional.empty();
         }
         sampledRevision = revision;
+        ByteString allChanges = changes.drain();
+        changes.addAll(allChanges);
+        Map<String, Member> members = new HashMap<>();
+        PackedChanges.decodeMembers(allChanges, members::remove, member -> members.put(member.getTruckId(), member));
         return Optional.of(new AnswerSample(
                 query.toBuilder().setPickup(pickups.get(revision - 1)).build(),
                 revision,
