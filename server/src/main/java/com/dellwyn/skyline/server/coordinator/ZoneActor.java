@@ -24,9 +24,6 @@ import org.slf4j.LoggerFactory;
 final class ZoneActor {
     private static final Logger LOG = LoggerFactory.getLogger(ZoneActor.class);
 
-    /** Above this, one thread would fall behind whenever the machine is busy. See journal/hot-zones.md. */
-    private static final double MAX_SINGLE_THREAD_UTILIZATION = 0.6;
-
     private final ZoneKey key;
     private final ZoneServices services;
     private final ZoneMeter meter;
@@ -164,7 +161,7 @@ final class ZoneActor {
         public boolean sharesSmallBatches() {
             return getState() == ZoneState.TAKING_OVER
                     || getState() == ZoneState.SUBSCRIBING
-                    || getLoad().getUtilization() > MAX_SINGLE_THREAD_UTILIZATION;
+                    || meter.needsSeveralThreads();
         }
     }
 }
