@@ -35,8 +35,18 @@ final class HeapTrimmer {
     /** The free share of the heap after it has shrunk, which includes the young generation. */
     private static final int FREE_PERCENT = 11;
 
+    /**
+     * The young generation and the promotions of a burst. With less, the heap grows during the collections of the burst, and
+     * their pauses include the first touch of its pages. See journal/burst-window.md.
+     */
+    private static final long MIN_FREE_BYTES = 512 << 20;
+
+    /** The JVM applies a percentage to all that is in use, so a higher one would multiply the young objects of a small heap. */
+    private static final int MAX_FREE_PERCENT = 33;
+
     private static final int NO_SHRINK_PERCENT = 100;
     private static final String FREE_PERCENT_FLAG = "MaxHeapFreeRatio";
+    private static final String MIN_FREE_PERCENT_FLAG = "MinHeapFreeRatio";
 
     /** What is left beside the largest young generation. */
     private final long maxOldByteCount;
@@ -59,7 +69,7 @@ final class HeapTrimmer {
      */
     static boolean supportsFlags(UnaryOperator<String> flagValues) {
         return Boolean.parseBoolean(flagValues.apply("ExplicitGCInvokesConcurrent"))
-                && Integer.parseInt(flagValues.apply("MinHeapFreeRatio")) <= FREE_PERCENT
+                && Integer.parseInt(flagValues.apply(MIN_FREE_PERCENT_FLAG)) <= FREE_PERCENT
                 && Integer.parseInt(flagValues.apply(FREE_PERCENT_FLAG)) == NO_SHRINK_PERCENT;
     }
 
@@ -76,6 +86,11 @@ final class HeapTrimmer {
                 TaskGuard.repeatTask(timer, INTERVAL, () -> trimmer.trimHeap(pool, flags));
             }
         }
+    }
+
+    /** Returns the share of the heap that a collection must leave free. */
+    static int computeMinFreePercent(long oldByteCount) {
+        return (int) Math.min(MAX_FREE_PERCENT, 100 * MIN_FREE_BYTES / (oldByteCount + MIN_FREE_BYTES));
     }
 
     /** Takes one sample of the sizes of the old generation and of the heap. */
@@ -107,10 +122,14 @@ final class HeapTrimmer {
         Action action = selectAction(
                 oldGeneration.getUsage().getUsed(), Runtime.getRuntime().totalMemory());
         if (action != Action.NONE) {
-            flags.setVMOption(
-                    FREE_PERCENT_FLAG, String.valueOf(action == Action.SHRINK ? FREE_PERCENT : NO_SHRINK_PERCENT));
+            int minFreePercent = computeMinFreePercent(oldGeneration.getUsage().getUsed());
+            int maxFreePercent = action == Action.SHRINK ? Math.max(FREE_PERCENT, minFreePercent) : NO_SHRINK_PERCENT;
+            String defaultMinFreePercent = flags.getVMOption(MIN_FREE_PERCENT_FLAG).getValue();
+            flags.setVMOption(MIN_FREE_PERCENT_FLAG, String.valueOf(minFreePercent));
+            flags.setVMOption(FREE_PERCENT_FLAG, String.valueOf(maxFreePercent));
             System.gc();
             flags.setVMOption(FREE_PERCENT_FLAG, String.valueOf(NO_SHRINK_PERCENT));
+            flags.setVMOption(MIN_FREE_PERCENT_FLAG, defaultMinFreePercent);
         }
     }
 }

@@ -42,6 +42,12 @@ class HeapTrimmerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0, 33", "1536, 25", "4608, 10", "20000, 2"})
+    void leavesRoomForTheYoungGenerationOfASmallHeap(long oldMb, int expectedPercent) {
+        assertThat(HeapTrimmer.computeMinFreePercent(oldMb << 20)).isEqualTo(expectedPercent);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "true, 5, 100, true",
         "true, 11, 100, true",
