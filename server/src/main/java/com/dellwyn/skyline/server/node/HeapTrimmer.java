@@ -124,7 +124,8 @@ final class HeapTrimmer {
         if (action != Action.NONE) {
             int minFreePercent = computeMinFreePercent(oldGeneration.getUsage().getUsed());
             int maxFreePercent = action == Action.SHRINK ? Math.max(FREE_PERCENT, minFreePercent) : NO_SHRINK_PERCENT;
-            String defaultMinFreePercent = flags.getVMOption(MIN_FREE_PERCENT_FLAG).getValue();
+            String defaultMinFreePercent =
+                    flags.getVMOption(MIN_FREE_PERCENT_FLAG).getValue();
             flags.setVMOption(MIN_FREE_PERCENT_FLAG, String.valueOf(minFreePercent));
             flags.setVMOption(FREE_PERCENT_FLAG, String.valueOf(maxFreePercent));
             System.gc();

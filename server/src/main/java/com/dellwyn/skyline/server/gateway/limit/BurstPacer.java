@@ -41,11 +41,14 @@ final class BurstPacer {
 
     /** See {@link BurstWindow#addRequest}. The result completes under this object's lock, so its dependents must not block. */
     synchronized CompletableFuture<Boolean> addRequest(Object client, int updateCount) {
-        if (!isPollScheduled) {
-            pollWindow();
-            schedulePoll();
-        }
+        startPolling();
         return window.addRequest(client, updateCount, nanoClock.getAsLong());
+    }
+
+    /** See {@link BurstWindow#addUnpacedRequest}. */
+    synchronized void addUnpacedRequest(int updateCount) {
+        startPolling();
+        window.addUnpacedRequest(updateCount);
     }
 
     synchronized void endRequest(int updateCount) {
@@ -69,6 +72,13 @@ final class BurstPacer {
         }
         capacityShare.onTick(ages.medianNs(), isLagConfirmed);
         window.setCapacityShare(capacityShare.getShare());
+    }
+
+    private void startPolling() {
+        if (!isPollScheduled) {
+            pollWindow();
+            schedulePoll();
+        }
     }
 
     private void pollWindow() {

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Bounds the updates above their writers' baselines that a gateway has admitted and its answers do not yet include. Like a
+ * Bounds the updates of bursts that a gateway has admitted and its answers do not yet include. Like a
  * congestion window, it paces a burst at the rate at which the zones apply it, before a lag has built up. It grows while the
  * delay of answers is near its recent minimum, and shrinks otherwise. Waiting writers get equal shares. Not thread-safe. See journal/burst-window.md.
  */
@@ -64,6 +64,11 @@ final class BurstWindow {
         waitingRequests.addElement(client, request);
         admitRequests(nowNs);
         return request.isAdmitted();
+    }
+
+    /** Counts a request that starts without waiting. {@link #endRequest} must follow. */
+    void addUnpacedRequest(int updateCount) {
+        outstandingCount += updateCount;
     }
 
     void endRequest(int updateCount, long nowNs) {

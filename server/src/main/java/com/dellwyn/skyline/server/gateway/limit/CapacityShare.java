@@ -23,6 +23,11 @@ final class CapacityShare {
 
     private static final double FAST_DECAY_PER_TICK = 0.6;
     private static final double SLOW_DECAY_PER_TICK = 0.85;
+
+    /** A lag lasts until its backlog is applied, so a faster decay would always reach the minimum and leave the zones idle. */
+    private static final double LOW_SHARE = 0.35;
+
+    private static final double LOW_SHARE_DECAY_PER_TICK = 0.93;
     private static final double SLOW_GROWTH_PER_TICK = 1.02;
     private static final double FAST_GROWTH_PER_TICK = 1.1;
 
@@ -45,6 +50,9 @@ final class CapacityShare {
     }
 
     private double selectFactor(long medianAgeNs, boolean isLagConfirmed) {
+        if (share < LOW_SHARE && medianAgeNs >= TARGET_AGE_NS) {
+            return LOW_SHARE_DECAY_PER_TICK;
+        }
         if (laggingTickCount >= MIN_LAGGING_TICK_COUNT && isLagConfirmed) {
             return FAST_DECAY_PER_TICK;
         }

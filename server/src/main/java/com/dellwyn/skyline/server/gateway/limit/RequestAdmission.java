@@ -124,11 +124,18 @@ public final class RequestAdmission {
                 });
     }
 
-    /** Returns null for a request that is no part of a burst. */
+    /** Returns null for a request that is no part of a burst. During its burst, all of a writer's requests fill the window. */
     private synchronized @Nullable CompletableFuture<Boolean> startBurstRequest(ClientKey client, int updateCount) {
         long nowNs = runtime.getMonotonicNs();
-        if (!THROTTLES_WRITERS || writers.tryChargeBaseline(client, updateCount, bursts.getCapacityShare(), nowNs)) {
+        if (!THROTTLES_WRITERS) {
             return null;
+        }
+        if (writers.tryChargeBaseline(client, updateCount, bursts.getCapacityShare(), nowNs)) {
+            if (!writers.isBursting(client)) {
+                return null;
+            }
+            bursts.addUnpacedRequest(updateCount);
+            return CompletableFuture.completedFuture(true);
         }
         CompletableFuture<Boolean> isAdmitted = bursts.addRequest(client, updateCount);
         if (!isAdmitted.isDone()) {

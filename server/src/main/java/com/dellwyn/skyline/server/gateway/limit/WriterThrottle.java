@@ -38,6 +38,9 @@ final class WriterThrottle<K> {
     /** Covers the share that a client shifts here from one of three gateways. */
     private static final double BASELINE_HEADROOM = 1.5;
 
+    /** The updates of a burst may cost more than those of the baseline, as in a repricing. */
+    private static final double BURSTING_HEADROOM = 1.2;
+
     /** How much of its unused baseline a writer may send at once, without a burst. */
     private static final long BASELINE_CREDIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -134,12 +137,19 @@ final class WriterThrottle<K> {
                 * sharedMinRate
                 * MAX_LIGHT_WRITER_COUNT
                 / Math.max(MAX_LIGHT_WRITER_COUNT, activeWriterCount);
-        double rate = capacityShare
-                * Math.max(lightRate, BASELINE_HEADROOM * Math.min(writer.activeRate, writer.computeBaseline()));
+        double headroom = isBursting(key) ? BURSTING_HEADROOM : BASELINE_HEADROOM;
+        double rate =
+                capacityShare * Math.max(lightRate, headroom * Math.min(writer.activeRate, writer.computeBaseline()));
         writer.baselineFreeNs = nowNs
                 + Math.max(writer.baselineFreeNs - nowNs, -BASELINE_CREDIT_NS)
                 + (long) (1e9 * updateCount / rate);
         return true;
+    }
+
+    /** Returns whether a request of this writer has recently waited for the {@link BurstWindow}. */
+    boolean isBursting(K key) {
+        Writer writer = writers.get(key);
+        return writer != null && tickCount < writer.burstEndTick;
     }
 
     /** Records that a request waits for the {@link BurstWindow}. The rate that the window allows is no baseline. */

@@ -29,6 +29,7 @@ class CapacityShareTest {
     private final Queue<Lag> signals = new ArrayDeque<>(Collections.nCopies(SIGNAL_DELAY_TICK_COUNT, Lag.LAG_NONE));
     private final Queue<Integer> unappliedTimesMs = new ArrayDeque<>();
     private double applicableCount;
+    private int offeredRate = OFFERED_RATE;
     private int admittedCount;
     private int nowMs;
 
@@ -47,6 +48,17 @@ class CapacityShareTest {
         admittedCount = 0;
         runMillis(1_000, 2 * OFFERED_RATE);
         assertThat(admittedCount).isGreaterThanOrEqualTo(OFFERED_RATE);
+    }
+
+    @Test
+    void burstOfCostlyUpdatesGetsTheCapacityWithoutALag() {
+        runMillis(20_000, 2 * OFFERED_RATE);
+        offeredRate = 5 * OFFERED_RATE;
+        admittedCount = 0;
+        int capacity = OFFERED_RATE * 7 / 5;
+
+        assertThat(runMillis(20_000, capacity)).isLessThan(1_000);
+        assertThat(admittedCount).isGreaterThan(20 * capacity * 9 / 10);
     }
 
     @Test
@@ -81,7 +93,7 @@ class CapacityShareTest {
             maxLagMs = Math.max(maxLagMs, nowMs - oldestMs);
             int horizonMs = Math.min(oldestMs, nowMs - PIPELINE_DELAY_MS);
             observeAge(Math.min(MAX_AGE_MS, nowMs - horizonMs + Math.floorMod(horizonMs, PROBE_INTERVAL_MS)));
-            if (nowMs % (1_000 * REQUEST_SIZE / OFFERED_RATE) == 0) {
+            if (nowMs % (1_000 * REQUEST_SIZE / offeredRate) == 0) {
                 sendRequest();
             }
         }
@@ -116,6 +128,10 @@ class CapacityShareTest {
                 .isZero();
         if (writers.tryChargeBaseline("writer", REQUEST_SIZE, share.getShare(), nowMs * MILLISECOND_NS)) {
             acknowledgeRequest();
+            if (writers.isBursting("writer")) {
+                window.addUnpacedRequest(REQUEST_SIZE);
+                window.endRequest(REQUEST_SIZE, nowMs * MILLISECOND_NS);
+            }
             return;
         }
         var isAdmitted = window.addRequest("writer", REQUEST_SIZE, nowMs * MILLISECOND_NS);
