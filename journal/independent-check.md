@@ -116,7 +116,7 @@ Each had 8 partitions and scale 0.05; `overlap` had scale 0.01 and 1,000 trucks 
 | 07c8b65 | 992102 | `metro`, 6 | control | 5 | 762,564 | 608 | `listing` 972 |
 | 07c8b65 | 992103 | `overlap`, 5 | `kill,region-loss,node-loss` | 3 | 116,231 | 524 | `listing` 10 |
 
-**Seed 991101 is open.** Its five safety violations concern one truck, `reordered-178`, whose versions 1 to 9 committed at one sequence after the `overlap` fault.
+**Seed 991101** had no safety violation when it was [repeated with a complete search](history-search.md#seed-991101). Here, its five safety violations concern one truck, `reordered-178`, whose versions 1 to 9 committed at one sequence after the `overlap` fault.
 The probable cause is `TruckCheck`'s greedy search, which matched versions 4 and 6 to later updates of equal content. The stored feed has version 15 at the
 sequence that the reported update's acknowledgement names. Version 9 follows the rules if version 6 comes from the applied update that the search left unmatched.
 The sent updates were not kept, so no complete replay proves this, and the check of that truck ended at version 9.

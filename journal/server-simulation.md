@@ -110,7 +110,7 @@ absence of resets in the test suite. docs/simulation.md has the counts.
 
 The 48 reports about truck histories were replayed with a backtracking search over all assignments of updates to changes, under the checker's own rules.
 46 have a replay without any violation, including both of `durability`. Seeds 11,443,139 and 11,563,072 drew a longitude on a rounding tie, such as -116.55807155,
-which the server rounds half-even as documented and `ModelTruck` rounds up. `TruckCheck` does not have that search yet. The report of seed 991101 in
+which the server rounds half-even as documented and `ModelTruck` rounded up. [Both are fixed](history-search.md). The report of seed 991101 in
 [independent-check.md](independent-check.md) looks like a wrong match too, but its updates were not kept, so it is not proved to be one.
 
 Trials against the old cuts, none of them in the product.
