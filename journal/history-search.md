@@ -32,7 +32,7 @@ timing, so these runs do not replay the reported history.
 | --- | --- | --- | --- | --- | --- |
 | 8, saturated; the recorder stalled for 123 s | 3, then a timeout | 899,056 | 908 | none | five that depend on time |
 | 8, saturated; it stalled for 605 s | 12, then a timeout | 2,113,598 | 3,098 | none | six that depend on time |
-| 24, with the gateway's warm-up | 14 | 972,855 | 1,181 | none | `rejoin_freshness` 982 |
+| 24, with [a warm-up that was removed later](silent-failures.md#gaps-between-listings) | 14 | 972,855 | 1,181 | none | `rejoin_freshness` 982 |
 
 The first reported `rejoin_freshness` violations follow `restart-all`. Zones load only at their first query, and the largest took 5.2 s until its first answers in a cold JVM,
 where the verdict allows 4 s. Loading them while the port is closed needs a stored list of the zones in use, and was not built.

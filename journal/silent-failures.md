@@ -41,21 +41,20 @@ An idle gateway of a cluster with over 14 nodes probes too rarely to be `complet
 
 ## Gaps between listings
 
-The `listing` violations that were traced followed the start of a gateway. Its event loops then spent 1 to 3 s at a time outside the queries' tasks, at about
-30% of a core, while 300 connections arrived. A first write took 300 ms. So the cause is cold code, and the order of the tasks is not.
+Every `listing` violation that was traced followed the start of a gateway. Its event loops then spent 1 to 3 s at a time outside the queries' tasks, at about
+30% of a core, while 300 connections and the clients' backlog of updates arrived. A first write took 300 ms. This is open.
 
-`GatewayWarmup` runs a temporary gateway beside the kernels' warm-up. It takes 4.5 to 9.5 s, most of which the real gateway spent on class loading anyway. With 48 connections
-instead of 12 it took 12.5 s. All runs had scale 0.05 and 24 shared vCPUs, whose other load varied, and were not alternated.
+**Failed: a warm-up of the gateway.** Commit 2a40f2c ran a temporary gateway on a loopback port, with synthetic answers, beside the kernels' warm-up. It took 4.5 to 18 s,
+against 4 to 6 s for the gateway's usual start. All runs had one or two `restart-all` on 24 vCPUs of a machine whose other load varied.
 
-| warm-up | seed, workload | faults (`restart-all`) | `listing` violations | fresh after the restart of all |
-| --- | --- | --- | --- | --- |
-| no | 992101, `anticorrelated` | 4 (1) | 42 | 22.1 s |
-| no | the same | 4 (1) | 59 | 20.2 s |
-| no | the same | 2 (2) | 0 | 13.5 and 13.3 s |
-| yes | the same | 8 (1) | 1 | 12.9 s |
-| yes | 991101, `metro` | 14 (1) | 0 | 15.0 s |
+| scale, seed | `listing` violations without / with it | seconds until fresh after the restart, without / with it |
+| --- | --- | --- |
+| 0.05, 992101, at different commits and times | 42, 59 and 0 / 1 | 22.1, 20.2 and 13.5 / 12.9 |
+| 0.1, 992201, in one pair | 6 / 244 | 34.9 / 39.1 |
+| 0.1, 992202, in one pair of the opposite order | 0 / 685 | 22.8 / 41.7 |
 
-After `restart-all`, a loop still stalls for up to 1.6 s. The clients' backlog of updates arrives then, and the warm-up does not cover update routing. That cause is a guess.
+The first row looked like a gain, but a quiet machine gave the same without it. The pairs ran at a load average of about 100, and each also violated a freshness
+verdict, so they do not prove a loss either. With it, loops still stalled for 1.6 s. It was removed. It did not cover update routing, which may be what blocks the loops.
 
 ## A kill at scale 1.0
 

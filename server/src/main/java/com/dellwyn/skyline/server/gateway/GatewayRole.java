@@ -24,7 +24,6 @@ import io.grpc.ServerInterceptors;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.ResourceLeakDetector;
@@ -160,8 +159,6 @@ public final class GatewayRole implements AutoCloseable {
         ServerBuilder builder = Server.builder()
                 .port(address, tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
                 .workerGroup(eventLoops, false)
-                // Armeria's own meters are not exported, and its default registry warns about a second server.
-                .meterRegistry(new CompositeMeterRegistry())
                 .maxRequestLength(options.limits().maxRequestBytes())
                 .maxNumConnections(options.limits().maxConnections())
                 .requestTimeout(REQUEST_TIMEOUT)

@@ -62,7 +62,6 @@ final class Node implements AutoCloseable {
         GatewayOptions gatewayOptions = createGatewayOptions().withAllowedOrigins(settings.getAllowedOriginsList());
         lockDataDirectory();
         WarmupSchedule warmup = WarmupSchedule.startWarmup(config);
-        CompletableFuture<Void> gatewayWarmupEnd = WarmupSchedule.startGatewayWarmup(config);
         CompilerDirectives.applyIfEnabled(config.getDataDirectory());
         HeapTrimmer.startIfSupported(resources);
         ViewStore views = new ViewStore(config.getDataDirectory(), config.getNodeId(), settings.getPartitionCount());
@@ -108,9 +107,7 @@ final class Node implements AutoCloseable {
                 Versions.getBuildVersion(),
                 settings.getRolesList(),
                 settings.getPeerAddress());
-        CompletableFuture.anyOf(
-                        CompletableFuture.allOf(agent.getJoined(), warmup.getKernelsEnd(), gatewayWarmupEnd),
-                        agent.getFailure())
+        CompletableFuture.anyOf(CompletableFuture.allOf(agent.getJoined(), warmup.getKernelsEnd()), agent.getFailure())
                 .join();
         if (config.hasRole(Roles.GATEWAY)) {
             FleetClient fleet =

@@ -1,13 +1,8 @@
 package com.dellwyn.skyline.server.node;
 
-import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.coordinator.EngineWarmup;
 import com.dellwyn.skyline.server.coordinator.EngineWarmup.Size;
-import com.dellwyn.skyline.server.gateway.warmup.GatewayWarmup;
 import com.dellwyn.skyline.server.model.EnginePools;
-import com.dellwyn.skyline.server.runtime.SystemRuntime;
-import io.grpc.StatusException;
-import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +10,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the stages of the engines' warm-up in order, and the gateway's, beside the node's start. See journal/restarts.md. Thread-safe. */
+/** Runs the stages of the engines' warm-up in order, beside the node's start. See journal/restarts.md. Thread-safe. */
 final class WarmupSchedule {
     private static final Logger LOG = LoggerFactory.getLogger(WarmupSchedule.class);
 
@@ -40,17 +35,6 @@ final class WarmupSchedule {
                 selectStages(config.hasEngineRole(), CompilerDirectives.isEnabled()), WarmupSchedule::runStage);
     }
 
-    /** Completes normally once the gateway's warm-up has ended or timed out. On few cores it would only delay the start. */
-    static CompletableFuture<Void> startGatewayWarmup(NodeConfig config) {
-        return config.hasRole(Roles.GATEWAY) && !CompilerDirectives.isEnabled()
-                ? startStage(
-                        CompletableFuture.completedFuture(null),
-                        "GATEWAY",
-                        WarmupSchedule::runGatewayStage,
-                        Thread.MAX_PRIORITY)
-                : CompletableFuture.completedFuture(null);
-    }
-
     /** On few cores, the full warm-up would take its CPU time from the real work. */
     static List<Size> selectStages(boolean hasEngineRole, boolean hasFewCores) {
         if (!hasEngineRole) {
@@ -62,7 +46,7 @@ final class WarmupSchedule {
     /** Runs the stage that a node with few cores has skipped. Unlike at the start, control does not wait for it. */
     CompletableFuture<Void> startSkippedStage() {
         return stages.equals(List.of(Size.KERNELS))
-                ? startStage(kernelsEnd, Size.FULL.name(), () -> runner.accept(Size.FULL), EnginePools.LOADING_PRIORITY)
+                ? startStage(kernelsEnd, Size.FULL, EnginePools.LOADING_PRIORITY)
                 : lastStageEnd;
     }
 
@@ -77,32 +61,19 @@ final class WarmupSchedule {
     }
 
     private CompletableFuture<Void> appendStage(CompletableFuture<Void> previousEnd, Size size, int priority) {
-        return stages.contains(size)
-                ? startStage(previousEnd, size.name(), () -> runner.accept(size), priority)
-                : previousEnd;
+        return stages.contains(size) ? startStage(previousEnd, size, priority) : previousEnd;
     }
 
-    private static CompletableFuture<Void> startStage(
-            CompletableFuture<Void> previousEnd, String name, Runnable stage, int priority) {
+    private CompletableFuture<Void> startStage(CompletableFuture<Void> previousEnd, Size size, int priority) {
         return previousEnd
-                .thenRunAsync(stage, Thread.ofPlatform().name("warmup").daemon().priority(priority)::start)
+                .thenRunAsync(
+                        () -> runner.accept(size),
+                        Thread.ofPlatform().name("engine-warmup").daemon().priority(priority)::start)
                 .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .exceptionally(error -> {
-                    LOG.warn("The node goes on without the end of the warm-up stage {}: {}", name, error.toString());
+                    LOG.warn("The node goes on without the end of the warm-up stage {}: {}", size, error.toString());
                     return null;
                 });
-    }
-
-    private static void runGatewayStage() {
-        long startNs = System.nanoTime();
-        try {
-            GatewayWarmup.runGateway(SystemRuntime.INSTANCE);
-        } catch (IOException | InterruptedException | StatusException e) {
-            throw new IllegalStateException(e);
-        }
-        LOG.info(
-                "The warm-up stage GATEWAY has ended in {} ms",
-                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
     }
 
     private static void runStage(Size size) {

@@ -215,7 +215,8 @@ class HttpApiTest {
         waitUntilAsserted(() ->
                 assertThat(fixture.sendRequest("/readyz", null).statusCode()).isEqualTo(200));
         assertThat(fixture.sendRequest("/metrics", null).body()).contains("skyline_gateway_queries 0");
-        waitUntilAsserted(() -> assertThat(fixture.sendRequest("/reachz", null).body()).isEqualTo("complete\n"));
+        waitUntilAsserted(
+                () -> assertThat(fixture.sendRequest("/reachz", null).body()).isEqualTo("complete\n"));
 
         fixture.admin.hasRejoined = false;
         assertThat(fixture.sendRequest("/readyz", null).statusCode()).isEqualTo(503);
@@ -225,7 +226,8 @@ class HttpApiTest {
         waitUntilAsserted(() ->
                 assertThat(fixture.sendRequest("/readyz", null).statusCode()).isEqualTo(503));
         assertThat(fixture.sendRequest("/healthz", null).statusCode()).isEqualTo(200);
-        waitUntilAsserted(() -> assertThat(fixture.sendRequest("/reachz", null).body()).isEqualTo("incomplete\n"));
+        waitUntilAsserted(
+                () -> assertThat(fixture.sendRequest("/reachz", null).body()).isEqualTo("incomplete\n"));
     }
 
     private JsonNode fetchJson(String path, String body) throws Exception {
