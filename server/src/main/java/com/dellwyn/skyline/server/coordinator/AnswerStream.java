@@ -29,19 +29,21 @@ final class AnswerStream implements StreamObserver<QueryCommands> {
         this.links = links;
         this.zones = zones;
         sender = new BoundedSender<>(frames, MAX_BACKLOG_BYTES);
+        // The only message that nothing causes. Heartbeats would hide the failure of a node that sends but does not
+        // receive.
+        sender.send(ZoneFrames.getDefaultInstance());
     }
 
-    /** Sends a heartbeat and returns true, or releases the queries of a stream that has ended and returns false. */
-    synchronized boolean sendHeartbeat() {
+    /** Returns whether the stream has ended, and if so releases its queries. A failed zone ends it. */
+    synchronized boolean releaseIfEnded() {
         if (usedZones.elementSet().stream().anyMatch(ZoneActor::hasFailed)) {
             sender.close(Status.UNAVAILABLE.withDescription("a zone of this stream failed"));
         }
         if (sender.isClosed()) {
             List.copyOf(zonesByQueryKey.keySet()).forEach(queryKey -> closeQuery(queryKey, true));
-            return false;
+            return true;
         }
-        sender.send(ZoneFrames.getDefaultInstance());
-        return true;
+        return false;
     }
 
     @Override

@@ -37,10 +37,8 @@ public final class CoordinatorRole implements AutoCloseable {
     private final Queue<AnswerStream> streams = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isTrimming = new AtomicBoolean();
 
-    /** Apart from the engine pools, so that zones that are loading cannot delay heartbeats. */
+    /** Apart from the engine pools, so that zones that are loading cannot delay the ticks of others. */
     private final ScheduledExecutorService timer;
-
-    private long maintenanceCount;
 
     /** The standbys of other coordinators' zones take at most {@code standbyLimitBytes}. */
     public CoordinatorRole(ZoneServices services, long standbyLimitBytes) {
@@ -84,10 +82,7 @@ public final class CoordinatorRole implements AutoCloseable {
     }
 
     private void runMaintenance() {
-        Duration heartbeatInterval = services.runtime().getTickSchedule().answerHeartbeatInterval();
-        if (++maintenanceCount % heartbeatInterval.dividedBy(MAINTENANCE_INTERVAL) == 0) {
-            streams.removeIf(stream -> !stream.sendHeartbeat());
-        }
+        streams.removeIf(AnswerStream::releaseIfEnded);
         ClusterView view = services.views().get();
         zones.reconcile(view);
         links.reconcile(view);

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param raftHeartbeat when leaders send heartbeats
  * @param probe when gateways confirm the partitions' sequences
  * @param raftCycle how long the Raft thread collects messages after a busy cycle
- * @param answerHeartbeatInterval the time between a coordinator's heartbeats to a gateway
  * @param ageAllowance the part of a cut's age, or of a peer's silence, that is due to long ticks, and so is no sign of overload
  * @param flushFactor multiplies the time between a gateway's writes to a client
  */
@@ -31,7 +30,6 @@ public record TickSchedule(
         Tick raftHeartbeat,
         Tick probe,
         Duration raftCycle,
-        Duration answerHeartbeatInterval,
         Duration ageAllowance,
         int flushFactor) {
     /**
@@ -59,7 +57,6 @@ public record TickSchedule(
             Tick.ofMillis(100, 0),
             Tick.ofMillis(250, 0),
             Duration.ofMillis(2),
-            Duration.ofMillis(80),
             Duration.ZERO,
             1);
 
@@ -72,7 +69,6 @@ public record TickSchedule(
             Tick.ofMillis(100, 0),
             Tick.ofMillis(250, 0),
             Duration.ofMillis(2),
-            Duration.ofMillis(160),
             Duration.ZERO,
             1);
 
@@ -86,7 +82,6 @@ public record TickSchedule(
             Tick.ofMillis(200, 50),
             Tick.ofMillis(200, 160),
             Duration.ofMillis(8),
-            Duration.ofMillis(800),
             Duration.ofMillis(500),
             2);
 

@@ -28,6 +28,9 @@ final class SingleEventScenario {
         PAUSE(2_000, 3_000),
         ISOLATION(2_000, 3_000),
 
+        /** A node sends, but receives nothing. */
+        INBOUND_LOSS(2_000, 3_000),
+
         /**
          * Two nodes lose their link. Handoffs between their leaders wait, so writes have no bound. A query that leaves an owner
          * after the takeover holds a cut that the fallback lacks.
@@ -139,6 +142,10 @@ final class SingleEventScenario {
             }
             case PAUSE -> victim.getProcess().setPaused(true);
             case ISOLATION -> separateNodes(victim, others);
+            case INBOUND_LOSS -> {
+                others.forEach(other -> run.cluster.network.blockLink(other.getNodeId(), victim.getNodeId()));
+                scheduleClientMoves();
+            }
             case LINK_LOSS -> {
                 SimulatedMachine other = simulation.drawElement(others);
                 affectedNodeIds.add(other.getNodeId());
@@ -163,12 +170,16 @@ final class SingleEventScenario {
         }
     }
 
-    /** The clients leave the affected gateways as if those were silent, so that the bounds measure only the servers. */
     private void separateNodes(SimulatedMachine victim, List<SimulatedMachine> others) {
         for (SimulatedMachine other : others) {
             run.cluster.network.blockLink(victim.getNodeId(), other.getNodeId());
             run.cluster.network.blockLink(other.getNodeId(), victim.getNodeId());
         }
+        scheduleClientMoves();
+    }
+
+    /** The clients leave the affected gateways as if those were silent, so that the bounds measure only the servers. */
+    private void scheduleClientMoves() {
         simulation.schedule(
                 WatchClient.SILENCE_TIMEOUT_NS,
                 () -> run.watchers.forEach(watcher -> watcher.avoidGateways(affectedNodeIds)));

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
+import com.dellwyn.skyline.server.proto.NodeIds;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
@@ -103,6 +104,12 @@ final class GatewayModel {
             long nowNs = simulation.getTimeNs();
             if (stream != null && nowNs - stream.lastMessageNs > SILENCE_TIMEOUT_NS) {
                 stream.onClose(Status.DEADLINE_EXCEEDED, new Metadata());
+            }
+            if (stream != null) {
+                // Stands for the ping of a real gateway.
+                stream.call.sendMessage(QueryCommands.newBuilder()
+                        .setReachableLeaders(NodeIds.getDefaultInstance())
+                        .build());
             }
             ClusterView.ZoneRoute route =
                     views.get().findZone(FacePoint.fromE7(spec.getLatE7(), spec.getLonE7()), "", 0);
