@@ -98,9 +98,22 @@ No sampled answer was wrong in the last five rows, and each run reset 5 to 53 of
 `bench --fault kill,restart` at scale 0.4 (seed 77) compared 368 answers on a busier machine, whose recorder stalled for 11 s in all. After the kill, writes resumed in 1.2 s, every query was fresh
 in 3.3 s, and 0.2% were reset. The clean stop delayed answers by up to 0.6 s, and the nodes' returns by 2.0 and 1.8 s, without a reset. Only `listing` failed, and its reported cases precede the faults.
 
+## Scale 1.0
+
+Three nodes and the driver on an otherwise idle VM of 32 vCPUs, with seed 881 and without a profiler. One kill each, 30 s into the load. The second commit also has changes to ticks, routing and
+admission, and the first run's vCPUs waited 86 s for their host against 10 s, so not all of the difference is due to the changes above.
+
+| commit | server cores before the kill | certificates built | first own cuts | highest freshness | ack p99 in the 5 s after the kill | reset, of 30,000 | answers verified, wrong |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| c3d5be4 | 20.5 | 2.6 to 3.7 s | 4.5 to 5.2 s | 6.3 s | 2.6 s | 80 | 7, 0 |
+| 76b2141 | 16.5 | 2.2 to 3.7 s | 2.7 to 4.4 s | 4.7 s | 3.4 s | 53 | 14, 0 |
+
+Acknowledgements were later in the second run, and the cause is not known. The throttle leaves deoptimized network code unoptimized for 3 s, so compare with
+`-Dskyline.disableCompilerThrottle=true` first. At scale 0.5 the p99 was 1.4 and 1.6 s with the throttle, and 2.2 s without it in the run with late elections.
+
 ## What is left
 
-- **The target of 2 s is missed on one shared machine,** whose CPUs are saturated: of about 22 busy cores, the driver takes 4 to 7, the steady work 8, and the compiler 2. Scale 1.0, and separate
-  machines, have not been measured with these changes.
+- **The target of 2 s is missed on one shared machine,** whose CPUs are saturated: at scale 0.5, of about 22 busy cores, the driver takes 4 to 7, the steady work 8, and the compiler 2. At scale 1.0 about 10 cores
+  are spare for 24 s of rebuilds, so 2 s is below that machine's roofline. Separate machines have not been measured with these changes.
 - A zone's 1.3 s of CPU time is near the floor of a passive standby. Where cores are idle, the steps above add up to about 1.3 s from the kill, which is an estimate.
 - A leader marks the trucks that reach a zone again after its takeover, although it has just closed a stream for the same tile. Those streams take an estimated 3 s of CPU time per kill at scale 1.0.
