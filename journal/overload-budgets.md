@@ -67,6 +67,9 @@ stream that reads nothing looks like a reader for its first 4 MB. The first scen
 
 With 2,000 streams the last version gave 0.78 / 2.4 and 5.5 GB. With its new frame parser, the driver's `--protocol websocket` gave 0.22 / 0.55.
 
+Those 25 answers a second still took 1.3 cores of the gateway's two event loops for their JSON, in steps of about 50 ms. A large answer is now expanded in fragments of 16 KB of changes, each once
+the last has left the socket. On 8 vCPUs of a busy machine, one run each, that took 0.73 / 1.8 to 0.29 / 0.96.
+
 ## Equipment names
 
 Evicting idle names would let a client load zones without bound, and a quota per client fails for clients that share an address. So the gateway must know
