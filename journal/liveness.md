@@ -25,7 +25,7 @@ The old detector's minimum was 700 ms, so a silent loss is detected 200 to 300 m
 
 ## Not done
 
-- Only gateways' coordinator links were converted. Update routing, coordinators and control have detectors of their own.
+- Gateways and coordinators use it. Update routing still times a partition's lack of a leader, and control its nodes' reports; see [cluster-recovery.md](cluster-recovery.md#what-stays).
 - A common tick schedule with one message per pair of nodes is not built, and messages were not counted by kind. By the code, an idle cluster with
   loaded zones still sends a batch per partition and coordinator every 50 to 100 ms, a heartbeat per answer stream every 80 to 160 ms, and Raft
   heartbeats every 100 ms. The answer streams' heartbeats could now be much rarer.

@@ -94,7 +94,7 @@ The sweep before and after these changes together with the [ring sums](dense-ove
 | 1 to 200 | 121, 118 | 17, 15 | 3, 2 |
 | 1001 to 1200 | 111, 120 | 15, 13 | 4, 2 |
 
-Seeds 40, 200, 1020 and 1107 still time out, and 147 costs 23 to 26 times the median.
+Seeds 40, 200, 1020 and 1107 still time out, and 147 costs 23 to 26 times the median. [A later change](sweep-outliers.md) replaced the float bound and the limits of delegation.
 
 ## Wrong guesses and failures
 

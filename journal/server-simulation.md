@@ -97,15 +97,23 @@ ephemeral ports overlap the launcher's range, and a restarted node found its por
 
 The cluster simulation had no zones, and the zone simulation modelled gateways, partitions and control. The new one runs
 `BackendRoles`, `ControlAgent` and `QueryService` unchanged. It is in `bench`, so that it shares the history checker and the oracle with
-the fault benchmark. It replaces `ClusterScenario` and `FailoverScenario`. `ZoneScenario` stays, because only it holds the
-absence of resets in the test suite. docs/simulation.md has the counts.
+the fault benchmark. It replaces `ClusterScenario` and `FailoverScenario`. `ZoneScenario` stays, because it compares every frame with a brute-force skyline. At commit b987207, 1,976 of 33,718 seeds failed; [cluster-recovery.md](cluster-recovery.md) has the causes and the fixes.
+
+| first violation | random faults, of 23,676 | single events, of 10,042 |
+| --- | --- | --- |
+| `rejoin_freshness` or `freshness` | 1,019 | 0 |
+| `listing` | 309 | 0 |
+| No recovery within the bounds | 64 | 0 |
+| A reset | | 535, of which 385 after an isolation |
+| An answer older than its bound | | 1 |
+| False reports about truck histories | 48 | 0 |
 
 | finding | state |
 | --- | --- |
 | A seed replayed in one JVM but not in another: the gateway iterated over `Map.copyOf`, whose order is salted per JVM. | Fixed. Two JVMs then gave one hash for 12 seeds. The replay test uses one JVM, and cannot see this kind. |
-| A query keeps an old cut for 5 s or more after all nodes have rejoined. Both traced seeds had a power loss and a restart within 200 ms. The likely cause is a half-open stream, while the new process answers pings. | Open; see the trials below. |
+| A query keeps an old cut for 5 s or more after all nodes have rejoined. Both traced seeds had a power loss and a restart within 200 ms. The likely cause is a half-open stream, while the new process answers pings. | Confirmed, and fixed by lag checks. |
 | After a pause, answers were up to 3.9 s old, and after a power loss over 2 s, in 23 of 360 single events. | With the shared liveness service, and other changes between the two runs: 1 of 10,042. |
-| Resets after an isolation, a kill or a planned move | Open, not diagnosed |
+| Resets after an isolation, a kill or a planned move | Fixed, except for answers that no standby received. |
 | The checker matches a change that leaves a truck absent with the wrong update, and its search stops at the first local optimum. | In the one history that was read, an unacknowledged removal explains the feed. Removable trucks now get no partial updates. |
 
 The 48 reports about truck histories were replayed with a backtracking search over all assignments of updates to changes, under the checker's own rules.
