@@ -20,7 +20,7 @@ final class RolePlanningTest {
         for (String role : List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY)) {
             assertThat(listPool(large, role))
                     .hasSameSizeAs(listPool(small, role))
-                    .hasSizeBetween(20, 40);
+                    .hasSizeBetween(20, 35);
         }
         assertWorkIsInSeparatePools(large);
     }
