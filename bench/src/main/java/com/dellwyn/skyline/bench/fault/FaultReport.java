@@ -27,6 +27,7 @@ public final class FaultReport {
     private static final long KILL_WRITES_TARGET_MS = 1_000;
     private static final long KILL_FRESH_TARGET_MS = 2_000;
     private static final Duration MIN_OUTAGE = Duration.ofMillis(500);
+    private static final long PERIOD_NS = Duration.ofSeconds(5).toNanos();
 
     /** A signal is delivered shortly after it is sent. */
     private static final long INJECTION_DELAY_NS = Duration.ofMillis(50).toNanos();
@@ -40,6 +41,7 @@ public final class FaultReport {
     private final RecoveryTimes times;
     private final AnswerDelays delays;
     private final List<Map<String, Object>> rows = new ArrayList<>();
+    private final List<Map<String, Object>> periods = new ArrayList<>();
     private int missedTargetCount;
 
     FaultReport(History history, Violations violations, HistoryChecker checker) {
@@ -100,10 +102,12 @@ public final class FaultReport {
         if (printsJson) {
             Map<String, Object> fields = new LinkedHashMap<>(getTotals());
             fields.put("faults", rows);
+            fields.put("periods", periods);
             fields.put("violations", violations.getDescriptions());
             out.println(new ObjectMapper().valueToTree(fields).toString());
         } else {
             rows.forEach(out::println);
+            periods.forEach(out::println);
             getTotals().forEach((name, value) -> out.printf("%-28s %d%n", name, value));
             violations.getDescriptions().forEach(out::println);
         }
@@ -146,6 +150,16 @@ public final class FaultReport {
                             outage.startNs() + INJECTION_DELAY_NS, times.findActivePartitions(outage.startNs())));
         }
         times.findLateAnswers(startNs).forEach(period -> addRow("late-answers", period));
+    }
+
+    /** Divides {@code run} into periods, whose delays and resets the reader can attribute to faults by their times. */
+    void addPeriods(Interval run) {
+        for (long startNs = run.startNs(); startNs < run.endNs(); startNs += PERIOD_NS) {
+            Map<String, Object> period = new LinkedHashMap<>();
+            period.put("start_ms", startNs / 1_000_000);
+            putAnswerFigures(period, "", new Interval(startNs, Math.min(startNs + PERIOD_NS, run.endNs())));
+            periods.add(period);
+        }
     }
 
     private void checkPartitions(Fault fault, Interval interval, List<Integer> activePartitions) {

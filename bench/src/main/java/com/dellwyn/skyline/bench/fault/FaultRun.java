@@ -198,6 +198,7 @@ public final class FaultRun {
         var report = new FaultReport(history, load.violations, checker);
         if (faults.isEmpty()) {
             report.addObservedOutages(startNs);
+            report.addPeriods(new Interval(startNs, loadEndNs));
         }
         for (int index = 0; index < faults.size(); index++) {
             report.addFault(
