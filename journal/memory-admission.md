@@ -29,6 +29,24 @@ Not kept, for lack of a run under the server's collector. Live heap of `bench/en
 | No spare rival in a new certificate | 678 | 634 |
 | Also half the spare capacity in stores, and compaction at an eighth | 670 | 625 |
 
+## Partitions
+
+A fleet that outgrew the heap ended the nodes. Three nodes with heaps of 512 MB were filled over HTTP, without queries, one run each:
+
+| fixes per truck | trucks at the first `OutOfMemoryError` | trucks at the limit |
+| --- | --- | --- |
+| 1 | 1,648,000 | 544,000 |
+| 32 | 431,000 | 173,000 |
+
+With the limit, no node exited, and a query was answered before and after the kill of one node.
+
+| option | verdict |
+| --- | --- |
+| The leader refuses by its own heap | Not built: a follower with more replicas or a smaller heap fills first. |
+| A truck count, at the size of 32 fixes | Not built. It would also bound the growth of rows, but refuses a fleet of single fixes at a ninth of what fits. |
+| Each node reports that its rows are over a share of its heap, and gateways then only look up ids | Chosen. The directory already answers such a lookup, so no stored format changes. |
+
 ## Open
 
-The limits have unit tests, but no run on a cluster has reached them. Partitions, a zone's snapshots before its first cut, and details in encoded changes are not counted.
+The limits have unit tests, but no run on a cluster has reached them. A zone's snapshots before its first cut, and details in encoded changes are not counted.
+Rows that grow, and replicas that replace those of a lost node, can still fill a heap.

@@ -241,7 +241,9 @@ public final class ControlAgent implements AutoCloseable {
         Member member = options.member().toBuilder().setStopping(stopping).build();
         List<ReplicaReport> replicaReports = replicas.createReports();
         OptionalDouble lateCutShare = roles.measureLateCutShare();
+        boolean areReplicasFull = roles.areReplicasFull();
         boolean hasNews = stopping
+                || areReplicasFull != acceptedReport.getReplicasFull()
                 || (lateCutShare.orElse(0) > 0) != (acceptedReport.getLateCutShare() > 0)
                 || (state.getVersion() == 0 && reporterCount <= MAX_EAGER_REPORTER_COUNT)
                 || state.getVersion() != acceptedReport.getStateVersion()
@@ -258,6 +260,7 @@ public final class ControlAgent implements AutoCloseable {
                 .addAllPartitionLoads(roles.getPartitionLoads())
                 .addAllZoneLoads(roles.getZoneLoads())
                 .setWarmingUp(roles.isWarmingUp())
+                .setReplicasFull(areReplicasFull)
                 .putAllMetrics(roles.getMetrics());
         lateCutShare.ifPresent(share -> report.setLateCutShare((float) share));
         ReportResponse response = client.sendReport(report.build());

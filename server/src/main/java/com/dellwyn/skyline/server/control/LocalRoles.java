@@ -22,6 +22,8 @@ public interface LocalRoles {
 
     boolean isWarmingUp();
 
+    boolean areReplicasFull();
+
     /**
      * Returns the share of the gateway's zones whose cuts were recently older than 1 s, or empty if it has none. Must be
      * called several times a second.

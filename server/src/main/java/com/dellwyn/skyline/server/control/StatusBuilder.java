@@ -30,6 +30,11 @@ final class StatusBuilder {
         state.getMembersList().forEach(member -> status.addNodes(describeNode(member, observation)));
         state.getPartitionsList().forEach(group -> status.addPartitions(describePartition(group, observation)));
         status.addAllProblems(GroupProblems.describeProblems(state, observation));
+        observation.getLiveReports().stream()
+                .filter(NodeReport::getReplicasFull)
+                .forEachOrdered(report -> status.addProblems(
+                        "New trucks are refused, because node %d has no memory for them. Raise its heap_mb or add nodes."
+                                .formatted(report.getMember().getNodeId())));
         Map<ZoneAssignment, ZoneLoad> zones = new LinkedHashMap<>();
         StateView.listAssignments(KdTree.decode(state.getZonesList()))
                 .forEach(assignment -> zones.put(assignment, ZoneLoad.getDefaultInstance()));

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class BackendRoles implements LocalRoles, AutoCloseable {
     private static final int MAX_POOL_THREAD_COUNT = 16;
 
+    /** Leaders and snapshots copy the rows, so the peak is about three times this. See journal/memory-admission.md. */
+    private static final double MAX_ROW_HEAP_SHARE = 0.2;
+
     private final NodeEnvironment environment;
     private final Resources resources = new Resources();
     private final LateCutMeter lateCuts;
@@ -128,6 +131,12 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
     @Override
     public boolean isWarmingUp() {
         return environment.isWarmingUp().getAsBoolean();
+    }
+
+    @Override
+    public boolean areReplicasFull() {
+        return partitionRole.getRowByteCount()
+                > MAX_ROW_HEAP_SHARE * Runtime.getRuntime().maxMemory();
     }
 
     @Override

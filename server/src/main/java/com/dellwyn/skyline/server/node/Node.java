@@ -110,8 +110,8 @@ final class Node implements AutoCloseable {
         CompletableFuture.anyOf(CompletableFuture.allOf(agent.getJoined(), warmup.getKernelsEnd()), agent.getFailure())
                 .join();
         if (config.hasRole(Roles.GATEWAY)) {
-            FleetClient fleet =
-                    gatewayResources.addResource(new FleetClient(channels, views, metrics.getRegistry(), runtime));
+            FleetClient fleet = gatewayResources.addResource(
+                    new FleetClient(channels, views, agent.getAdmin()::getClusterLoad, metrics.getRegistry(), runtime));
             gatewayResources.addResource(new GatewayRole(
                     runtime, gatewayOptions, fleet, channels, views, agent.getAdmin(), metrics.getRegistry()));
         } else {

@@ -15,6 +15,7 @@ import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.routing.TruckReader;
 import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.Status;
@@ -40,14 +41,18 @@ public final class FleetClient implements Fleet, AutoCloseable {
     private final Semaphore readPermits = new Semaphore(MAX_PENDING_READ_COUNT);
 
     public FleetClient(
-            PeerChannels channels, Supplier<ClusterView> views, MeterRegistry registry, NodeRuntime runtime) {
+            PeerChannels channels,
+            Supplier<ClusterView> views,
+            Supplier<ClusterLoad> loads,
+            MeterRegistry registry,
+            NodeRuntime runtime) {
         this.runtime = runtime;
         this.peers = new Peers(channels, runtime);
         this.views = views;
         this.leaders = new Leaders(peers, views);
         OwnerCache owners = new OwnerCache();
         confirmer = new SequenceConfirmer(peers, views, leaders);
-        router = new UpdateRouter(peers, views, leaders, owners, confirmer, registry);
+        router = new UpdateRouter(peers, views, loads, leaders, owners, confirmer, registry);
         truckReader = new TruckReader(peers, views, leaders, owners);
         feedReader = new FeedReader(peers, views, leaders);
     }

@@ -67,6 +67,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private volatile long leaderTerm = NOT_LEADER;
     private volatile long appliedSequence;
     private volatile long lastUpdateMs;
+    private volatile long rowByteCount;
 
     HostedPartition(int partition, ChangeFeed feed, Environment environment) {
         runtime = environment.runtime();
@@ -103,6 +104,10 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     /** Returns a committed sequence whose changes have been passed to the feed. */
     long getAppliedSequence() {
         return appliedSequence;
+    }
+
+    long getRowByteCount() {
+        return rowByteCount;
     }
 
     /** Stamps and proposes a command that {@link Formats#checkCommand} accepts. */
@@ -172,7 +177,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         long sequence = Sequences.computeNext(previousSequence, command.getSequenceBase(), index);
         Effects effects = state.apply(sequence, command);
         feed.addEntry(new ChangeFeed.Entry(previousSequence, sequence, effects.getUpdatedRows()));
-        appliedSequence = sequence;
+        publishProgress();
         if (leaderTerm != NOT_LEADER) {
             int[] slots = effects.copySlots();
             if (!effects.getUpdatedRows().isEmpty()) {
@@ -201,7 +206,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     @Override
     public void installSnapshot(List<byte[]> chunks) {
         state = Snapshots.restoreState(partition, chunks);
-        appliedSequence = state.getSequence();
+        publishProgress();
         feed.recordGap();
     }
 
@@ -238,6 +243,11 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             leaderTasks = null;
         }
         environment.observer().onLeadershipLost(partition);
+    }
+
+    private void publishProgress() {
+        appliedSequence = state.getSequence();
+        rowByteCount = state.getTrucks().getByteCount() + state.getPointers().getByteCount();
     }
 
     /** Passes the whole state to the observer, unless the leadership of {@code term} has ended. */

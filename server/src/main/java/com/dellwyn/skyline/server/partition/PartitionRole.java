@@ -112,6 +112,13 @@ public final class PartitionRole implements AutoCloseable {
                 LOAD_TIMEOUT);
     }
 
+    /** Returns the heap usage of the trucks, tombstones and pointers of all local replicas. */
+    public long getRowByteCount() {
+        return partitions.values().stream()
+                .mapToLong(HostedPartition::getRowByteCount)
+                .sum();
+    }
+
     @Override
     public void close() {
         proposalExecutor.close();

@@ -20,6 +20,7 @@ import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.google.common.collect.Collections2;
 import com.google.common.io.MoreFiles;
@@ -58,6 +59,38 @@ class FleetClientTest {
     @AfterEach
     void stopCluster() {
         cluster.close();
+    }
+
+    @Test
+    void refusesOnlyNewTrucksWhileANodeIsFull() {
+        startCluster(REPLICATED);
+        assertAllApplied(applyUpdates(
+                gateway, IntStream.range(0, 2_000).mapToObj(index -> createTruck("T" + index, 1))));
+        for (int nodeId : REPLICATED.getFirst()) {
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() ->
+                            assertThat(cluster.getRowByteCount(nodeId) / 2_000).isBetween(100L, 300L));
+        }
+
+        cluster.clusterLoad = ClusterLoad.newBuilder().setFullNodeId(2).build();
+        List<UpdateResult> results = applyUpdates(
+                cluster.createGateway(),
+                Stream.of(
+                        createPosition("T0", 2),
+                        createRemoval("T1"),
+                        createTruck("A", 1),
+                        createPosition("B", 0),
+                        createRemoval("C")));
+
+        assertAllApplied(results.subList(0, 2));
+        assertThat(results.subList(2, 5)).extracting(UpdateResult::getError).allSatisfy(error -> {
+            assertThat(error.getCode()).isEqualTo("RESOURCE_EXHAUSTED");
+            assertThat(error.getMessage()).contains("node 2");
+        });
+        assertFails(gateway.getTruck("A"), Status.Code.NOT_FOUND);
+
+        cluster.clusterLoad = ClusterLoad.getDefaultInstance();
+        assertAllApplied(applyUpdates(gateway, Stream.of(createTruck("A", 1))));
     }
 
     @Test

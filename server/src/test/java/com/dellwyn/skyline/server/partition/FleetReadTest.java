@@ -13,6 +13,7 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.replication.RaftTestCluster;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -77,7 +78,11 @@ class FleetReadTest {
                 ChangesRequest.newBuilder().setPartition(1).build();
         try (var raft = new RaftTestCluster(directory);
                 var gateway = new FleetClient(
-                        raft.getChannels(1), views, new SimpleMeterRegistry(), SystemRuntime.INSTANCE)) {
+                        raft.getChannels(1),
+                        views,
+                        ClusterLoad::getDefaultInstance,
+                        new SimpleMeterRegistry(),
+                        SystemRuntime.INSTANCE)) {
             List<CompletableFuture<ChangesResponse>> reads = Stream.generate(() -> gateway.getChanges(invalidRequest))
                     .limit(10_000)
                     .toList();

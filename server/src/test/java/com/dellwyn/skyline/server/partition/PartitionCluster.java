@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition;
 import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.replication.RaftTestCluster;
 import com.dellwyn.skyline.server.replication.Replica;
@@ -41,6 +42,7 @@ final class PartitionCluster implements AutoCloseable {
     };
 
     final RaftTestCluster raft;
+    volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
 
     private final List<List<Integer>> placement;
     private final Map<Integer, PartitionRole> roles = new ConcurrentHashMap<>();
@@ -69,10 +71,18 @@ final class PartitionCluster implements AutoCloseable {
                 .until(() -> Arrays.stream(gateway.confirmSequences().get()).allMatch(sequence -> sequence >= 0));
     }
 
+    long getRowByteCount(int nodeId) {
+        return roles.get(nodeId).getRowByteCount();
+    }
+
     /** Returns a gateway with an empty cache. */
     FleetClient createGateway() {
         gateways.add(new FleetClient(
-                raft.getChannels(GATEWAY_NODE_ID), () -> view, new SimpleMeterRegistry(), SystemRuntime.INSTANCE));
+                raft.getChannels(GATEWAY_NODE_ID),
+                () -> view,
+                () -> clusterLoad,
+                new SimpleMeterRegistry(),
+                SystemRuntime.INSTANCE));
         return gateways.getLast();
     }
 

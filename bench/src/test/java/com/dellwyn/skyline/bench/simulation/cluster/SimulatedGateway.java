@@ -50,7 +50,7 @@ final class SimulatedGateway extends SkylineGrpc.SkylineImplBase {
     SimulatedGateway(NodeEnvironment environment, ViewStore views, ClusterAdmin admin) {
         this.admin = admin;
         runtime = environment.runtime();
-        fleet = new FleetClient(environment.channels(), views, environment.registry(), runtime);
+        fleet = new FleetClient(environment.channels(), views, admin::getClusterLoad, environment.registry(), runtime);
         eventLoops = Stream.generate(() -> runtime.createUrgentScheduler("gateway"))
                 .limit(runtime.getCoreCount() > 2 ? 2 : 1)
                 .toList();

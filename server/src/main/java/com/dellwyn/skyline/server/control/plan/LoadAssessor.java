@@ -20,14 +20,19 @@ public final class LoadAssessor {
         equipmentSampleTimesMs.values().removeIf(timeMs -> nowMs - timeMs > EQUIPMENT_RETENTION_MS);
         observation.getLiveReports().stream()
                 .flatMap(report -> report.getPartitionLoadsList().stream())
-                .flatMap(load -> load.getSampleEquipmentNamesList().stream())
+                .flatMap(partitionLoad -> partitionLoad.getSampleEquipmentNamesList().stream())
                 .filter(name -> equipmentSampleTimesMs.size() < MAX_EQUIPMENT_NAME_COUNT
                         || equipmentSampleTimesMs.containsKey(name))
                 .forEachOrdered(name -> equipmentSampleTimesMs.put(name, nowMs));
-        return ClusterLoad.newBuilder()
+        ClusterLoad.Builder load = ClusterLoad.newBuilder()
                 .setLag(assessLag(state, observation))
-                .addAllEquipmentNames(equipmentSampleTimesMs.keySet())
-                .build();
+                .addAllEquipmentNames(equipmentSampleTimesMs.keySet());
+        observation.getLiveReports().stream()
+                .filter(NodeReport::getReplicasFull)
+                .mapToInt(report -> report.getMember().getNodeId())
+                .min()
+                .ifPresent(load::setFullNodeId);
+        return load.build();
     }
 
     private static Lag assessLag(ClusterState state, Observation observation) {

@@ -66,7 +66,8 @@ final class Outbox {
     }
 
     /** Returns the batches to send to the partition's leader now: those due for another attempt, then new ones. */
-    List<PendingBatch> collectDueBatches(int leaderNodeId, Leaders leaders, ClusterView view, long nowNanos) {
+    List<PendingBatch> collectDueBatches(
+            int leaderNodeId, Leaders leaders, ClusterView view, boolean mayRegister, long nowNanos) {
         batches.values().removeIf(batch -> batch.streamTrucks().allMatch(PendingTruck::isFinished));
         List<PendingBatch> dueBatches = new ArrayList<>();
         long maxWaitNanos = 0;
@@ -86,7 +87,7 @@ final class Outbox {
                 && nextNumber - getFirstPendingNumber() < WINDOW_BATCH_COUNT
                 && (queue.size() >= MAX_BATCH_UPDATE_COUNT
                         || nowNanos - lastBatchNanos >= maxWaitNanos / WAIT_DIVISOR)) {
-            dueBatches.add(createBatch(view, nowNanos));
+            dueBatches.add(createBatch(view, mayRegister, nowNanos));
             lastBatchNanos = nowNanos;
         }
         return dueBatches;
@@ -122,7 +123,7 @@ final class Outbox {
         return !queue.isEmpty();
     }
 
-    private PendingBatch createBatch(ClusterView view, long nowNanos) {
+    private PendingBatch createBatch(ClusterView view, boolean mayRegister, long nowNanos) {
         UpdateBatch.Builder message = UpdateBatch.newBuilder()
                 .setPartition(partition)
                 .setSessionId(sessionId)
@@ -133,7 +134,7 @@ final class Outbox {
         int byteCount = 0;
         while (updateCount < MAX_BATCH_UPDATE_COUNT && byteCount < MAX_BATCH_BYTES && dropFinishedTrucks()) {
             PendingTruck truck = queue.removeFirst();
-            Operation operation = truck.createOperation(view);
+            Operation operation = truck.createOperation(view, mayRegister);
             message.addOperations(operation);
             trucks.add(truck);
             updateCount += Math.max(1, operation.getUpdatesCount());

@@ -58,10 +58,10 @@ final class PendingTruck {
         return updates.get(finishedCount);
     }
 
-    Operation createOperation(ClusterView view) {
+    Operation createOperation(ClusterView view, boolean mayRegister) {
         Operation.Builder operation = Operation.newBuilder().setTruckId(id);
         if (isLookup) {
-            return operation.setFirstOwner(selectFirstOwner(view)).build();
+            return (mayRegister ? operation.setFirstOwner(selectFirstOwner(view)) : operation).build();
         }
         if (grant != null) {
             operation.setGrant(grant);

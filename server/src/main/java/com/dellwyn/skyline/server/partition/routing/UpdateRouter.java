@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.partition.state.UpdateRules;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.partition.BatchReply;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
@@ -52,6 +53,7 @@ public final class UpdateRouter implements AutoCloseable {
     private final NodeRuntime runtime;
     private final Peers peers;
     private final Supplier<ClusterView> views;
+    private final Supplier<ClusterLoad> loads;
     private final Leaders leaders;
     private final OwnerCache owners;
     private final SequenceConfirmer confirmer;
@@ -73,6 +75,7 @@ public final class UpdateRouter implements AutoCloseable {
     public UpdateRouter(
             Peers peers,
             Supplier<ClusterView> views,
+            Supplier<ClusterLoad> loads,
             Leaders leaders,
             OwnerCache owners,
             SequenceConfirmer confirmer,
@@ -86,6 +89,7 @@ public final class UpdateRouter implements AutoCloseable {
 
         this.peers = peers;
         this.views = views;
+        this.loads = loads;
         this.leaders = leaders;
         this.owners = owners;
         this.confirmer = confirmer;
@@ -196,6 +200,7 @@ public final class UpdateRouter implements AutoCloseable {
     private int sendDueBatches() {
         long nowNanos = runtime.getMonotonicNs();
         ClusterView view = views.get();
+        boolean mayRegister = !loads.get().hasFullNodeId();
         int operationCount = 0;
         for (Map.Entry<Integer, Outbox> entry : outboxes.entrySet()) {
             int partition = entry.getKey();
@@ -209,7 +214,7 @@ public final class UpdateRouter implements AutoCloseable {
                 continue;
             }
             int nodeId = leaders.getLeader(partition);
-            for (PendingBatch batch : outbox.collectDueBatches(nodeId, leaders, view, nowNanos)) {
+            for (PendingBatch batch : outbox.collectDueBatches(nodeId, leaders, view, mayRegister, nowNanos)) {
                 getStream(nodeId).addBatch(batch, nowNanos);
                 operationCount += batch.message.getOperationsCount();
             }
@@ -329,11 +334,23 @@ public final class UpdateRouter implements AutoCloseable {
                 redirectCounter.increment();
                 routeToOwner(truck, redirect.getOwner(), redirect.hasGrant() ? redirect.getGrant() : null);
             }
+            case NOT_REGISTERED -> onNotRegistered(truck);
             case IN_HANDOFF -> retryAfterHandoff(truck, partition);
             // The truck has more updates, or the attempt that committed had its operation withdrawn.
             default -> getOutbox(partition).addTruck(truck);
         }
         pacer.requestFlush();
+    }
+
+    private void onNotRegistered(PendingTruck truck) {
+        ClusterLoad load = loads.get();
+        if (load.hasFullNodeId()) {
+            truck.failRemaining(Status.RESOURCE_EXHAUSTED.withDescription(
+                    "truck_id %s is new, but node %d has no memory for more trucks; raise its heap_mb or add nodes"
+                            .formatted(truck.id.toStringUtf8(), load.getFullNodeId())));
+        } else {
+            routeToDirectory(truck);
+        }
     }
 
     private void retryAfterHandoff(PendingTruck truck, int partition) {

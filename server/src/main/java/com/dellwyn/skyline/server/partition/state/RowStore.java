@@ -36,6 +36,8 @@ final class RowStore {
     /** By slot, the size class above the index of the cell. */
     private int[] locations = {};
 
+    private long cellByteCount;
+
     RowStore() {
         Arrays.fill(pages, NO_PAGES);
     }
@@ -50,6 +52,11 @@ final class RowStore {
         int offset = getOffset(location);
         int length = (char) CHAR.get(page, offset + LENGTH_OFFSET);
         return Arrays.copyOfRange(page, offset + ROW_OFFSET, offset + ROW_OFFSET + length);
+    }
+
+    /** Returns the heap usage, without the free cells of the last pages. */
+    long getByteCount() {
+        return cellByteCount + (long) Integer.BYTES * locations.length;
     }
 
     /** The slot must not be free. */
@@ -111,6 +118,7 @@ final class RowStore {
             return;
         }
         int sizeClass = location >>> INDEX_BITS;
+        cellByteCount -= getCellBytes(location);
         int lastLocation = sizeClass << INDEX_BITS | --cellCounts[sizeClass];
         byte[] lastPage = getPage(lastLocation);
         int lastOffset = getOffset(lastLocation);
@@ -132,6 +140,7 @@ final class RowStore {
         }
         copy.cellCounts = cellCounts.clone();
         copy.locations = locations.clone();
+        copy.cellByteCount = cellByteCount;
         return copy;
     }
 
@@ -144,6 +153,7 @@ final class RowStore {
             pages[sizeClass][pageIndex] = new byte[PAGE_CELL_COUNT * sizeClass * CELL_ALIGNMENT_BYTES];
         }
         cellCounts[sizeClass]++;
+        cellByteCount += (long) sizeClass * CELL_ALIGNMENT_BYTES;
         return sizeClass << INDEX_BITS | index;
     }
 

@@ -86,6 +86,10 @@ public final class RowTable {
         return rowCount;
     }
 
+    public long getByteCount() {
+        return rows.getByteCount() + (long) Integer.BYTES * epochs.length + (long) Long.BYTES * buckets.length;
+    }
+
     /** Returns the free slots below the highest one in use. */
     BitSet findFreeSlots() {
         BitSet freeSlots = (BitSet) usedSlots.clone();

@@ -2,7 +2,9 @@ package com.dellwyn.skyline.server.control.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LoadAssessorTest {
@@ -22,10 +24,19 @@ class LoadAssessorTest {
         assertThat(assessLagAfter(60)).as("without a majority").isEqualTo(Lag.LAG_NONE);
     }
 
+    @Test
+    void namesAFullNode() {
+        assertThat(assessLoadAfter(15).hasFullNodeId()).isFalse();
+        cluster.fullNodeIds = Set.of(2);
+        assertThat(assessLoadAfter(1).getFullNodeId()).isEqualTo(2);
+    }
+
     private Lag assessLagAfter(int seconds) {
+        return assessLoadAfter(seconds).getLag();
+    }
+
+    private ClusterLoad assessLoadAfter(int seconds) {
         cluster.runSeconds(seconds);
-        return new LoadAssessor()
-                .assessLoad(cluster.state, cluster.createObservation())
-                .getLag();
+        return new LoadAssessor().assessLoad(cluster.state, cluster.createObservation());
     }
 }

@@ -63,6 +63,7 @@ final class SimulatedCluster {
     ToIntFunction<Position> extentMeters = _ -> 0;
     Function<Random, Position> truckDistribution = SimulatedCluster::drawUsPosition;
     Set<Integer> warmingUpNodeIds = Set.of();
+    Set<Integer> fullNodeIds = Set.of();
     boolean cutsAreLate;
     boolean zonesAreWarm;
     boolean warmingCompletes = true;
@@ -187,6 +188,7 @@ final class SimulatedCluster {
     private NodeReport createReport(int nodeId, List<ZoneAssignment> zones) {
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setWarmingUp(warmingUpNodeIds.contains(nodeId))
+                .setReplicasFull(fullNodeIds.contains(nodeId))
                 .setLateCutShare(cutsAreLate ? 1 : 0)
                 .setMember(members.get(nodeId))
                 .setStateVersion(state.getVersion());

@@ -24,8 +24,9 @@ class PendingBatchTest {
                     SystemRuntime.INSTANCE)
             .trucks;
     private final UpdateBatch message = UpdateBatch.newBuilder()
-            .addAllOperations(
-                    trucks.stream().map(truck -> truck.createOperation(null)).toList())
+            .addAllOperations(trucks.stream()
+                    .map(truck -> truck.createOperation(null, true))
+                    .toList())
             .build();
     private final PendingBatch batch = new PendingBatch(message, trucks, 0);
 
