@@ -114,7 +114,11 @@ test("leaves a gateway that stays stale, only if another is ready", async (conte
     [503, "stale"],
     [200, "disconnected"],
   ]) {
-    const probe = context.mock.method(globalThis, "fetch", async () => new Response("ok\n", { status: Number(status) }));
+    const probe = context.mock.method(
+      globalThis,
+      "fetch",
+      async () => new Response("ok\n", { status: Number(status) }),
+    );
     for (let second = 0; second < 6; second++) {
       advanceTime(1000);
       sockets[0].receiveAnswer({ stale: true });
