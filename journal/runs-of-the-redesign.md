@@ -15,6 +15,27 @@ In the load runs no sampled answer was wrong, no cut decreased, no update failed
 - Times are in ms. *Held* is `load_held`, which does not include freshness. Freshness starts at the acknowledgement, so read it together with *ack p99*.
   *Shipped* is candidate changes per update. Cores and memory are sums over the nodes.
 
+## Final runs on one machine
+
+Three nodes and the driver share an otherwise idle AMD EPYC machine of 32 vCPUs and 128 GB. Warm-up and window are 35 and 30 s. For the variants they are 45 and 60 s,
+so that the window is one whole period. *Host wait* is the time for which the vCPUs waited for their host, over the whole run.
+
+| workload, commit | seed | host wait, s | held | freshness p50 / p99 / max | ack p99 | move p99 | subscribe p99 | server cores | resident GB | shipped | verified / wrong |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `overlap`, `6fa477f` | 40710 | 28 | yes | 170 / 6,463 / 9,096 | 301 | 4,432 | 5,509 | 22.1 | 24.4 | 2.9 | 20 / 0 |
+| `overlap --port-pickups 10000`, `6fa477f` | 40711 | 13 | no | 14,541 / 39,027 / 40,153 | 25,444 | 39,617 | 36,569 | 24.4 | 22.4 | 0.1 | 12 / 0 |
+| `depot`, `6fa477f` | 40712 | 281 | no | 152 / 1,307 / 3,210 | 5,181 | 296 | 1,492 | 16.5 | 18.7 | 2.5 | 18 / 0 |
+| `resurface`, `6fa477f` | 40713 | 27 | yes | 126 / 398 / 1,195 | 165 | 373 | 442 | 15.7 | 22.3 | 2.7 | 27 / 0 |
+| `anticorrelated --variant burst`, `6fa477f` | 40714 | 35 | no | 152 / 555 / 1,665 | 8,929 | 536 | 622 | 19.3 | 22.9 | 2.8 | 27 / 0 |
+| `anticorrelated --variant repricing`, `6fa477f` | 40715 | 33 | no | 259 / 1,341 / 2,737 | 28,328 | 1,002 | 1,160 | 24.0 | 23.2 | 3.1 | 24 / 0 |
+
+- `overlap` had a p99 of 4.3 to 7.0 s in five of the window's six intervals of 5 s, and 507 ms in the other.
+- With 10,000 pickups at the port, 6,407 queries failed, 154 were reset, and 42,600 updates/s were acknowledged. The p99 per interval was near 1 s for 20 s, and then grew until the end.
+  Operations were outstanding 10 s after the window, so the latencies are lower bounds.
+- `depot` acknowledged 54,900 updates/s. Its host wait was 8 or more times that of the other runs, and the driver lagged by 2.1 s at the p99.
+- `resurface` had a p99 of 229 to 237 ms in four intervals, and 690 and 327 ms in the last two. It had 29 refetches.
+- `burst` acknowledged 81,900 updates/s and `repricing` 93,300. Most of their ack latency is the wait in the driver (p99 7.8 and 28.3 s). Updates of `repricing` were outstanding 10 s after the window.
+
 ## One machine
 
 Three nodes and the driver share an otherwise idle machine of 32 vCPUs, which is the hardware of the targets. The commit is `799d7a7`, with 35 s of warm-up and a window of 30 s.
