@@ -25,6 +25,7 @@ import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.ResourceLeakDetector;
 import java.net.InetSocketAddress;
@@ -159,6 +160,7 @@ public final class GatewayRole implements AutoCloseable {
         ServerBuilder builder = Server.builder()
                 .port(address, tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
                 .workerGroup(eventLoops, false)
+                .childChannelOption(ChannelOption.RECVBUF_ALLOCATOR, new SlicedReads(runtime::getMonotonicNs))
                 .maxRequestLength(options.limits().maxRequestBytes())
                 .maxNumConnections(options.limits().maxConnections())
                 .requestTimeout(REQUEST_TIMEOUT)
@@ -199,9 +201,11 @@ public final class GatewayRole implements AutoCloseable {
 
     private Status checkReadiness() {
         Status status = queries.checkReadiness();
-        return admin.hasRejoined()
-                ? status
-                : Status.UNAVAILABLE.withDescription("the node's replicas have not rejoined their groups");
+        if (admin.hasRejoined()) {
+            return status;
+        }
+        queries.restartRecovery();
+        return Status.UNAVAILABLE.withDescription("the node's replicas have not rejoined their groups");
     }
 
     private void stopEventLoops() {

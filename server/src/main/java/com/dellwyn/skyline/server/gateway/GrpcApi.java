@@ -25,11 +25,15 @@ import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
 import com.dellwyn.skyline.server.gateway.watch.PackedEncoder;
 import com.dellwyn.skyline.server.gateway.watch.PlainEncoder;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
+import com.dellwyn.skyline.server.gateway.watch.SlicedExecutor;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.EventLoop;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -41,6 +45,9 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     private final ClusterAdmin admin;
     private final Executor workers;
     private final RequestAdmission admission;
+
+    /** The end of an outage completes thousands of calls at once, which must not delay the loops' timers. */
+    private final Map<EventLoop, Executor> responseExecutors = new ConcurrentHashMap<>();
 
     GrpcApi(
             Fleet fleet,
@@ -125,19 +132,25 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
                         .thenApply(_ -> DrainNodeResponse.getDefaultInstance()));
     }
 
-    private static <T> void sendResult(StreamObserver<T> responses, Supplier<CompletableFuture<T>> call) {
+    private <T> void sendResult(StreamObserver<T> responses, Supplier<CompletableFuture<T>> call) {
         // With a handler, the response to a cancelled call is dropped instead of throwing.
         ((ServerCallStreamObserver<T>) responses).setOnCancelHandler(() -> {});
+        Executor executor = responseExecutors.computeIfAbsent(
+                ServiceRequestContext.current().eventLoop().withoutContext(),
+                eventLoop -> new SlicedExecutor(eventLoop, queries::getMonotonicNs));
         var _ = CompletableFuture.completedFuture(call)
                 .thenCompose(Supplier::get)
-                .whenComplete((response, failure) -> {
-                    if (failure == null) {
-                        responses.onNext(response);
-                        responses.onCompleted();
-                    } else {
-                        responses.onError(Errors.convertToStatus(failure).asRuntimeException());
-                    }
-                });
+                .whenCompleteAsync(
+                        (response, failure) -> {
+                            if (failure == null) {
+                                responses.onNext(response);
+                                responses.onCompleted();
+                            } else {
+                                responses.onError(
+                                        Errors.convertToStatus(failure).asRuntimeException());
+                            }
+                        },
+                        executor);
     }
 
     /** Turns the readiness of a call into one future per page. */

@@ -25,7 +25,7 @@ final class GrpcWatchStream implements StreamObserver<WatchCommand>, ClientStrea
         ServiceRequestContext context = ServiceRequestContext.current();
         this.responses = (ServerCallStreamObserver<?>) responses;
         this.output = GrpcWatchResponse.startResponse(context);
-        this.sendQueue = new SendQueue(context);
+        this.sendQueue = new SendQueue(context, queries::getMonotonicNs);
         this.acceptsBlocks = context.request().headers().contains(BlockDecoder.HEADER_NAME, BlockDecoder.HEADER_VALUE);
         this.session = queries.openSession(context.eventLoop().withoutContext(), encoder, this);
         this.responses.setOnCancelHandler(session::close);
@@ -66,12 +66,18 @@ final class GrpcWatchStream implements StreamObserver<WatchCommand>, ClientStrea
     }
 
     @Override
+    public int getSharedWindowBytes() {
+        return sendQueue.getSharedWindowBytes();
+    }
+
+    @Override
     public boolean isCongested() {
         return sendQueue.isCongested();
     }
 
     @Override
     public void writeBytes(byte[] message, int startOffset, int endOffset) {
+        sendQueue.prepareWrite(endOffset - startOffset);
         output.writeData(HttpData.wrap(message, startOffset, endOffset - startOffset));
     }
 

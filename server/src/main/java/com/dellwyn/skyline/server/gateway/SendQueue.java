@@ -6,31 +6,46 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.AttributeKey;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state of the queues below Armeria in which a response's bytes can wait. Confined to the event loop. */
 final class SendQueue {
-    private record FlowControl(Http2RemoteFlowController controller, Http2Stream connection, Http2Stream stream) {}
+    private static final AttributeKey<Http2Stream> RESERVE_OWNER =
+            AttributeKey.valueOf(SendQueue.class, "reserveOwner");
 
     private final Channel channel;
-    private final @Nullable FlowControl flowControl;
+    private final LongSupplier nanoClock;
+    private final @Nullable StreamWindow window;
 
     /** Must be called while the request's headers are handled, because its stream is then the newest. */
-    SendQueue(ServiceRequestContext context) {
+    SendQueue(ServiceRequestContext context, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         channel = Objects.requireNonNull(context.log().partial().channel());
-        flowControl = context.sessionProtocol().isMultiplex() ? findFlowControl(channel) : null;
+        window = context.sessionProtocol().isMultiplex() ? createWindow(context) : null;
     }
 
-    /** Returns how many bytes HTTP/2 flow control admits now. */
+    /** Returns how many bytes HTTP/2 flow control admits now. Each flush of a session calls it. */
     int getWindowBytes() {
-        return flowControl == null
-                ? Integer.MAX_VALUE
-                : Math.min(
-                        flowControl.controller().windowSize(flowControl.connection()),
-                        flowControl.controller().windowSize(flowControl.stream()));
+        if (window == null) {
+            return Integer.MAX_VALUE;
+        }
+        window.updateReserve(nanoClock.getAsLong());
+        return window.getWindowBytes();
+    }
+
+    int getSharedWindowBytes() {
+        return window == null ? Integer.MAX_VALUE : window.getSharedBytes();
+    }
+
+    /** Must directly precede each write. */
+    void prepareWrite(int byteCount) {
+        if (window != null) {
+            window.prepareWrite(byteCount);
+        }
     }
 
     /** Returns false on a system other than Linux. */
@@ -42,18 +57,30 @@ final class SendQueue {
 
     /** Closes an HTTP/1 connection without waiting for its queue, which Armeria's abort of the response would do. */
     void resetExclusiveConnection() {
-        if (flowControl == null && channel.isOpen()) {
+        if (window == null && channel.isOpen()) {
             channel.config().setOption(ChannelOption.SO_LINGER, 0);
             var _ = channel.close();
         }
     }
 
-    private static FlowControl findFlowControl(Channel channel) {
+    private StreamWindow createWindow(ServiceRequestContext context) {
         Http2Connection connection =
                 channel.pipeline().get(Http2ConnectionHandler.class).connection();
-        return new FlowControl(
-                connection.remote().flowController(),
-                connection.connectionStream(),
-                Objects.requireNonNull(connection.stream(connection.remote().lastStreamCreated())));
+        Http2Stream stream =
+                Objects.requireNonNull(connection.stream(connection.remote().lastStreamCreated()));
+        boolean keepsReserve = channel.attr(RESERVE_OWNER).compareAndSet(null, stream);
+        StreamWindow newWindow = new StreamWindow(connection, stream, keepsReserve, nanoClock.getAsLong());
+        if (keepsReserve) {
+            var _ = context.log()
+                    .whenComplete()
+                    .thenRunAsync(
+                            () -> {
+                                channel.attr(RESERVE_OWNER).set(null);
+                                newWindow.releaseReserve();
+                                channel.flush();
+                            },
+                            channel.eventLoop());
+        }
+        return newWindow;
     }
 }

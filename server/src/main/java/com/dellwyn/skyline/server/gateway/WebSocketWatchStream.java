@@ -63,7 +63,8 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
 
     private static WebSocket startStream(QueryService queries, ServiceRequestContext context, WebSocket input) {
         EventLoop eventLoop = context.eventLoop().withoutContext();
-        WebSocketWatchStream stream = new WebSocketWatchStream(queries, eventLoop, new SendQueue(context));
+        WebSocketWatchStream stream =
+                new WebSocketWatchStream(queries, eventLoop, new SendQueue(context, queries::getMonotonicNs));
         input.subscribe(stream, eventLoop);
         return stream.output;
     }
@@ -104,6 +105,11 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
     }
 
     @Override
+    public int getSharedWindowBytes() {
+        return sendQueue.getSharedWindowBytes();
+    }
+
+    @Override
     public boolean isCongested() {
         return sendQueue.isCongested();
     }
@@ -137,6 +143,7 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
     }
 
     private void writeFrame(byte[] fragment, boolean isFinal) {
+        sendQueue.prepareWrite(fragment.length + MAX_FRAME_HEADER_BYTES);
         var _ = output.tryWrite(
                 isWithinMessage
                         ? WebSocketFrame.ofContinuation(fragment, isFinal)

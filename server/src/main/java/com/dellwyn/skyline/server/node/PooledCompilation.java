@@ -67,7 +67,7 @@ final class PooledCompilation {
      * engine then falls behind, and delays the cuts of all zones.
      */
     @SuppressWarnings("restricted")
-    private static void lowerCompilerPriority() {
+    static void lowerCompilerPriority() {
         if (!Files.isDirectory(THREADS_DIRECTORY)) {
             return;
         }

@@ -188,7 +188,7 @@ final class GatewayFixture implements AutoCloseable {
     }
 
     /** The fixed flow-control window lets a client that stops reading block the gateway soon. */
-    private ManagedChannel openChannel(int port) {
+    ManagedChannel openChannel(int port) {
         ManagedChannel channel = NettyChannelBuilder.forAddress(HOST, port)
                 .usePlaintext()
                 .flowControlWindow(1 << 18)

@@ -11,11 +11,13 @@ import com.dellwyn.skyline.api.PackedChanges;
 import com.dellwyn.skyline.api.PackedFrame;
 import com.dellwyn.skyline.api.PackedFrames;
 import com.dellwyn.skyline.api.Pickup;
+import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.api.WatchFrame;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
+import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
@@ -82,6 +84,11 @@ final class WatchClient {
             case GRPC -> fixture.createAsyncStub().watch(createObserver(this::onFrame));
             case GRPC_PACKED -> fixture.createAsyncStub().watchPacked(createObserver(this::onPackedFrames));
         }
+    }
+
+    WatchClient(FakeFleet fleet, Channel channel) {
+        this.fleet = fleet;
+        SkylineGrpc.newStub(channel).watch(createObserver(this::onFrame));
     }
 
     static Pickup createPickup(int latitude) {

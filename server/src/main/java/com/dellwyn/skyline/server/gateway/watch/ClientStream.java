@@ -28,4 +28,9 @@ public interface ClientStream {
 
     /** Ends the stream without a status, and discards the bytes that wait for the client. */
     void reset();
+
+    /** Returns what is left of a window that other calls share, without the reserve for listings. Unlimited if none do. */
+    default int getSharedWindowBytes() {
+        return Integer.MAX_VALUE;
+    }
 }

@@ -36,4 +36,9 @@ interface FrameSink {
 
     /** Ends the stream with {@code status}. */
     void abort(Status status);
+
+    /** See {@link ClientStream#getSharedWindowBytes}. */
+    default int getSharedWindowBytes() {
+        return Integer.MAX_VALUE;
+    }
 }

@@ -92,6 +92,11 @@ final class MessageWriter implements FrameSink {
     }
 
     @Override
+    public int getSharedWindowBytes() {
+        return stream.getSharedWindowBytes();
+    }
+
+    @Override
     public boolean expandsChanges() {
         return encoder instanceof PlainEncoder;
     }

@@ -157,10 +157,10 @@ final class Query {
         return isSuspended;
     }
 
-    /** Returns whether the client holds a stale answer, or has waited too long for its first. */
+    /** Returns whether the client holds a stale answer, also one from an earlier stream, or has waited too long for its first. */
     boolean isStale(FreshnessMonitor freshness, long nowNanos) {
-        return sentRevision > 0
-                ? freshness.isStale(minCut)
+        return heldToken != null
+                ? freshness.isStale(heldCut)
                 : nowNanos - createdNanos >= FreshnessMonitor.VALIDITY_NANOS;
     }
 
@@ -271,6 +271,11 @@ final class Query {
                 return;
             }
         }
+        addHeartbeatIfDue(batch, nowNanos, heartbeatNanos);
+    }
+
+    /** Lists the answer that the client holds, if its last listing is {@code heartbeatNanos} old. */
+    void addHeartbeatIfDue(FrameBatch batch, long nowNanos, long heartbeatNanos) {
         if (sentRevision > 0 && nowNanos - sentNanos >= heartbeatNanos) {
             addAnswer(batch, PackedAnswer.newBuilder(), nowNanos);
         }

@@ -138,6 +138,15 @@ public final class QueryService implements AutoCloseable {
                 : services.readiness().checkReachability(services.freshness(), services.getMonotonicNs());
     }
 
+    /** Makes stale queries count for readiness again. A gateway's first check can precede all of its clients. */
+    public void restartRecovery() {
+        services.readiness().restartRecovery();
+    }
+
+    public long getMonotonicNs() {
+        return services.getMonotonicNs();
+    }
+
     /** Ends every stream with UNAVAILABLE, gradually. Until its turn, a stream keeps getting frames. */
     @Override
     public void close() {

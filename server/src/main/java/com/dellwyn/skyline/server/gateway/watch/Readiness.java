@@ -34,6 +34,10 @@ final class Readiness {
         return isRecovering;
     }
 
+    synchronized void restartRecovery() {
+        isRecovering = true;
+    }
+
     synchronized void onStaleQuery(long nowNanos) {
         lastStaleNanos = nowNanos;
     }

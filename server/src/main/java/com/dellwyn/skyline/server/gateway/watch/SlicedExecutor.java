@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * Runs tasks in order on an event loop, which reads its sockets between slices of about 1 ms. Netty itself runs tasks
  * for up to a second, so a burst of first answers would delay updates, probes and window updates. Thread-safe.
  */
-final class SlicedExecutor implements Executor {
+public final class SlicedExecutor implements Executor {
     private static final long MIN_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -22,7 +22,7 @@ final class SlicedExecutor implements Executor {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isScheduled = new AtomicBoolean();
 
-    SlicedExecutor(ScheduledExecutorService eventLoop, LongSupplier nanoClock) {
+    public SlicedExecutor(ScheduledExecutorService eventLoop, LongSupplier nanoClock) {
         this.eventLoop = eventLoop;
         this.nanoClock = nanoClock;
     }

@@ -160,7 +160,7 @@ final class WatchLoop {
         lastTickNanos = nowNanos;
         for (int count = 0; count < slotCount; count++) {
             flushSlotIndex = (flushSlotIndex + 1) % slots.size();
-            slots.get(flushSlotIndex).forEach(WatchSession::startFlush);
+            slots.get(flushSlotIndex).forEach(session -> startFlush(session, nowNanos));
         }
         retriedSessions.forEach(this::scheduleWrite);
         retriedSessions.clear();
@@ -168,6 +168,14 @@ final class WatchLoop {
             isMaintenanceScheduled = true;
             tasks.execute(this::maintainLinks);
         }
+    }
+
+    /** A write can close the session and so modify its slot. Overdue listings therefore run in a task of their own. */
+    private void startFlush(WatchSession session, long nowNanos) {
+        if (session.isListingOverdue(nowNanos)) {
+            eventLoop.execute(() -> runWrite(session, session::writeListings));
+        }
+        session.startFlush();
     }
 
     /** Queues with the coordinators' messages, so neither a backlog nor a stall of this thread counts as their silence. */
@@ -185,10 +193,14 @@ final class WatchLoop {
         }
     }
 
-    /** A session that fails is closed: it may have lost changes, and must not stop the others. */
     private static void writeBatch(WatchSession session) {
         session.isWriteScheduled = false;
-        if (!TaskGuard.runLogged(session::writeBatch)) {
+        runWrite(session, session::writeBatch);
+    }
+
+    /** A session that fails is closed: it may have lost changes, and must not stop the others. */
+    private static void runWrite(WatchSession session, Runnable write) {
+        if (!TaskGuard.runLogged(write)) {
             session.abort(Status.INTERNAL.withDescription("the gateway failed to write a frame"));
         }
     }

@@ -38,6 +38,8 @@ public final class WatchSession {
     /** The client library suspects a gateway after 400 ms of silence. */
     private static final long KEEPALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private static final long MAX_WRITE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** Fewer queries seldom share a zone, and their client would hold the blocks for nothing. */
     private static final int MIN_BLOCK_SHARING_QUERY_COUNT = 16;
 
@@ -187,8 +189,8 @@ public final class WatchSession {
         if (isClosed || !checkSink(nowNanos)) {
             return;
         }
-        long splitByteCount =
-                sink.expandsChanges() ? Math.min(BATCH_SPLIT_BYTES, account.getWindowBytes()) : BATCH_SPLIT_BYTES;
+        long splitByteCount = computeSplitBytes();
+        boolean admitsChanges = splitByteCount > 0;
         FrameBatch batch = new FrameBatch(services.freshness(), clientClock.estimateTimeMs(nowNanos));
         blockTable.clearIfExpired(batch, nowNanos);
         while (!errors.isEmpty() && batch.getByteCount() < BATCH_SPLIT_BYTES) {
@@ -197,27 +199,36 @@ public final class WatchSession {
         }
         int firstAnswerCount = addUrgentQueries(batch, splitByteCount, nowNanos);
         // The flush has its own share of the batch, so that a burst of first answers cannot starve it.
-        long maxByteCount = batch.getByteCount() + splitByteCount;
+        long maxByteCount = batch.getByteCount() + (admitsChanges ? splitByteCount : BATCH_SPLIT_BYTES);
         while (unflushedQueryCount > 0 && batch.getByteCount() < maxByteCount) {
             unflushedQueryCount--;
             flushIndex = (flushIndex + 1) % queries.size();
-            flushQuery(queries.get(flushIndex), batch, nowNanos);
+            flushQuery(queries.get(flushIndex), batch, nowNanos, admitsChanges);
         }
         if (!batch.isEmpty() || nowNanos - writeNanos >= KEEPALIVE_NANOS) {
-            writeNanos = nowNanos;
-            sink.write(batch);
-            account.onWrite(batch.getByteCount(), firstAnswerCount);
-            account.setUnsentBytes(sink.getUnsentByteCount(), nowNanos);
-            services.metrics().writes.increment();
-            services.metrics().answers.increment(batch.getAnswerCount());
-            services.metrics().packedBytes.increment((double) batch.getByteCount());
+            sendBatch(batch, firstAnswerCount, nowNanos);
         }
         if (hasUnwrittenOutput()) {
-            if (batch.getByteCount() >= splitByteCount) {
+            if (admitsChanges && batch.getByteCount() >= splitByteCount) {
                 loop.scheduleWrite(this);
             } else {
                 loop.retryWriteAtNextTick(this);
             }
+        }
+    }
+
+    /** Returns whether the scheduled write has waited so long for the loop's other work that listings must bypass it. */
+    boolean isListingOverdue(long nowNanos) {
+        return isWriteScheduled && nowNanos - writeNanos >= MAX_WRITE_DELAY_NANOS;
+    }
+
+    /** Lists the queries without their changes, if that is still overdue. */
+    void writeListings() {
+        long nowNanos = services.getMonotonicNs();
+        if (!isClosed && isListingOverdue(nowNanos) && checkSink(nowNanos)) {
+            FrameBatch batch = new FrameBatch(services.freshness(), clientClock.estimateTimeMs(nowNanos));
+            queries.forEach(query -> query.addHeartbeatIfDue(batch, nowNanos, MAX_WRITE_DELAY_NANOS));
+            sendBatch(batch, 0, nowNanos);
         }
     }
 
@@ -239,7 +250,7 @@ public final class WatchSession {
     }
 
     boolean isBlocked() {
-        return !sink.isReady();
+        return !sink.isReady() || sink.getSharedWindowBytes() == 0;
     }
 
     /** Returns whether a first answer for {@code query} may be requested now, and counts it if so. */
@@ -254,6 +265,23 @@ public final class WatchSession {
     /** Returns whether the next write is expensive, and for a client that has not yet shown that it reads as much. */
     boolean isWriteSpeculative() {
         return sink.expandsChanges() && account.getPendingByteCount() > account.getWindowBytes();
+    }
+
+    private void sendBatch(FrameBatch batch, int firstAnswerCount, long nowNanos) {
+        writeNanos = nowNanos;
+        sink.write(batch);
+        account.onWrite(batch.getByteCount(), firstAnswerCount);
+        account.setUnsentBytes(sink.getUnsentByteCount(), nowNanos);
+        services.metrics().writes.increment();
+        services.metrics().answers.increment(batch.getAnswerCount());
+        services.metrics().packedBytes.increment((double) batch.getByteCount());
+    }
+
+    /** Returns the packed size after which a batch takes no more changes. At 0, queries are only listed. */
+    private long computeSplitBytes() {
+        // First answers and the flush have a share each, and expanding them doubles their size.
+        long byteCount = Math.min(BATCH_SPLIT_BYTES, Math.ceilDiv(sink.getSharedWindowBytes(), 4));
+        return sink.expandsChanges() ? Math.min(byteCount, account.getWindowBytes()) : byteCount;
     }
 
     private boolean isBacklogged() {
@@ -293,14 +321,18 @@ public final class WatchSession {
         return batch.getAnswerCount();
     }
 
-    private void flushQuery(Query query, FrameBatch batch, long nowNanos) {
+    private void flushQuery(Query query, FrameBatch batch, long nowNanos, boolean admitsChanges) {
         try {
             query.verifyMinCut(services.freshness().getLatestProbe());
         } catch (StatusRuntimeException e) {
             failQuery(query, e.getStatus());
             return;
         }
-        query.addToBatch(batch, nowNanos, heartbeatNanos);
+        if (admitsChanges) {
+            query.addToBatch(batch, nowNanos, heartbeatNanos);
+        } else {
+            query.addHeartbeatIfDue(batch, nowNanos, heartbeatNanos);
+        }
         if (services.readiness().isRecovering() && query.isStale(services.freshness(), nowNanos)) {
             services.readiness().onStaleQuery(nowNanos);
         }

@@ -35,6 +35,17 @@ class ReadinessTest {
     }
 
     @Test
+    void staleQueriesDelayReadinessAgainAfterARestartOfTheRecovery() {
+        assertThat(isReadyAt(0)).isTrue();
+
+        readiness.restartRecovery();
+        readiness.onStaleQuery(SECOND_NANOS);
+
+        assertThat(isReadyAt(2)).isFalse();
+        assertThat(isReadyAt(3)).isTrue();
+    }
+
+    @Test
     void queryThatStaysStaleDelaysReadinessByABoundedTime() {
         readiness.onStaleQuery(29 * SECOND_NANOS);
 

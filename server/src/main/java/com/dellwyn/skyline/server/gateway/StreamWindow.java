@@ -1,0 +1,95 @@
+package com.dellwyn.skyline.server.gateway;
+
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2RemoteFlowController;
+import io.netty.handler.codec.http2.Http2Stream;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+
+/**
+ * The HTTP/2 flow control of one watch stream. Confined to the event loop.
+ *
+ * <p>Other responses can use up the connection's window, and the client's window update can wait for seconds behind its
+ * requests. So a stream may hide a reserve of that window from Netty, and return it for its own writes. Invariant: Netty's
+ * window plus the reserve is what the client has granted. See journal/cold-gateways.md.
+ */
+final class StreamWindow {
+    /** A client that grants nothing for this long may be waiting for the reserve to be used. */
+    static final long EXHAUSTION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Clients usually grant more once half of the window is used, which the other responses must be able to reach. */
+    private static final int RESERVE_DIVISOR = 4;
+
+    private static final int MAX_RESERVE_BYTES = 256 << 10;
+
+    private final IntSupplier activeStreamCount;
+    private final Http2RemoteFlowController controller;
+    private final Http2Stream connection;
+    private final Http2Stream stream;
+    private boolean keepsReserve;
+    private int targetReserveBytes;
+    private int reserveBytes;
+    private long lastOpenWindowNs;
+
+    /** At most one stream of a connection may have {@code keepsReserve}. */
+    StreamWindow(Http2Connection connection, Http2Stream stream, boolean keepsReserve, long nowNs) {
+        this.activeStreamCount = connection::numActiveStreams;
+        this.controller = connection.remote().flowController();
+        this.connection = connection.connectionStream();
+        this.stream = stream;
+        this.keepsReserve = keepsReserve;
+        lastOpenWindowNs = nowNs;
+        updateReserve(nowNs);
+    }
+
+    int getWindowBytes() {
+        return (int) Math.min((long) controller.windowSize(connection) + reserveBytes, controller.windowSize(stream));
+    }
+
+    /** Returns the connection's window without the reserve, or no limit if the reserve protects against no other call. */
+    int getSharedBytes() {
+        return keepsReserve && activeStreamCount.getAsInt() > 1 ? controller.windowSize(connection) : Integer.MAX_VALUE;
+    }
+
+    /** Must be called several times a second. */
+    void updateReserve(long nowNs) {
+        int sharedBytes = controller.windowSize(connection);
+        if (keepsReserve && sharedBytes > 0) {
+            lastOpenWindowNs = nowNs;
+            targetReserveBytes = Math.clamp(
+                    ((long) sharedBytes + reserveBytes) / RESERVE_DIVISOR, targetReserveBytes, MAX_RESERVE_BYTES);
+            addToReserve(Math.min(sharedBytes, targetReserveBytes - reserveBytes));
+        } else if (keepsReserve && nowNs - lastOpenWindowNs >= EXHAUSTION_TIMEOUT_NS) {
+            releaseReserve();
+        }
+    }
+
+    /** Must directly precede the write and flush of {@code byteCount} bytes. */
+    void prepareWrite(int byteCount) {
+        int returnedBytes = Math.min(reserveBytes, byteCount - controller.windowSize(connection));
+        if (returnedBytes > 0) {
+            // An exclusive dependency puts this stream before all whose bytes are queued.
+            controller.updateDependencyTree(stream.id(), connection.id(), Http2CodecUtil.DEFAULT_PRIORITY_WEIGHT, true);
+            addToReserve(-returnedBytes);
+        }
+    }
+
+    /** Returns the reserve permanently. Queued responses use it at the connection's next flush. */
+    void releaseReserve() {
+        keepsReserve = false;
+        addToReserve(-reserveBytes);
+    }
+
+    private void addToReserve(int byteCount) {
+        try {
+            if (byteCount != 0) {
+                controller.incrementWindowSize(connection, -byteCount);
+                reserveBytes += byteCount;
+            }
+        } catch (Http2Exception e) {
+            throw new IllegalStateException("the client has granted a connection window above 2^31 - 1 bytes", e);
+        }
+    }
+}
