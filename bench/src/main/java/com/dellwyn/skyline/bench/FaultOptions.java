@@ -7,6 +7,7 @@ import com.dellwyn.skyline.bench.fault.FaultKind;
 import com.dellwyn.skyline.bench.fault.FaultReport;
 import com.dellwyn.skyline.bench.fault.FaultRun;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import picocli.CommandLine.Option;
@@ -25,7 +26,7 @@ final class FaultOptions {
 
     FaultReport runFaults(RunSettings run, TargetOptions target, Consumer<String> logger) throws IOException {
         List<FaultKind> kinds = FaultKind.parseNames(names, run.workload().seed());
-        var settings = new FaultRun.Settings(run.workload(), kinds, run.warmup(), run.duration());
+        var settings = new FaultRun.Settings(run.workload(), kinds, run.warmup(), run.duration(), Duration.ZERO);
         if (target.urls.isEmpty() ? kinds.contains(FaultKind.EXTERNAL) : !kinds.equals(List.of(FaultKind.EXTERNAL))) {
             throw new IllegalArgumentException(
                     "--fault is %s, but must be external with --url, and only then".formatted(names));

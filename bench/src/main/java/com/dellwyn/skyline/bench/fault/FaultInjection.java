@@ -2,6 +2,7 @@ package com.dellwyn.skyline.bench.fault;
 
 import com.dellwyn.skyline.api.PartitionStatus;
 import com.dellwyn.skyline.bench.history.History.Interval;
+import com.dellwyn.skyline.bench.history.RecoveryTimes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class FaultInjection {
     private final FaultyCluster cluster;
     private final RecordedLoad load;
     private final SplittableRandom random;
+    private final Duration maxExtension;
     private final List<PartitionStatus> partitions;
     /** All nodes in a random order. Most faults hit the first. */
     private final List<Integer> nodeIds;
@@ -37,7 +39,8 @@ final class FaultInjection {
     private final Set<Integer> unwritablePartitions = new TreeSet<>();
     private long startNs;
 
-    FaultInjection(FaultyCluster cluster, RecordedLoad load, SplittableRandom random) {
+    FaultInjection(FaultyCluster cluster, RecordedLoad load, SplittableRandom random, Duration maxExtension) {
+        this.maxExtension = maxExtension;
         this.cluster = cluster;
         this.load = load;
         this.random = random;
@@ -240,6 +243,23 @@ final class FaultInjection {
                     .add(partition.getPartition());
         }
         Waits.sleepMs(holdMs);
+        if (maxExtension.isPositive()) {
+            waitForAppliedUpdates();
+        }
+    }
+
+    /** After a timeout, the report has a violation of availability. */
+    private void waitForAppliedUpdates() {
+        Set<Integer> idlePartitions = new TreeSet<>(writablePartitions);
+        idlePartitions.retainAll(new RecoveryTimes(load.history).findActivePartitions(startNs));
+        Waits.waitUntil(
+                () -> {
+                    load.history.writes.stream()
+                            .filter(write -> write.isApplied() && write.sentNs() > startNs)
+                            .forEach(write -> idlePartitions.remove(write.partition()));
+                    return idlePartitions.isEmpty();
+                },
+                maxExtension);
     }
 
     private static boolean hasMajorityWithout(PartitionStatus partition, List<Integer> failedNodeIds) {

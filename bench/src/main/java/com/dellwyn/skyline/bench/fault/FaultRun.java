@@ -37,8 +37,10 @@ public final class FaultRun {
 
     /**
      * The faults repeat in the order of {@code kinds} until {@code duration} has passed, and each runs at least once.
+     * A fault lasts up to {@code maxFaultExtension} longer while a partition with a majority has applied no update.
      */
-    public record Settings(Workload workload, List<FaultKind> kinds, Duration warmup, Duration duration) {}
+    public record Settings(
+            Workload workload, List<FaultKind> kinds, Duration warmup, Duration duration, Duration maxFaultExtension) {}
 
     private final Settings settings;
     private final Endpoints endpoints;
@@ -104,7 +106,8 @@ public final class FaultRun {
                 || history.getTimeNs() - startNs < settings.duration().toNanos()) {
             FaultKind kind = kinds.get(faults.size() % kinds.size());
             logEvent("injecting " + kind);
-            Fault fault = new FaultInjection(cluster, load, random.split()).injectFault(kind);
+            Fault fault =
+                    new FaultInjection(cluster, load, random.split(), settings.maxFaultExtension()).injectFault(kind);
             faults.add(fault);
             if (kind == FaultKind.SLOW_CLIENT) {
                 history.healthyIntervals.add(fault.interval());

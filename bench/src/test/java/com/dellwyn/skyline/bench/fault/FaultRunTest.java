@@ -11,7 +11,10 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Seeded faults on real processes. Verdicts that depend on the machine's speed are left to {@code bench --fault}. */
+/**
+ * Seeded faults on real processes. A fault lasts until the majorities apply updates, so availability is checked at any speed.
+ * The five verdicts that bound a wall-clock delay are left to {@code bench --fault}.
+ */
 final class FaultRunTest {
     private static final long SEED = 7;
 
@@ -26,7 +29,8 @@ final class FaultRunTest {
                         FaultKind.EMPTY_DISK,
                         FaultKind.RESTART_ALL),
                 Duration.ZERO,
-                Duration.ZERO);
+                Duration.ZERO,
+                Duration.ofMinutes(1));
         FaultReport report;
         try (var cluster = new OwnedCluster(null, 3, 4, 0)) {
             report = FaultRun.injectFaults(settings, cluster.getCluster(), System.out::println);
@@ -38,8 +42,7 @@ final class FaultRunTest {
                         Promise.REJOIN_FRESHNESS,
                         Promise.LATE_FRAME,
                         Promise.LATE_SERVER_FLAG,
-                        Promise.LISTING,
-                        Promise.AVAILABILITY);
+                        Promise.LISTING);
         assertThat(report.getTotals()).containsEntry("fault_count", 5L);
         for (String name : List.of(
                 "updates_unknown",
