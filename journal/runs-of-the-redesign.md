@@ -36,6 +36,19 @@ so that the window is one whole period. *Host wait* is the time for which the vC
 - `resurface` had a p99 of 229 to 237 ms in four intervals, and 690 and 327 ms in the last two. It had 29 refetches.
 - `burst` acknowledged 81,900 updates/s and `repricing` 93,300. Most of their ack latency is the wait in the driver (p99 7.8 and 28.3 s). Updates of `repricing` were outstanding 10 s after the window.
 
+### Alternating with version 0.1.0
+
+Each seed ran first on 0.1.0 (`edc39c7`) and then on the later commit, each with its own driver. The six runs of a workload shared one machine.
+
+| workload, commit | seed | host wait, s | held | freshness p50 / p99 / max | ack p99 | move p99 | subscribe p99 | server cores | resident GB | shipped | verified / wrong |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `anticorrelated`, 0.1.0 | 40720 | 11 | yes | 121 / 228 / 450 | 114 | 54 | 61 | 13.9 | 15.3 | 3.2 | 23 / 0 |
+| | 40721 | 3 | yes | 119 / 226 / 413 | 120 | 51 | 55 | 14.6 | 15.3 | 3.5 | 23 / 0 |
+| | 40722 | 176 | yes | 130 / 258 / 508 | 152 | 104 | 111 | 16.3 | 15.4 | 3.3 | 18 / 0 |
+| `anticorrelated`, `fb090c3` | 40720 | 22 | yes | 124 / 245 / 474 | 209 | 84 | 79 | 16.5 | 21.4 | 2.7 | 23 / 0 |
+| | 40721 | 28 | yes | 137 / 281 / 614 | 181 | 170 | 213 | 19.0 | 21.9 | 2.9 | 20 / 0 |
+| | 40722 | 9 | yes | 124 / 241 / 409 | 126 | 65 | 70 | 17.4 | 21.6 | 2.9 | 23 / 0 |
+
 ## One machine
 
 Three nodes and the driver share an otherwise idle machine of 32 vCPUs, which is the hardware of the targets. The commit is `799d7a7`, with 35 s of warm-up and a window of 30 s.
