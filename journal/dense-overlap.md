@@ -173,3 +173,10 @@ The margins for float rounding have planted faults again. `DenseRoundingTest` ne
 
 The driver reported that this zone map never settled. In a run at scale 1.0 it was constant 6 s after the load. The driver was waiting for handoffs: the region map was redrawn during
 the load and again a minute later, and a partition hands over only 500 trucks at a time. The one later change was the division from scratch, which was tried each minute and undone by the next split. It now waits 20 minutes.
+
+## What the port costs
+
+One run each, with 1,000 pickups at the port and seed 5. In process, with ticks of 200 ms, the zone takes 1.8 cores and its moves 0.6. On a cluster on 14 vCPUs the
+zone threads of its node take 3.6, and all nodes 6.0. Both profiles are flat: exact factors take a quarter to a third, and ring screens an eighth.
+Beside the rest of scale 1.0, the nodes take 22 of 32 vCPUs that they share with the driver, and [the p99 is 6.5 s](runs-of-the-redesign.md#final-runs-on-one-machine).
+That run was not profiled.
