@@ -1,7 +1,7 @@
 # The independent check of 0.2.0
 
 A model that wrote none of the system listed its promises, recorded what clients sent and received during faults, and checked the record.
-It did so at f1c1550, and again at 799d7a7, the last change of the code. Each seed was chosen before its run, and ran once.
+It did so at f1c1550, and again at 799d7a7. Each seed was chosen before its run, and ran once. [The final check](#the-final-check) has the current verdicts.
 
 ## Promises, and verdicts at 799d7a7
 
@@ -128,3 +128,76 @@ Changed tests since 6a6d40f that are less strict:
 - `LinkHealthTest` expects a stream timeout of 10 s instead of 700 ms. The liveness service's tests cover the detection of a lost peer.
 
 Not checked: draining and adding nodes, memory admission at its limit, power loss, upgrades, restores of backups, scales above 0.05, and the list above.
+
+## The final check
+
+A third model that wrote none of the system repeated the check. Its only changes are the report's `periods` and one restored bound of a test.
+
+### What checks each promise
+
+| promise | verdicts of the history checker | limit |
+| --- | --- | --- |
+| Durability, linearizable reads, no writes without a majority | `durability` | With `external`, the checker does not know which partitions lack a majority. |
+| Exactness, update rules, exports | `exactness`, `undecided` | About 5 answers a second are compared, from 300 queries. Every update has a time, so server-assigned times are not checked. |
+| Monotonic cuts | `monotonic_cuts` | |
+| Freshness | `freshness`, `rejoin_freshness` | No verdict in the warm-up, or with `external`. |
+| No mixing | `no_mixing`, `late_frame`, `late_server_flag` | On most streams, the bound is 2.5 s instead of 2 s. |
+| Error codes, one-shot answers, the feed, revisions, slow clients | `api_rules` | |
+| A listing once a second | `listing` | With `external`, only in the warm-up. |
+| Writes with a majority; recovery | `availability`, `recovery` | With `external`, only the final freshness of all queries. |
+| Restore, upgrade, cluster identity, expiry on time, the feed's 10 minutes | none | Checked by the scripts below. |
+
+### On one machine
+
+Scale 0.05, 8 partitions and three nodes unless stated, with the driver on the same vCPUs. Other work loaded the rest of the 32-vCPU machine, and during
+seeds 1209301 to 1209303 these vCPUs too. Together the runs cover every fault kind.
+
+| commit | seed | workload, vCPUs | faults | count | acknowledged updates | answers compared | failed verdicts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6fa477f | 1209301 | `metro`, 7 | `random` | 14 | 1,130,992 | 1,386 | `rejoin_freshness` 7,273, `listing` 14 |
+| 6fa477f | 1209302 | `anticorrelated`, 7 | `random` | 14 | 1,074,602 | 1,315 | `rejoin_freshness` 10,297, `listing` 215 |
+| 6fa477f | 1209303 | `anticorrelated`, 7 | `region-loss,node-loss,old-disk,pause,kill`, 5 nodes | 6 | 866,967 | 965 | `rejoin_freshness` 10,956, `listing` 134 |
+| 6fa477f | 1209304 | `metro`, 7 | control, 6 nodes | 7 | 818,002 | 780 | none |
+| 1c12c70 | 1209305 | `metro`, 7 | `external`, 6 nodes: a kill, a restart, a drain with an old disk | 3 | 756,394 | 837 | none |
+| 1c12c70 | 1209306 | `anticorrelated`, 7 | `restart-all,majority-loss,old-disk-lagging,partition` | 6 | 766,090 | 873 | **`freshness` 5,390**, `rejoin_freshness` 6,101, `listing` 108 |
+| ad6dc41 | 1209307 | `metro`, 10 | `random` | 14 | 981,696 | 1,180 | `rejoin_freshness` 211 |
+
+- The described violations of `rejoin_freshness` all follow the restart of a majority. After `region-loss`, every query was fresh 22 and 38 s after the restart.
+- Seed 1209306 failed `freshness` after `restart-all`: all nodes were ready 10 s after their start, and the last query was fresh 14 s later.
+
+### Scripts on real processes
+
+A new throwaway Node.js client, with its own model and brute-force oracle, drove nodes of 6fa477f on 3 vCPUs at about 200 updates/s. All trucks equalled the
+model at the end. Where it watched queries, every applied update was in the feed, no cut decreased, and all 1,229 compared answers were exact.
+
+| scenario | seeds | result |
+| --- | --- | --- |
+| Two nodes add a third. The second is paused, the others commit, the third is killed, and the first restarts empty. | 12113, 12114 | No acknowledgement for 35 s, and `status` names the third node. Nothing is lost after its return. Seed 12105 committed no new truck during the pause, so it proves less. |
+| A cluster grows from one node to three, and the first restarts on its first disk while the others are paused | 12106 | No acknowledgement for 25 s, and nothing lost after a rolling restart. |
+| The same with its first configuration | 12116 | It acknowledges updates alone, as the failure model says, and exits with 2 and the remedy 0.7 s after the others resume. |
+| Add two nodes and drain two, with an old disk during each change, then start a drained node on its first disk | 12103 | None of 35,180 updates lost, and no reset. Groups had four members at each kill, but a client cannot force an uncommitted removal. |
+| A directory, feed cursors and `min_cut` of another cluster of the same name | 12102 | The node exits with 2, and all 26 requests are `OUT_OF_RANGE`. |
+| Shuffled updates and removals with a kill; backup, restore, then late and replayed updates to both clusters | 12102 | Equal trucks, `applied` flags and exports. |
+| One node dead, and four restarts of a second, one on an old disk | 12109 | Every partition writes 2.7 to 3.7 s after the process start. |
+| Eight stalled gRPC uploads, to `Health/Check` and to `ApplyUpdates`; 40 gzip bodies of 30 MiB | 12115 | A request of 5,000 updates takes at most 0.9 s, and 36 of the bodies are `RESOURCE_EXHAUSTED`. In seeds 12101 and 12111, the script's gzip bodies were malformed or unfinished. |
+| A patched `Leadership` whose tick throws an exception or an `Error` at random | 12112 | All 26 are logged and restart the streams. |
+| Upgrade from edc39c7 under load, after SIGKILL and SIGTERM; then an empty disk, a disk of 0.1.0 and a kill | 12104, 12110 | The 64,122 earlier updates, their feed, a tombstone and the queries' cuts carry over. |
+| Resume 24 queries after six kills of their gateway | 12108 | 120 of 120 resume after at most 3 s, and 15 of 24 after 14 s. |
+| A TTL of 30 s, with a kill and an empty disk | 12107 | The 500 silent trucks expire after 32 to 35 s, and no others. A new position ends the expiry, and a replay does not. |
+| Empty each of three disks in turn, kill a node, and read the whole feed after 10 minutes | 12117 | It is complete, for 487,440 updates. |
+
+### Tests changed since 07c8b65
+
+| change | as strict? |
+| --- | --- |
+| `TruckCheck`, `ReplayRules` | Yes. Every earlier rule remains, a read must end after every update in its version was sent, and an exhausted search fails the run. It accepts any combination of unapplied removals and full updates that overlap in time, instead of one, as the update rules do. |
+| `ModelTruck`, `HeldAnswer`, `ZoneLogTest`, `CapacityShareTest` | Yes. The model rounds half-even, and the log's checkpoint is now read as a table. The last test is new, and no bound of it has changed. |
+| `ClusterSimulationTest` | Stricter: 10 and 12 seeds, 30 s of faults, `confirmSequences`, and no ignored verdict. |
+| `SingleEventScenario`, `UnloggedAnswers` | **No.** It exempts resets of answers that no standby received. Without the exemption, 7 of 300 seeds from 1209000 fail, all after an isolation; with it, none. It exempts a query of the last 350 ms on any coordinator, and no event meets a zone split. |
+| `WatchClient.avoidGateways`, and its `listing` | **No.** Simulated clients already left an isolated gateway after 800 ms, and now never return to it. The age bounds therefore exclude the libraries' detection. `listing` does not count on a slowed gateway. |
+| `LinkHealthTest` | The timeout and the doubled probation left with their code. `CoordinatorTimeoutTest` bounds the detection to 650 to 1,100 ms. |
+| `FaultRunTest` | Stricter: it checks `availability`, with up to a minute per fault. It still ignores five verdicts that bound a delay. |
+| `PartitionStateTest.assertIsUsable` | Yes. It skips free slots, and now checks the row count. |
+| `OldDiskRejoinTest` | Yes. It waits for its precondition instead of 120 ms, and its assertion is the same. |
+| `PlantedFaultTest`, `SimulatedZone` | Yes. Two mutations of `PickupScreen` have equivalents in its successors, and seven are new. Takeovers start from a table, as in the server. |
+| `RolePlanningTest` | **No, at first.** A pool's bound rose from 35 to 40 nodes. The pools have 22, 33 and 28, so it is 35 again. |
