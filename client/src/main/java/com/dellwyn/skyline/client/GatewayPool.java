@@ -40,6 +40,7 @@ final class GatewayPool implements AutoCloseable {
     private final Map<Gateway, Long> exclusionEndsNanos = new HashMap<>();
     private final EventLoops eventLoops = new EventLoops();
     private final Thread monitor;
+    private long streamCount;
     private int streamIndex;
     private int requestIndex;
     private boolean closed;
@@ -71,7 +72,12 @@ final class GatewayPool implements AutoCloseable {
         return gateways.get(requestIndex);
     }
 
+    /** Each rotation starts at a random gateway, so that a periodic pattern of costly streams does not load only a few. */
     synchronized Gateway selectForStream() {
+        if (streamCount > 0 && streamCount % gateways.size() == 0 && gateways.size() > 2) {
+            streamIndex += ThreadLocalRandom.current().nextInt(gateways.size() - 1);
+        }
+        streamCount++;
         streamIndex = findNextIndex(streamIndex);
         return gateways.get(streamIndex);
     }
