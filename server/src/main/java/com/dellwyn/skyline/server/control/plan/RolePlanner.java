@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.control.plan;
 
 import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.Member;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,8 +28,8 @@ final class RolePlanner {
     private static final List<String> POOLED_ROLES = List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
 
     // For a partition of 50,000 trucks with 1,500 updates per second and 750 queries.
-    private static final double PARTITION_CORES_PER_PARTITION = 0.55;
-    private static final double GATEWAY_CORES_PER_PARTITION = 0.72;
+    private static final double PARTITION_CORES_PER_PARTITION = 0.62;
+    private static final double GATEWAY_CORES_PER_PARTITION = 0.58;
     private static final double ZONES_PER_PARTITION = 0.7;
     private static final double CORES_PER_ZONE = 1.1;
 
@@ -53,6 +54,17 @@ final class RolePlanner {
                 .build();
     }
 
+    /** Returns whether a pool could still grow. */
+    static boolean hasSpare(ClusterState state) {
+        RolePlanner planner =
+                new RolePlanner(state.getMembersList(), state.getControlGroup().getTargetNodeIdsList(), _ -> false);
+        return state.getMembersList().stream()
+                .anyMatch(member -> member.getIdleRolesCount() > 0
+                        && countActiveRoles(member) == 0
+                        && Observation.isAvailable(member)
+                        && !planner.isReserved(member));
+    }
+
     /** Returns the members with their idle roles. {@code wasDivided} is whether the last round has formed pools. */
     List<Member> planRoles(boolean wasDivided, int partitionCount, long zoneCount) {
         if (members.size() <= MAX_UNDIVIDED_NODE_COUNT) {
@@ -72,9 +84,15 @@ final class RolePlanner {
                 .mapToInt(RolePlanner::getCoreCount)
                 .sum();
         double supplyRatio = Math.min(1, availableCoreCount / (demands[0] + demands[1] + demands[2]));
-        for (int index = 0; index < demands.length; index++) {
-            fillPool(POOLED_ROLES.get(index), (int) (supplyRatio * demands[index]));
-        }
+        int partitionCoreCount = (int) (supplyRatio * demands[0]);
+        int gatewayCoreCount = (int) (supplyRatio * demands[2]);
+        // In a cluster that lacks cores, the coordinators get those that rounding would leave idle.
+        double coordinatorCoreCount =
+                supplyRatio < 1 ? availableCoreCount - partitionCoreCount - gatewayCoreCount : demands[1];
+        fillPool(Roles.PARTITION, partitionCoreCount);
+        fillPool(Roles.COORDINATOR, (int) (supplyRatio * demands[1]));
+        fillPool(Roles.GATEWAY, gatewayCoreCount);
+        fillPool(Roles.COORDINATOR, (int) coordinatorCoreCount);
         return members;
     }
 

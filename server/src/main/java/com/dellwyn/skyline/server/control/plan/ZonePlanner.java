@@ -66,6 +66,28 @@ final class ZonePlanner {
                 : policy;
     }
 
+    /**
+     * Raises the zone truck limit, to less than twice its value, so that a pool of one-core coordinators that cannot grow has
+     * equally many zones on each. A node with one zone more than the others would saturate first. See
+     * journal/tick-schedule.md.
+     */
+    private ControlPolicy fitZoneCount(Samples trucks) {
+        ClusterState state = view.getState();
+        if (!state.getDivided() || StateView.computeMedianCoreCount(state) != 1 || RolePlanner.hasSpare(state)) {
+            return policy;
+        }
+        long coordinatorCount = state.getMembersList().stream()
+                .filter(member -> Roles.isActive(member, Roles.COORDINATOR))
+                .count();
+        double limitPerNode = trucks.sumWeights() / (ZoneResizer.NEW_ZONE_SHARE_OF_LIMIT * coordinatorCount);
+        int zonesPerNode = (int) (limitPerNode / policy.getZoneTruckLimit());
+        return zonesPerNode == 0
+                ? policy
+                : policy.toBuilder()
+                        .setZoneTruckLimit((int) (limitPerNode / zonesPerNode) + 1)
+                        .build();
+    }
+
     /** Without {@code trucks}, zones only leave the coordinators that cannot keep them. */
     ClusterState planZones(Optional<Samples> trucks) {
         ClusterState state = view.getState();
@@ -82,7 +104,7 @@ final class ZonePlanner {
         }
         ZoneActivity activity = new ZoneActivity(view, observation, Math.max(2, assignableIds.size()));
         KdTree resizedZones = trucks.map(
-                        samples -> new ZoneResizer(policy, activity, history, samples).resizeZones(zones))
+                        samples -> createResizer(activity, samples).resizeZones(zones))
                 .flatMap(resized -> avoidLaggingNodes(resized, activity))
                 .orElse(zones);
         ZoneBalancer balancer = new ZoneBalancer(
@@ -100,6 +122,11 @@ final class ZonePlanner {
                     && pacer.hasCooledDown(nodeId));
         }
         return startTransition(balancer.buildMap(), activity);
+    }
+
+    private ZoneResizer createResizer(ZoneActivity activity, Samples trucks) {
+        ControlPolicy fittedPolicy = fitZoneCount(trucks);
+        return new ZoneResizer(fittedPolicy, !fittedPolicy.equals(policy), activity, history, trucks);
     }
 
     /** Gives the warm successors that lagging nodes would inherit to other nodes. Returns empty if none may take one. */

@@ -24,25 +24,27 @@ final class ZoneResizer {
         HOT,
         OVERSHARDED,
         MERGEABLE,
-        REDIVIDED,
         CROSSING,
         UNISOLATED
     }
 
     private record ConditionKey(Condition condition, Tile tile, int shardCount) {}
 
+    /** A fitted truck limit grows with the fleet, and {@code limitBucket} with its logarithm. */
+    private record RedivisionKey(int zoneCount, int limitBucket) {}
+
     static final int MAX_SHARD_COUNT = 8;
 
     /** With fewer queries, most work of a dense zone is per truck, and each part would repeat it. */
     static final int MIN_DIVISIBLE_DENSE_QUERY_COUNT = 2_500;
 
-    /** Sampling noise must not split a warm zone that is near the limit. */
+    /** Sampling noise must not split a warm zone that is near the limit, or add to a fitted zone count. */
     private static final double WARM_LIMIT_FACTOR = 1.25;
 
     /** Nor one that a site leaves barely divisible. */
     private static final double MIN_WARM_SIDE_SHARE = 0.27;
     /** Nor must it split a new zone. */
-    private static final double NEW_ZONE_SHARE_OF_LIMIT = 0.85;
+    static final double NEW_ZONE_SHARE_OF_LIMIT = 0.85;
 
     // The trucks of a site. Fewer cost little to repeat, and more are too many for one zone.
     private static final double MIN_SITE_SHARE_OF_LIMIT = 0.15;
@@ -70,13 +72,16 @@ final class ZoneResizer {
     private static final int MAX_SHIFTED_WARM_ZONE_COUNT = 6;
 
     private final ControlPolicy policy;
+    private final boolean isCountFitted;
     private final ZoneActivity activity;
     private final History history;
     private final Samples allTrucks;
     private final ZoneDividers dividers;
     private int surplusUsZoneCount;
 
-    ZoneResizer(ControlPolicy policy, ZoneActivity activity, History history, Samples trucks) {
+    /** {@code isCountFitted} is whether the truck limit of {@code policy} is chosen to give an exact zone count. */
+    ZoneResizer(ControlPolicy policy, boolean isCountFitted, ZoneActivity activity, History history, Samples trucks) {
+        this.isCountFitted = isCountFitted;
         allTrucks = trucks;
         dividers = new ZoneDividers(
                 TruckSite.findSites(
@@ -161,9 +166,10 @@ final class ZoneResizer {
     private Node resizeLeaf(Leaf leaf, Samples trucks) {
         Tile tile = leaf.tile();
         boolean isWarm = activity.isWarm(tile);
-        Node divided = trucks.sumWeights() > (isWarm ? WARM_LIMIT_FACTOR : 1) * policy.getZoneTruckLimit()
-                ? divideZone(tile, leaf, trucks, countNeededZones(trucks))
-                : leaf;
+        Node divided =
+                trucks.sumWeights() > (isWarm || isCountFitted ? WARM_LIMIT_FACTOR : 1) * policy.getZoneTruckLimit()
+                        ? divideZone(tile, leaf, trucks, countNeededZones(trucks))
+                        : leaf;
         boolean isOversized = divided instanceof Split split
                 && (!isWarm || trucks.isBalancedBy(split.divider(), MIN_WARM_SIDE_SHARE));
         if (history.hasPersisted(createKey(Condition.OVERSIZED, leaf), isOversized, isWarm ? OVERSIZED_DURATION_MS : 0)
@@ -208,11 +214,12 @@ final class ZoneResizer {
     private Optional<Node> tryRedivide(Split split, Samples trucks) {
         List<Leaf> leaves = split.getLeaves();
         int neededCount = countNeededZones(trucks);
-        ConditionKey key = new ConditionKey(Condition.REDIVIDED, split.tile(), neededCount);
+        RedivisionKey key =
+                new RedivisionKey(neededCount, (int) (Math.log(policy.getZoneTruckLimit()) / ZONE_COUNT_TOLERANCE));
         int error = Math.abs(leaves.size() - neededCount);
         if (!split.tile().equals(ZoneKeys.CONTINENTAL_US)
                 || neededCount < DefaultMaps.MIN_US_ZONE_COUNT
-                || error <= ZONE_COUNT_TOLERANCE * neededCount
+                || error <= (isCountFitted ? 0 : ZONE_COUNT_TOLERANCE * neededCount)
                 || history.hasActedWithin(key, REDIVISION_INTERVAL_MS)
                 || leaves.stream().anyMatch(leaf -> activity.isWarm(leaf.tile()))) {
             return Optional.empty();

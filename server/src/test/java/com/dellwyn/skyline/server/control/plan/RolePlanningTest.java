@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RolePlanningTest {
     @Test
@@ -23,6 +29,27 @@ final class RolePlanningTest {
                     .hasSizeBetween(20, 35);
         }
         assertWorkIsInSeparatePools(large);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {24, 40, 48, 60})
+    void scarceOneCoreCoordinatorsGetEqualZoneCounts(int nodeCount) {
+        List<Member> members = createMembers(nodeCount).stream()
+                .map(member -> member.toBuilder().setCoreCount(1).build())
+                .toList();
+        SimulatedCluster cluster = new SimulatedCluster(1, members, 40);
+        for (int step = 1; step <= 20; step++) {
+            cluster.truckCount = step * 100_000;
+            cluster.runSeconds(2);
+        }
+
+        assertThat(RolePlanner.hasSpare(cluster.state)).isFalse();
+        Map<Integer, Long> zoneCounts = cluster.getZones().stream()
+                .filter(zone -> ZoneKeys.isInUs(ZoneKeys.getTile(zone.getZone())))
+                .collect(Collectors.groupingBy(ZoneAssignment::getNodeId, Collectors.counting()));
+        assertThat(zoneCounts).containsOnlyKeys(listPool(cluster, Roles.COORDINATOR));
+        assertThat(Set.copyOf(zoneCounts.values())).hasSize(1);
+        assertWorkIsInSeparatePools(cluster);
     }
 
     @Test
