@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param raftCycle how long the Raft thread collects messages after a busy cycle
  * @param ageAllowance the part of a cut's age, or of a peer's silence, that is due to long ticks, and so is no sign of overload
  * @param flushFactor multiplies the time between a gateway's writes to a client
+ * @param windowFactor multiplies the minimum of a gateway's burst window, in which an update stays while it waits for ticks
  */
 public record TickSchedule(
         Tick send,
@@ -31,7 +32,8 @@ public record TickSchedule(
         Tick probe,
         Duration raftCycle,
         Duration ageAllowance,
-        int flushFactor) {
+        int flushFactor,
+        int windowFactor) {
     /**
      * Instants that all nodes share: {@code phase} after each multiple of {@code period} on the wall clock. A clock that
      * is wrong or jumps only adds latency, because no delay exceeds its period. See journal/write-path.md.
@@ -58,6 +60,7 @@ public record TickSchedule(
             Tick.ofMillis(250, 0),
             Duration.ofMillis(2),
             Duration.ZERO,
+            1,
             1);
 
     public static final TickSchedule MEDIUM = new TickSchedule(
@@ -70,6 +73,7 @@ public record TickSchedule(
             Tick.ofMillis(250, 0),
             Duration.ofMillis(2),
             Duration.ZERO,
+            1,
             1);
 
     /** One message per pair of nodes, kind and tick. */
@@ -83,7 +87,8 @@ public record TickSchedule(
             Tick.ofMillis(200, 160),
             Duration.ofMillis(8),
             Duration.ofMillis(500),
-            2);
+            2,
+            4);
 
     private static final String OVERRIDE = System.getProperty("skyline.ticks", "");
     private static final int MAX_SHORT_NODE_COUNT = 8;

@@ -64,14 +64,14 @@ final class BurstPacer {
         return nanoClock.getAsLong() - lastLagNs < LAG_REPORT_DELAY_NS;
     }
 
-    /** Must be called once per {@link WriterThrottle#TICK}, with the argument of {@link CapacityShare#onTick}. */
-    synchronized void onTick(boolean isLagConfirmed) {
+    /** Must be called once per {@link WriterThrottle#TICK}, with the argument of {@link CapacityShare#onTick}. {@code windowFactor} multiplies the window's minimum. */
+    synchronized void onTick(boolean isLagConfirmed, int windowFactor) {
         CutAges ages = cutAges.get().orElse(new CutAges(0, 0));
         if (ages.pacingNs() >= LAGGING_AGE_NS) {
             lastLagNs = nanoClock.getAsLong();
         }
         capacityShare.onTick(ages.medianNs(), isLagConfirmed);
-        window.setCapacityShare(capacityShare.getShare());
+        window.setCapacityShare(windowFactor * capacityShare.getShare());
     }
 
     private void startPolling() {

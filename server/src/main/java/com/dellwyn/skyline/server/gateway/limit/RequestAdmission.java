@@ -167,7 +167,9 @@ public final class RequestAdmission {
     }
 
     private synchronized void onTick(Lag lag) {
-        bursts.onTick(lag == Lag.LAG_MOST_ZONES && !writers.isLoadStarting());
+        bursts.onTick(
+                lag == Lag.LAG_MOST_ZONES && !writers.isLoadStarting(),
+                runtime.getTickSchedule().windowFactor());
         writers.onTick(THROTTLES_WRITERS ? lag : Lag.LAG_NONE, bursts.hasSeenLag(), runtime.getMonotonicNs());
         oneShots.onTick(lag != Lag.LAG_NONE, runtime.getMonotonicNs());
     }
