@@ -86,7 +86,11 @@ final class MonitoredPeer {
 
     /** A peer that is not silent needs a stream too, whose end shows at once that its process has ended. */
     boolean isPingDue(long allowanceMs) {
-        return stream == null || (!isPingPending && clockMs - lastMessageMs >= PING_DELAY_MS + allowanceMs);
+        if (stream == null) {
+            // Each ping of an unreachable peer opens a connection.
+            return !isUnreachable || clockMs - pingTimeMs >= allowanceMs;
+        }
+        return !isPingPending && clockMs - lastMessageMs >= PING_DELAY_MS + allowanceMs;
     }
 
     void sendPing() {
