@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.TickSchedule;
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +37,7 @@ public final class StateView implements ClusterView {
     private final List<List<Integer>> replicaNodeIds;
     private final Set<ZoneAssignment> assignments;
     private final TickSchedule tickSchedule;
+    private final Supplier<Map<ZoneKey, Integer>> idleFallbackIds;
 
     /** By shard. Computed on first use, because ranking every coordinator for every zone grows quadratically. */
     private final Map<Tile, List<ZoneRoute>> routes = new ConcurrentHashMap<>();
@@ -52,6 +55,7 @@ public final class StateView implements ClusterView {
                 .map(StateView::getHostNodeIds)
                 .toList();
         this.assignments = new LinkedHashSet<>(listAssignments(zones));
+        this.idleFallbackIds = Suppliers.memoize(() -> IdleFallbacks.selectFallbacks(state, assignments));
         this.tickSchedule = TickSchedule.selectSchedule(state.getMembersCount(), computeMedianCoreCount(state));
     }
 
@@ -227,7 +231,7 @@ public final class StateView implements ClusterView {
                         .toList());
     }
 
-    /** Nodes of other sites come first. The zones outside the US are nearly empty, so they are divided separately. */
+    /** An {@link IdleFallbacks idle node} comes first, then other sites. The zones outside the US are nearly empty, so they are divided separately. */
     private Map<ZoneKey, List<Integer>> orderFallbacks(int coordinatorId) {
         String site = findMember(coordinatorId).map(Member::getSite).orElse("");
         Map<Boolean, List<Integer>> idsBySameSite = state.getMembersList().stream()
@@ -248,6 +252,13 @@ public final class StateView implements ClusterView {
                                         .addAll(nodeIds));
                     }
                 });
+        orders.forEach((zone, nodeIds) -> {
+            Integer idleId = idleFallbackIds.get().get(zone);
+            if (idleId != null) {
+                nodeIds.remove(idleId);
+                nodeIds.addFirst(idleId);
+            }
+        });
         return orders;
     }
 }

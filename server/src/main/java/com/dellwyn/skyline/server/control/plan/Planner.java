@@ -138,15 +138,16 @@ public final class Planner {
     }
 
     private ClusterState planRoles(ClusterState state, Observation observation) {
-        long zoneCount = KdTree.decode(state.getZonesList()).getLeaves().stream()
+        List<Integer> ownerIds = KdTree.decode(state.getZonesList()).getLeaves().stream()
                 .filter(leaf -> ZoneKeys.isInUs(leaf.tile()))
-                .mapToLong(leaf -> leaf.values().size())
-                .sum();
-        List<Member> members = new RolePlanner(
-                        state.getMembersList(),
-                        state.getControlGroup().getTargetNodeIdsList(),
-                        nodeId -> isGone(nodeId, observation))
-                .planRoles(state.getDivided(), state.getPartitionsCount(), zoneCount);
+                .flatMap(leaf -> leaf.values().stream())
+                .toList();
+        RolePlanner planner = new RolePlanner(
+                state.getMembersList(),
+                state.getControlGroup().getTargetNodeIdsList(),
+                nodeId -> isGone(nodeId, observation));
+        planner.activateZoneOwners(Set.copyOf(ownerIds));
+        List<Member> members = planner.planRoles(state.getDivided(), state.getPartitionsCount(), ownerIds.size());
         return state.toBuilder()
                 .clearMembers()
                 .addAllMembers(members)

@@ -28,8 +28,8 @@ final class RolePlanner {
     private static final List<String> POOLED_ROLES = List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
 
     // For a partition of 50,000 trucks with 1,500 updates per second and 750 queries.
-    private static final double PARTITION_CORES_PER_PARTITION = 0.62;
-    private static final double GATEWAY_CORES_PER_PARTITION = 0.58;
+    private static final double PARTITION_CORES_PER_PARTITION = 0.5;
+    private static final double GATEWAY_CORES_PER_PARTITION = 0.65;
     private static final double ZONES_PER_PARTITION = 0.7;
     private static final double CORES_PER_ZONE = 1.1;
 
@@ -63,6 +63,13 @@ final class RolePlanner {
                         && countActiveRoles(member) == 0
                         && Observation.isAvailable(member)
                         && !planner.isReserved(member));
+    }
+
+    /** Adds each of {@code ownerIds} that is in no pool, and so has taken a zone over as a fallback, to the coordinators. */
+    void activateZoneOwners(Set<Integer> ownerIds) {
+        members.replaceAll(member -> ownerIds.contains(member.getNodeId()) && countActiveRoles(member) == 0
+                ? activateRole(member, Roles.COORDINATOR)
+                : member);
     }
 
     /** Returns the members with their idle roles. {@code wasDivided} is whether the last round has formed pools. */

@@ -34,21 +34,35 @@ final class RolePlanningTest {
     @ParameterizedTest
     @ValueSource(ints = {24, 40, 48, 60})
     void scarceOneCoreCoordinatorsGetEqualZoneCounts(int nodeCount) {
-        List<Member> members = createMembers(nodeCount).stream()
-                .map(member -> member.toBuilder().setCoreCount(1).build())
-                .toList();
-        SimulatedCluster cluster = new SimulatedCluster(1, members, 40);
-        for (int step = 1; step <= 20; step++) {
-            cluster.truckCount = step * 100_000;
-            cluster.runSeconds(2);
-        }
+        SimulatedCluster cluster = createOneCoreCluster(nodeCount);
 
         assertThat(RolePlanner.hasSpare(cluster.state)).isFalse();
-        Map<Integer, Long> zoneCounts = cluster.getZones().stream()
-                .filter(zone -> ZoneKeys.isInUs(ZoneKeys.getTile(zone.getZone())))
-                .collect(Collectors.groupingBy(ZoneAssignment::getNodeId, Collectors.counting()));
+        Map<Integer, Long> zoneCounts = countUsZonesByNode(cluster);
         assertThat(zoneCounts).containsOnlyKeys(listPool(cluster, Roles.COORDINATOR));
         assertThat(Set.copyOf(zoneCounts.values())).hasSize(1);
+        assertWorkIsInSeparatePools(cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {48, 100})
+    void idleNodeKeepsTheZoneOfALostOneCoreCoordinator(int nodeCount) {
+        SimulatedCluster cluster = createOneCoreCluster(nodeCount);
+        cluster.zonesAreWarm = true;
+        cluster.runSeconds(10);
+        ZoneAssignment lost = cluster.getZones().stream()
+                .filter(zone -> ZoneKeys.isInUs(ZoneKeys.getTile(zone.getZone())))
+                .findFirst()
+                .orElseThrow();
+        int standbyId = new StateView(cluster.state)
+                .findStandbyNodeIds(lost.getZone(), lost.getNodeId(), List.of())
+                .getFirst();
+        assertThat(standbyId % 3).as("the standby's site").isNotEqualTo(lost.getNodeId() % 3);
+
+        cluster.liveIds.remove(lost.getNodeId());
+        cluster.runSeconds(90);
+
+        assertThat(cluster.getZones()).contains(StateView.createAssignment(lost.getZone(), standbyId));
+        assertThat(countUsZonesByNode(cluster).values()).containsOnly(1L);
         assertWorkIsInSeparatePools(cluster);
     }
 
@@ -89,6 +103,18 @@ final class RolePlanningTest {
                 .isSubsetOf(listPool(cluster, Roles.COORDINATOR));
     }
 
+    private static SimulatedCluster createOneCoreCluster(int nodeCount) {
+        List<Member> members = createMembers(nodeCount).stream()
+                .map(member -> member.toBuilder().setCoreCount(1).build())
+                .toList();
+        SimulatedCluster cluster = new SimulatedCluster(1, members, 40);
+        for (int step = 1; step <= 20; step++) {
+            cluster.truckCount = step * 100_000L;
+            cluster.runSeconds(2);
+        }
+        return cluster;
+    }
+
     private static SimulatedCluster createLoadedCluster(int nodeCount) {
         SimulatedCluster cluster = new SimulatedCluster(1, createMembers(nodeCount), 40);
         cluster.truckCount = 2_000_000;
@@ -101,6 +127,12 @@ final class RolePlanningTest {
         return IntStream.rangeClosed(1, nodeCount)
                 .mapToObj(nodeId -> SimulatedCluster.createMember(nodeId, "machine-" + nodeId, "site-" + nodeId % 3))
                 .toList();
+    }
+
+    private static Map<Integer, Long> countUsZonesByNode(SimulatedCluster cluster) {
+        return cluster.getZones().stream()
+                .filter(zone -> ZoneKeys.isInUs(ZoneKeys.getTile(zone.getZone())))
+                .collect(Collectors.groupingBy(ZoneAssignment::getNodeId, Collectors.counting()));
     }
 
     private static List<Integer> listPool(SimulatedCluster cluster, String role) {
