@@ -32,3 +32,5 @@ flushes to all nodes after 1 ms, and each reply starts another flush.
 
 **Failed:** sending redirects only at the tick among more than 8 partition nodes. In one run on 47 machines the initial fleet timed out again, so that
 is not the whole cause. Its segments were not counted. The drivers keep 200,000 updates outstanding, and control redrew the regions during the first load; neither was isolated.
+
+Longer ticks have since ended these timeouts: see [tick-schedule.md](tick-schedule.md).
