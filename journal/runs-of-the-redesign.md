@@ -48,6 +48,12 @@ Each seed ran first on 0.1.0 (`edc39c7`) and then on the later commit, each with
 | `anticorrelated`, `fb090c3` | 40720 | 22 | yes | 124 / 245 / 474 | 209 | 84 | 79 | 16.5 | 21.4 | 2.7 | 23 / 0 |
 | | 40721 | 28 | yes | 137 / 281 / 614 | 181 | 170 | 213 | 19.0 | 21.9 | 2.9 | 20 / 0 |
 | | 40722 | 9 | yes | 124 / 241 / 409 | 126 | 65 | 70 | 17.4 | 21.6 | 2.9 | 23 / 0 |
+| `independent`, 0.1.0 | 40730 | 45 | yes | 120 / 240 / 570 | 128 | 51 | 109 | 14.4 | 13.7 | 2.0 | 30 / 0 |
+| | 40731 | 128 | yes | 129 / 260 / 691 | 134 | 75 | 66 | 16.3 | 14.0 | 2.1 | 26 / 0 |
+| | 40732 | 61 | yes | 119 / 238 / 609 | 137 | 48 | 49 | 14.9 | 14.3 | 2.1 | 29 / 0 |
+| `independent`, `9688e6f` | 40730 | 148 | yes | 116 / 233 / 479 | 160 | 88 | 108 | 12.8 | 16.5 | 1.3 | 27 / 0 |
+| | 40731 | 18 | yes | 116 / 221 / 399 | 127 | 42 | 43 | 11.8 | 17.0 | 1.4 | 29 / 0 |
+| | 40732 | 5 | yes | 116 / 219 / 378 | 113 | 37 | 39 | 11.9 | 17.0 | 1.4 | 30 / 0 |
 
 ## One machine
 
