@@ -6,7 +6,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Stream;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
+import java.util.function.BooleanSupplier;
 
 /**
  * The HTTP/2 flow control of one watch stream. Confined to the event loop.
@@ -24,7 +24,9 @@ final class StreamWindow {
 
     private static final int MAX_RESERVE_BYTES = 256 << 10;
 
-    private final IntSupplier activeStreamCount;
+    /** A client that has made other calls may have more of them in the socket. */
+    private final BooleanSupplier hasOtherCalls;
+
     private final Http2RemoteFlowController controller;
     private final Http2Stream connection;
     private final Http2Stream stream;
@@ -35,7 +37,8 @@ final class StreamWindow {
 
     /** At most one stream of a connection may have {@code keepsReserve}. */
     StreamWindow(Http2Connection connection, Http2Stream stream, boolean keepsReserve, long nowNs) {
-        this.activeStreamCount = connection::numActiveStreams;
+        this.hasOtherCalls =
+                () -> connection.numActiveStreams() > 1 || connection.remote().lastStreamCreated() > stream.id();
         this.controller = connection.remote().flowController();
         this.connection = connection.connectionStream();
         this.stream = stream;
@@ -50,7 +53,7 @@ final class StreamWindow {
 
     /** Returns the connection's window without the reserve, or no limit if the reserve protects against no other call. */
     int getSharedBytes() {
-        return keepsReserve && activeStreamCount.getAsInt() > 1 ? controller.windowSize(connection) : Integer.MAX_VALUE;
+        return keepsReserve && hasOtherCalls.getAsBoolean() ? controller.windowSize(connection) : Integer.MAX_VALUE;
     }
 
     /** Must be called several times a second. */

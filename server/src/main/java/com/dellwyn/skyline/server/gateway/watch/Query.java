@@ -157,11 +157,14 @@ final class Query {
         return isSuspended;
     }
 
-    /** Returns whether the client holds a stale answer, also one from an earlier stream, or has waited too long for its first. */
+    /**
+     * Returns whether the client holds a stale answer, or has waited too long for its first. An answer from an earlier stream
+     * counts until it is resumed: it is fresh for 2 s after an outage, even if its zone has yet to load.
+     */
     boolean isStale(FreshnessMonitor freshness, long nowNanos) {
-        return heldToken != null
-                ? freshness.isStale(heldCut)
-                : nowNanos - createdNanos >= FreshnessMonitor.VALIDITY_NANOS;
+        return sentRevision > 0
+                ? freshness.isStale(minCut)
+                : heldToken != null || nowNanos - createdNanos >= FreshnessMonitor.VALIDITY_NANOS;
     }
 
     void moveTo(QueryDefinition newDefinition) {

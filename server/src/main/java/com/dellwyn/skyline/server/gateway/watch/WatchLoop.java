@@ -28,6 +28,8 @@ final class WatchLoop {
 
     private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final long LATE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long LAG_DURATION_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final ScheduledExecutorService eventLoop;
@@ -52,6 +54,7 @@ final class WatchLoop {
     private int flushSlotIndex;
     private int assignedSlotIndex;
     private long lastTickNanos;
+    private long lagEndNanos;
     private long lastMaintenanceNanos;
 
     WatchLoop(ScheduledExecutorService eventLoop, WatchServices services) {
@@ -62,6 +65,7 @@ final class WatchLoop {
         this.router = new QueryRouter(services, tasks);
         lastTickNanos = services.getMonotonicNs();
         lastMaintenanceNanos = lastTickNanos;
+        lagEndNanos = lastTickNanos;
         for (long slot = 0; slot < FLUSH_INTERVAL_MS / TICK_MS; slot++) {
             slots.add(new LinkedHashSet<>());
         }
@@ -81,9 +85,18 @@ final class WatchLoop {
         return session;
     }
 
-    /** Leaves time for two flushes before a query has gone unlisted for a second. */
+    /** Returns whether a tick was late recently. The first tick after an idle period counts as late. */
+    boolean isLagging() {
+        return lagEndNanos - lastTickNanos > 0;
+    }
+
+    /**
+     * Leaves time for two flushes before a query has gone unlisted for a second. A lagging loop cannot predict its next flush,
+     * so it lists queries in its keepalives, which adds no write.
+     */
     long getHeartbeatNanos() {
-        return TimeUnit.MILLISECONDS.toNanos(Math.max(0, 900 - 2 * FLUSH_INTERVAL_MS * flushFactor));
+        long heartbeatNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, 900 - 2 * FLUSH_INTERVAL_MS * flushFactor));
+        return isLagging() ? Math.min(heartbeatNanos, WatchSession.KEEPALIVE_NANOS) : heartbeatNanos;
     }
 
     void removeSession(WatchSession session) {
@@ -153,6 +166,9 @@ final class WatchLoop {
         if (nowNanos - lastTickNanos < TICK_NANOS / 4) {
             // The scheduler is replaying ticks that a stall made it miss.
             return;
+        }
+        if (nowNanos - lastTickNanos >= TICK_NANOS * flushFactor + LATE_TICK_NANOS) {
+            lagEndNanos = nowNanos + LAG_DURATION_NANOS;
         }
         // A starved loop flushes at half the rate at worst, so that queries are still listed once a second.
         int slotCount =

@@ -36,7 +36,7 @@ public final class WatchSession {
     private static final int MAX_ERROR_BYTES = 4 << 20;
 
     /** The client library suspects a gateway after 400 ms of silence. */
-    private static final long KEEPALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    static final long KEEPALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long MAX_WRITE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -217,9 +217,9 @@ public final class WatchSession {
         }
     }
 
-    /** Returns whether the scheduled write has waited so long for the loop's other work that listings must bypass it. */
+    /** Returns whether the next write has waited so long for the loop's other work that listings must bypass it. */
     boolean isListingOverdue(long nowNanos) {
-        return isWriteScheduled && nowNanos - writeNanos >= MAX_WRITE_DELAY_NANOS;
+        return (isWriteScheduled || loop.isLagging()) && nowNanos - writeNanos >= MAX_WRITE_DELAY_NANOS;
     }
 
     /** Lists the queries without their changes, if that is still overdue. */
@@ -227,7 +227,7 @@ public final class WatchSession {
         long nowNanos = services.getMonotonicNs();
         if (!isClosed && isListingOverdue(nowNanos) && checkSink(nowNanos)) {
             FrameBatch batch = new FrameBatch(services.freshness(), clientClock.estimateTimeMs(nowNanos));
-            queries.forEach(query -> query.addHeartbeatIfDue(batch, nowNanos, MAX_WRITE_DELAY_NANOS));
+            queries.forEach(query -> query.addHeartbeatIfDue(batch, nowNanos, 0));
             sendBatch(batch, 0, nowNanos);
         }
     }
