@@ -60,12 +60,14 @@ public final class JvmOptions {
     private static final Pattern HEAP_SIZING_FLAG = Pattern.compile("HeapFreeRatio|ExplicitGC");
 
     /**
-     * Threads of normal priority run at nice 5, so that Raft, the collector and the compilers get three times their
+     * Threads of normal priority run at nice 5, so that Raft, the collector and the quick compiler get three times their
      * share of a saturated machine. Zones load below that. This needs no privilege. See
      * journal/overload-and-cold-start.md and journal/rebalancing.md.
      */
     private static final List<String> PRIORITY_FLAGS = List.of(
             "-XX:ThreadPriorityPolicy=1",
+            // A compiler thread that started later would inherit the priority of another, of either kind.
+            "-XX:-UseDynamicNumberOfCompilerThreads",
             "-XX:JavaPriority%d_To_OSPriority=8".formatted(EnginePools.LOADING_PRIORITY),
             "-XX:JavaPriority5_To_OSPriority=5",
             "-XX:JavaPriority9_To_OSPriority=0",

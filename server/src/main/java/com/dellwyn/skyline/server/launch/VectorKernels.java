@@ -39,11 +39,19 @@ final class VectorKernels {
             "zone.Probability::addRivals",
             "zone.WatchList::matchDiscs");
 
+    /** At the usual call counts, half of the kernels are not optimized when the warm-up ends. See journal/cold-gateways.md. */
+    private static final double THRESHOLD_FACTOR = 0.02;
+
     private VectorKernels() {}
 
     static List<String> createFlags() {
         return Stream.concat(
-                        Stream.of("quiet"), METHOD_NAMES.stream().map(name -> "dontinline," + PACKAGE_PREFIX + name))
+                        Stream.of("quiet"),
+                        METHOD_NAMES.stream()
+                                .map(name -> PACKAGE_PREFIX + name)
+                                .flatMap(method -> Stream.of(
+                                        "dontinline," + method,
+                                        "CompileThresholdScaling," + method + "," + THRESHOLD_FACTOR)))
                 .map(command -> "-XX:CompileCommand=" + command)
                 .toList();
     }
