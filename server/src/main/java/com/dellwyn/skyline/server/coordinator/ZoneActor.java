@@ -28,7 +28,7 @@ final class ZoneActor {
     private final ZoneServices services;
     private final ZoneMeter meter;
     private final ZoneLifecycle lifecycle;
-    private final Executor executor = new SerialExecutor(this::executeOnPool);
+    private final Executor executor = new SerialExecutor(this::executeSerialStep);
     private final Executor sideExecutor = new SerialExecutor(this::executeOnPool);
     private final Timer tickTimer;
     private final Timer commandTimer;
@@ -125,6 +125,14 @@ final class ZoneActor {
                     requestNs,
                     startNs,
                     services.runtime().getMonotonicNs());
+        }
+    }
+
+    private void executeSerialStep(Runnable task) {
+        if (lifecycle.isColdStart()) {
+            services.coldStartPool().execute(task);
+        } else {
+            executeOnPool(task);
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +38,8 @@ final class ZoneLifecycle {
             PartitionLinks links,
             StandbyRegistry standbys,
             MemoryAdmission admission,
-            CheckpointPacer pacer) {}
+            CheckpointPacer pacer,
+            AtomicInteger liveZoneCount) {}
 
     /**
      * The threads of one zone.
@@ -75,6 +77,7 @@ final class ZoneLifecycle {
 
     private volatile ZoneState state = ZoneState.WAITING;
     private volatile boolean isInBackground;
+    private volatile boolean isColdStart;
     private long stateStartNs;
     private boolean isLoadingCold;
     private boolean hasTakenOver;
@@ -108,6 +111,11 @@ final class ZoneLifecycle {
     /** Returns whether the zone does seconds of work that must not delay the others. Thread-safe. */
     boolean isInBackground() {
         return isInBackground;
+    }
+
+    /** Returns whether the zone loads for waiting clients, and began when the node had no live zone to delay. Thread-safe. */
+    boolean isColdStart() {
+        return isColdStart;
     }
 
     /** Returns whether the side thread needs {@link #runSideTick}. Thread-safe. */
@@ -168,7 +176,12 @@ final class ZoneLifecycle {
             return;
         }
         isLoadingCold = next == ZoneState.SUBSCRIBING;
-        isInBackground = isLoadingCold || placement == Placement.WARMING;
+        // On one core, the load would take its CPU time from the partitions that it waits for.
+        isColdStart = isLoadingCold
+                && placement != Placement.WARMING
+                && shared.liveZoneCount().get() == 0
+                && services.runtime().getCoreCount() > 1;
+        isInBackground = (isLoadingCold && !isColdStart) || placement == Placement.WARMING;
         enterState(next);
         if (isLoadingCold) {
             feed.subscribe();
@@ -295,6 +308,11 @@ final class ZoneLifecycle {
         if (!state.canEnter(next)) {
             throw new IllegalStateException("a zone cannot enter " + next + " from " + state);
         }
+        if (next == ZoneState.LIVE) {
+            shared.liveZoneCount().incrementAndGet();
+        } else if (state == ZoneState.LIVE) {
+            shared.liveZoneCount().decrementAndGet();
+        }
         state = next;
         stateStartNs = services.runtime().getMonotonicNs();
         logProgress("enters " + next + (next == ZoneState.LIVE ? " with " + getCandidateCount() + " candidates" : ""));
@@ -306,6 +324,7 @@ final class ZoneLifecycle {
     }
 
     private void endLoading() {
+        isColdStart = false;
         isInBackground = false;
         if (isLoadingCold) {
             isLoadingCold = false;

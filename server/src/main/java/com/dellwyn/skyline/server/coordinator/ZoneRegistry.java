@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The zones of one coordinator. A zone starts at its first use, and stays warm while it is assigned. Thread-safe. */
 final class ZoneRegistry {
@@ -35,8 +36,8 @@ final class ZoneRegistry {
         this.services = services;
         MemoryAdmission admission = new MemoryAdmission(services, standbyLimitBytes);
         StandbyRegistry standbys = new StandbyRegistry(services.runtime(), admission);
-        shared =
-                new ZoneLifecycle.Shared(services, links, standbys, admission, new CheckpointPacer(services.runtime()));
+        shared = new ZoneLifecycle.Shared(
+                services, links, standbys, admission, new CheckpointPacer(services.runtime()), new AtomicInteger());
     }
 
     StandbyRegistry getStandbys() {

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
  *
  * @param zonePool runs the zones that clients wait for
  * @param loadingPool runs the zones that load from the partitions, or prepare a planned move
+ * @param coldStartPool runs the serial steps of the loads that clients wait for while the node has no live zone
  */
 public record ZoneServices(
         int nodeId,
@@ -20,4 +21,5 @@ public record ZoneServices(
         Supplier<ClusterView> views,
         Executor zonePool,
         Executor loadingPool,
+        Executor coldStartPool,
         MeterRegistry meters) {}

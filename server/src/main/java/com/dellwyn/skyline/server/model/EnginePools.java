@@ -25,6 +25,7 @@ public final class EnginePools implements AutoCloseable {
     private final ScheduledExecutorService partitionPool;
     private final ExecutorService zonePool;
     private final ExecutorService loadingPool;
+    private final ExecutorService coldStartPool;
 
     /** Starts all threads: one that a loading thread started could not raise its inherited priority without privilege. */
     public EnginePools(NodeRuntime runtime, int threadCount) {
@@ -33,6 +34,7 @@ public final class EnginePools implements AutoCloseable {
         partitionPool = runtime.createScheduler(threadCount, createFactory("engine-partition-", Thread.NORM_PRIORITY));
         zonePool = createPool("engine-zone-", Thread.NORM_PRIORITY);
         loadingPool = createPool("engine-loading-", LOADING_PRIORITY);
+        coldStartPool = createPool("engine-cold-", Thread.MAX_PRIORITY);
     }
 
     public ScheduledExecutorService getPartitionPool() {
@@ -47,9 +49,13 @@ public final class EnginePools implements AutoCloseable {
         return loadingPool;
     }
 
+    public Executor getColdStartPool() {
+        return coldStartPool;
+    }
+
     @Override
     public void close() {
-        List.of(partitionPool, zonePool, loadingPool).forEach(ExecutorService::shutdownNow);
+        List.of(partitionPool, zonePool, loadingPool, coldStartPool).forEach(ExecutorService::shutdownNow);
     }
 
     /** Drops the tasks that arrive after the shutdown, from zones that are still running. */

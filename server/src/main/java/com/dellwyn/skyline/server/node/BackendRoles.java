@@ -83,7 +83,14 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
             NodeSettings settings = config.getSettings();
             coordinatorRole = resources.addResource(new CoordinatorRole(
                     new ZoneServices(
-                            nodeId, runtime, channels, views, pools.getZonePool(), pools.getLoadingPool(), registry),
+                            nodeId,
+                            runtime,
+                            channels,
+                            views,
+                            pools.getZonePool(),
+                            pools.getLoadingPool(),
+                            pools.getColdStartPool(),
+                            registry),
                     settings.getStandbyZones() ? (long) settings.getStandbyLimitMb() << 20 : 0));
             services.addAll(coordinatorRole.getServices());
         } else {

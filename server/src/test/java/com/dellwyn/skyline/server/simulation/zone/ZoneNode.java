@@ -30,6 +30,7 @@ final class ZoneNode {
                         views,
                         process::startVirtualThread,
                         process::startVirtualThread,
+                        process::startVirtualThread,
                         meters),
                 Long.MAX_VALUE);
         network.startServer(
