@@ -54,6 +54,12 @@ Each seed ran first on 0.1.0 (`edc39c7`) and then on the later commit, each with
 | `independent`, `9688e6f` | 40730 | 148 | yes | 116 / 233 / 479 | 160 | 88 | 108 | 12.8 | 16.5 | 1.3 | 27 / 0 |
 | | 40731 | 18 | yes | 116 / 221 / 399 | 127 | 42 | 43 | 11.8 | 17.0 | 1.4 | 29 / 0 |
 | | 40732 | 5 | yes | 116 / 219 / 378 | 113 | 37 | 39 | 11.9 | 17.0 | 1.4 | 30 / 0 |
+| `hotspot`, 0.1.0 | 40740 | 8 | yes | 119 / 226 / 378 | 115 | 52 | 53 | 15.1 | 16.5 | 3.6 | 23 / 0 |
+| | 40741 | 296 | yes | 162 / 1,030 / 3,495 | 260 | 660 | 432 | 18.1 | 16.6 | 3.6 | 14 / 0 |
+| | 40742 | 16 | yes | 119 / 226 / 370 | 122 | 49 | 45 | 15.6 | 15.7 | 3.3 | 21 / 0 |
+| `hotspot`, `d1621e0` | 40740 | 96 | yes | 137 / 534 / 5,292 | 307 | 777 | 1,203 | 18.8 | 22.6 | 2.9 | 19 / 0 |
+| | 40741 | 212 | yes | 180 / 895 / 6,767 | 277 | 1,549 | 1,437 | 21.0 | 22.9 | 3.0 | 15 / 0 |
+| | 40742 | 135 | yes | 176 / 786 / 7,594 | 241 | 1,283 | 3,742 | 20.8 | 23.0 | 2.9 | 16 / 0 |
 
 ## One machine
 
