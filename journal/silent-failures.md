@@ -42,7 +42,7 @@ An idle gateway of a cluster with over 14 nodes probes too rarely to be `complet
 ## Gaps between listings
 
 Every `listing` violation that was traced followed the start of a gateway. Its event loops then spent 1 to 3 s at a time outside the queries' tasks, at about
-30% of a core, while 300 connections and the clients' backlog of updates arrived. A first write took 300 ms. This is open.
+30% of a core, while 300 connections and the clients' backlog of updates arrived. A first write took 300 ms. [cold-gateways.md](cold-gateways.md) has the causes.
 
 **Failed: a warm-up of the gateway.** Commit 2a40f2c ran a temporary gateway on a loopback port, with synthetic answers, beside the kernels' warm-up. It took 4.5 to 18 s,
 against 4 to 6 s for the gateway's usual start. All runs had one or two `restart-all` on 24 vCPUs of a machine whose other load varied.

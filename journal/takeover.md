@@ -117,3 +117,18 @@ Acknowledgements were later in the second run, and the cause is not known. The t
   are spare for 24 s of rebuilds, so 2 s is below that machine's roofline. Separate machines have not been measured with these changes.
 - A zone's 1.3 s of CPU time is near the floor of a passive standby. Where cores are idle, the steps above add up to about 1.3 s from the kill, which is an estimate.
 - A leader marks the trucks that reach a zone again after its takeover, although it has just closed a stream for the same tile. Those streams take an estimated 3 s of CPU time per kill at scale 1.0.
+
+## The cost of a change of leader
+
+`bench/engine/run --scale 0.3 --partitions 12 --zones 9 --intervals 3,3 --leader-changes 6 --seed 771091` at 5887ede, on 8 vCPUs of a busy machine. Means of two rounds,
+for a partition of 50,000 trucks. No update arrives during a change.
+
+| work | per change |
+| --- | --- |
+| Snapshots, leader to zones | 67 and 69 KB, or 7.5 KB per zone. That is 1.4% of [a whole one](shared-feedback.md#streams-that-continue). Their trucks are not counted. |
+| Inventories, zones to leader | About 1.1 MB, computed from 12 bytes for each of 10,100 candidates per zone |
+| CPU time of the new leader | 0.57 and 0.30 s |
+| CPU time of each zone | 8 and 1 ms |
+
+So a zone keeps its trucks and certificates, and almost nothing is resent. A stream does not continue from the zone's sequence, though: it starts with an inventory's round trip,
+the new leader builds its certificates, and no follower can serve it.
