@@ -51,6 +51,7 @@ gave 27.8 s at scale 0.05, the slowest run.
 | --- | --- | --- | --- | --- | --- |
 | 6fa477f, before | 0.02 | 771011 | 117 | 664 | 9.6 / 18.2 |
 | 5887ede | 0.02 | 771071 | 12 | 423 | 12.9 / 18.8 |
+| 5887ede | 0.02 | 771073 | 0 | 1,484 | 9.7 / 16.0 |
 | 5887ede | 0.05 | 771072 | 8 | 26,130 | 14.5 / 26.6 |
 
 These runs have different seeds and were not alternated. They do not show the shorter recovery of the table above.
