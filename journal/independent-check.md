@@ -132,6 +132,7 @@ Not checked: draining and adding nodes, memory admission at its limit, power los
 ## The final check
 
 A third model that wrote none of the system repeated the check. Its only changes are the report's `periods` and one restored bound of a test.
+The final code is 5887ede.
 
 ### What checks each promise
 
@@ -161,9 +162,15 @@ seeds 1209301 to 1209303 these vCPUs too. Together the runs cover every fault ki
 | 1c12c70 | 1209305 | `metro`, 7 | `external`, 6 nodes: a kill, a restart, a drain with an old disk | 3 | 756,394 | 837 | none |
 | 1c12c70 | 1209306 | `anticorrelated`, 7 | `restart-all,majority-loss,old-disk-lagging,partition` | 6 | 766,090 | 873 | **`freshness` 5,390**, `rejoin_freshness` 6,101, `listing` 108 |
 | ad6dc41 | 1209307 | `metro`, 10 | `random` | 14 | 981,696 | 1,180 | `rejoin_freshness` 211 |
+| ad6dc41 | 1209308 | `anticorrelated`, 10 | those of 1209306, `slow-client,overload` | 8 | 1,064,329 | 938 | `rejoin_freshness` 9,673 |
+| ad6dc41 | 1209309 | `depot`, `limits`, `dominant-churn`, 10 | `kill,node-loss,overlap,link-loss,restart,old-disk`, 4 nodes | 10 | 887,914 | 1,121 | none |
+| ad6dc41 | 1209310 | `hotspot`, 10 | `kill,pause,partition,empty-disk,overlap` | 9 | 678,935 | 832 | `rejoin_freshness` 226 |
+| 5887ede | 1209311 | `anticorrelated`, 10 | `random` | 14 | 1,124,552 | 1,402 | `rejoin_freshness` 14,806, `listing` 2 |
 
-- The described violations of `rejoin_freshness` all follow the restart of a majority. After `region-loss`, every query was fresh 22 and 38 s after the restart.
+- The described violations of `rejoin_freshness` all follow `overlap` or the restart of a majority. After `region-loss`, every query was fresh 22 and 38 s after the restart.
 - Seed 1209306 failed `freshness` after `restart-all`: all nodes were ready 10 s after their start, and the last query was fresh 14 s later.
+  It did not recur in the four `restart-all` faults after 9ed7d18 changed readiness.
+- In seed 1209311, writes and fresh answers took 0.3 and 0.6 s after `kill`, 0.7 and 1.9 s after `pause`, 2.2 and 3.8 s after `one-way-partition`, and 9 and 19 s from the restart of all nodes.
 
 ### Scripts on real processes
 
@@ -186,6 +193,9 @@ model at the end. Where it watched queries, every applied update was in the feed
 | A TTL of 30 s, with a kill and an empty disk | 12107 | The 500 silent trucks expire after 32 to 35 s, and no others. A new position ends the expiry, and a replay does not. |
 | Empty each of three disks in turn, kill a node, and read the whole feed after 10 minutes | 12117 | It is complete, for 487,440 updates. |
 
+Seeds 12201 to 12209 repeated these at 5887ede, except the restored configuration, the patched tick, the upgrade after SIGTERM and the feed's 10 minutes. Nothing was lost,
+and 932 answers were exact. Writes resumed 3.6 to 4.6 s after the second node's start. All 120 queries resumed after at most 3 s, and none of 24 after 14 s.
+
 ### Tests changed since 07c8b65
 
 | change | as strict? |
@@ -201,3 +211,9 @@ model at the end. Where it watched queries, every applied update was in the feed
 | `OldDiskRejoinTest` | Yes. It waits for its precondition instead of 120 ms, and its assertion is the same. |
 | `PlantedFaultTest`, `SimulatedZone` | Yes. Two mutations of `PickupScreen` have equivalents in its successors, and seven are new. Takeovers start from a table, as in the server. |
 | `RolePlanningTest` | **No, at first.** A pool's bound rose from 35 to 40 nodes. The pools have 22, 33 and 28, so it is 35 again. |
+
+### Not checked
+
+- At scale 1.0: added nodes, a lost majority, upgrades, restores, expiry, and the freshness verdicts.
+- On the final code: `region-loss`, `node-loss`, `control-loss`, `clock-jump`, `overload` and `slow-client`.
+- At all: TLS, `explain`, `--force-recovery-without`, injected packet loss and delay, slow disks, role pools and long ticks, memory admission at its limit, and a tombstone's 24 hours.
