@@ -79,3 +79,5 @@ Queries now move before the repair, and many are reset then. The likely cause is
 - Control moves zones until a silent node is marked down. In the run above that changed a zone's first fallback during a partition, so it loaded from the partitions.
 - About 4% of the link losses in the simulation reset a query, because each event loop leaves a cut-off owner by itself.
 - A gateway that has not noticed a reboot opens resuming queries at the empty owner: 11 of 60 seeds with a start within 1.5 s had a reset.
+- At commit e8d03bc, 3,600 seeds with random faults passed, and 1 of 4,800 single events failed: after a link loss, an answer was 3,115 ms old, against a bound of 3,000
+  (seed 20,091,187). It is not diagnosed. All 7,000 other seeds at b7faa94 passed, but no change between the two addressed it.
