@@ -148,6 +148,40 @@ The final code is 5887ede.
 | Writes with a majority; recovery | `availability`, `recovery` | With `external`, only the final freshness of all queries. |
 | Restore, upgrade, cluster identity, expiry on time, the feed's 10 minutes | none | Checked by the scripts below. |
 
+### On separate machines
+
+Scale 1.0 with `--fault external`, on six nodes and one driver. Each was an 8-vCPU AMD EPYC VM with 32 GB. Their speeds vary, and their traffic passes through
+tunnels that use the same vCPUs. The first run was a rehearsal with one kill and one power loss, after which every query was fresh in 7.6 and 8.4 s.
+
+| commit | seed | workload | duration | acknowledged updates | frames | answers compared | failed verdicts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| d1621e0 | 1209401 | `anticorrelated` | 90 s | 8,777,830 | 43.6 million | 837 | `listing` 106 |
+| 5887ede | 1209402 | `anticorrelated` | 280 s | 20,335,771 | 75.1 million | 1,758 | **`late_frame` 5,869, `late_server_flag` 361**, `listing` 18,124 |
+| 5887ede | 1209403 | `metro` | 280 s | 21,320,891 | 87.9 million | 1,917 | **`late_frame` 265,288, `late_server_flag` 19,652**, `listing` 8,909 |
+
+No update was lost, no answer was wrong, no cut decreased, and `no_mixing` held. Each cell below is `anticorrelated` / `metro`, with times in seconds.
+The *gap* is the first period in which some partition acknowledged nothing. The next two columns, `writes_ms` and `fresh_ms`, count from its start and include the client's queues.
+Resets are sums over 5 s periods, each rounded up, until the next fault.
+
+| fault, in order | gap | writes resume | every query is fresh | queries reset, % |
+| --- | --- | --- | --- | --- |
+| Kill, with a start after 8 s | 1.1 / 0.7 | 2.1 / 1.3 | 4.4 / 4.8 | 0.1 / 0.4 |
+| Power loss, likewise | 1.3 / 1.2 | 1.8 / 1.4 | 4.4 / 8.0 | 0.2 / 0.6 |
+| Pause of 5 s | 1.0 / 0.9 | 1.9 / 1.8 | 5.3 / 6.4 | 16.5 / 17.7 |
+| Kill | 0.9 / 0.6 | 2.1 / 1.6 | 9.4 / 6.2 | 10.5 / 0.4 |
+| Partition of one node for 5 s | 0.9 / 1.4 | 1.8 / 2.5 | 10.1 / 20.4 | 8.6 / 7.5 |
+| Power loss | 1.4 / 1.4 | 2.3 / 4.5 | 4.6 / 7.7 | 0.3 / 0.6 |
+| SIGTERM and a start | under 0.5 / 0.7 | none / 2.4 | highest delay 1.6 / 2.4 | 0.2 / 0.1 |
+| Drain a node; kill another, and restore its disk of 215 s earlier | 0.7 / 0.8 | 1.7 / 1.7 | 6.9 / 6.4 | 0.4 / 0.2 |
+
+- **All ten kills and power losses missed both targets**, 1 s for writes and 2 s for answers.
+- The ten described violations of each verdict precede the first fault, and lie in the first 61 s, when 30,000 queries subscribe at once. The report gives no times for the others.
+  Those frames arrived up to 4.6 s after the missing update's acknowledgement. The drivers were 69 and 84% busy, and stalled for 33 and 23 s in all. The record does not show where the frames waited.
+- Between faults, some query often lacked an update for 2 to 4 s. With `anticorrelated`, the delay reached 7.7 s in the 15 s after the pause. With `metro`, answers were late for 10 s during the final read of the fleet and the feeds.
+- Nearly all resets of a pause followed its end. During the partition of `metro`, one node took over two zones, and needed 6.6 and 9.1 s; more takeovers began after the repair.
+- The node with the old disk was ready 51 and 68 s after its start, each time as the drain ended. Other restarts took 7 to 15 s.
+- Checking one history took 16 minutes on 8 vCPUs.
+
 ### On one machine
 
 Scale 0.05, 8 partitions and three nodes unless stated, with the driver on the same vCPUs. Other work loaded the rest of the 32-vCPU machine, and during
