@@ -61,6 +61,41 @@ Each seed ran first on 0.1.0 (`edc39c7`) and then on the later commit, each with
 | | 40741 | 212 | yes | 180 / 895 / 6,767 | 277 | 1,549 | 1,437 | 21.0 | 22.9 | 3.0 | 15 / 0 |
 | | 40742 | 135 | yes | 176 / 786 / 7,594 | 241 | 1,283 | 3,742 | 20.8 | 23.0 | 2.9 | 16 / 0 |
 
+The later commits take more cores than 0.1.0 on every seed of `anticorrelated` (1.1 to 4.4) and `hotspot` (2.9 to 5.2), and fewer on `independent` (1.6 to 4.6).
+On `hotspot` they exceed 2 s in every run, and reset 140, 381 and 218 queries. The p99 per interval was highest in the first 10 s of each window, and 255 to 403 ms in the last 5 s.
+
+### With the final thread priorities
+
+`b7faa94` changes the priorities of the compiler's and the zones' threads. These runs shared one machine, in this order. The driver of 0.1.0 lacks `metro`, so that of `b7faa94` drove its cluster with `--url`.
+
+| workload, commit | seed | host wait, s | held | freshness p50 / p99 / max | ack p99 | move p99 | subscribe p99 | server cores | resident GB | shipped | verified / wrong |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `metro`, 0.1.0 | 40750 | 3 | no | 14,238 / 37,716 / 40,403 | 3,383 | 38,371 | 38,142 | 28.5 | 31.7 | 4.6 | 21 / 0 |
+| `metro`, `b7faa94` | 40750 | 26 | yes | 129 / 255 / 458 | 157 | 82 | 89 | 17.5 | 18.9 | 1.9 | 29 / 0 |
+| `hotspot`, `b7faa94` | 40742 | 21 | yes | 173 / 3,381 / 8,576 | 313 | 1,377 | 1,404 | 22.1 | 22.7 | 2.9 | 20 / 0 |
+| `depot`, `b7faa94` | 40752 | 170 | yes | 147 / 381 / 1,190 | 235 | 266 | 311 | 18.3 | 18.8 | 2.8 | 23 / 0 |
+| `overlap`, `b7faa94` | 40753 | 53 | no | 361 / 33,980 / 40,257 | 24,478 | 26,296 | 21,709 | 22.8 | 28.2 | 3.2 | 9 / 0 |
+| `anticorrelated`, `b7faa94` | 40721 | 196 | yes | 142 / 290 / 896 | 184 | 188 | 240 | 18.1 | 21.7 | 2.9 | 20 / 0 |
+| `resurface`, 0.1.0 | 40754 | 37 | yes | 123 / 521 / 1,389 | 221 | 498 | 504 | 14.4 | 17.2 | 3.3 | 25 / 0 |
+| `resurface`, `b7faa94` | 40754 | 9 | yes | 125 / 458 / 1,363 | 190 | 451 | 462 | 17.1 | 22.3 | 2.8 | 27 / 0 |
+
+- **`hotspot` is a regression against 0.1.0, and host wait does not explain it.** With the same seed and a similar host wait, on another machine, 0.1.0 had 226 / 370 ms on 15.6 cores.
+  This run reset 626 queries. The cause is not known. [One run at `799d7a7`](#one-machine), with another seed, had 243 / 733 ms.
+- `overlap` acknowledged 36,300 updates/s; 5 queries failed and 1,073 were reset. On `metro`, 0.1.0 failed 48 queries and reset 8,896.
+  In both runs operations were outstanding 10 s after the window, so the latencies are lower bounds.
+- The zone map of `depot` was still changing when the driver's wait for it ended.
+- Not run: the second and third pairs of `metro` and `resurface`; 0.1.0 on `depot`, `overlap` and the variants; and the baseline `c204c1d`.
+
+### Short windows
+
+These earlier runs have one window of 15 s after 20 s of warm-up, with the worst events of each workload.
+
+| workload | freshness p99 / max | ack p99 | move p99 | server cores | resident GB |
+| --- | --- | --- | --- | --- | --- |
+| `resurface` | 642 / 1,415 | 237 | 471 | 16.4 | 22 |
+| `anticorrelated --variant dominant-churn` | 1,339 / 2,796 | 366 | 1,300 | 21.6 | 25 |
+| `anticorrelated --variant repricing` | 2,167 / 3,459 | 19,120 | 1,188 | 23.3 | 23 |
+
 ## One machine
 
 Three nodes and the driver share an otherwise idle machine of 32 vCPUs, which is the hardware of the targets. The commit is `799d7a7`, with 35 s of warm-up and a window of 30 s.
