@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 final class ZoneActor {
     private static final Logger LOG = LoggerFactory.getLogger(ZoneActor.class);
 
+    /** Above this, one thread would fall behind whenever the machine is busy. See journal/hot-zones.md. */
+    private static final double MAX_SINGLE_THREAD_UTILIZATION = 0.6;
+
     private final ZoneKey key;
     private final ZoneServices services;
     private final ZoneMeter meter;
@@ -169,7 +172,7 @@ final class ZoneActor {
         public boolean sharesSmallBatches() {
             return getState() == ZoneState.TAKING_OVER
                     || getState() == ZoneState.SUBSCRIBING
-                    || meter.needsSeveralThreads();
+                    || getLoad().getUtilization() > MAX_SINGLE_THREAD_UTILIZATION;
         }
     }
 }

@@ -16,13 +16,6 @@ final class ZoneMeter {
 
     private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long MAX_TIMELY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    /** Above this, one thread would fall behind whenever the machine is busy. See journal/hot-zones.md. */
-    private static final double MAX_SINGLE_THREAD_UTILIZATION = 0.6;
-
-    /** On a node that is short of CPU time, one thread falls behind at any utilization. See journal/burst-window.md. */
-    private static final long MAX_SINGLE_THREAD_TICK_NS = TimeUnit.MILLISECONDS.toNanos(200);
-
     private static final int PICKUP_SAMPLE_COUNT = 32;
     private static final int MIN_DENSE_TRUCK_COUNT = 4_000;
 
@@ -30,15 +23,12 @@ final class ZoneMeter {
     private final AtomicLong busyNs = new AtomicLong();
     private long windowStartNs;
     private long lagEndNs;
-    private long slowTickEndNs;
-    private volatile boolean hasSlowTicks;
     private volatile ZoneLoad load;
 
     ZoneMeter(ZoneKey key, NodeRuntime runtime) {
         this.runtime = runtime;
         windowStartNs = runtime.getMonotonicNs();
         lagEndNs = windowStartNs;
-        slowTickEndNs = windowStartNs;
         load = ZoneLoad.newBuilder().setZone(key).build();
     }
 
@@ -53,10 +43,6 @@ final class ZoneMeter {
         return load;
     }
 
-    boolean needsSeveralThreads() {
-        return hasSlowTicks || load.getUtilization() > MAX_SINGLE_THREAD_UTILIZATION;
-    }
-
     void runMetered(Runnable task) {
         busyNs.addAndGet(measureCpuNs(runtime, task));
     }
@@ -68,10 +54,6 @@ final class ZoneMeter {
         if (tickLatencyNs > MAX_TIMELY_TICK_NS) {
             lagEndNs = nowNs + WINDOW_NS;
         }
-        if (tickLatencyNs > MAX_SINGLE_THREAD_TICK_NS) {
-            slowTickEndNs = nowNs + WINDOW_NS;
-        }
-        hasSlowTicks = nowNs - slowTickEndNs < 0;
         ZoneLoad.Builder newLoad = load.toBuilder().setLagging(nowNs - lagEndNs < 0);
         if (elapsedNs >= WINDOW_NS) {
             newLoad.setUtilization(Math.min(1, (double) busyNs.getAndSet(0) / elapsedNs))

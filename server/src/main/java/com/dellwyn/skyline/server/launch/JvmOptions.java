@@ -60,7 +60,7 @@ public final class JvmOptions {
     private static final Pattern HEAP_SIZING_FLAG = Pattern.compile("HeapFreeRatio|ExplicitGC");
 
     /**
-     * Threads of normal priority run at nice 5, so that Raft, the collector and the quick compiler get three times their
+     * Threads of normal priority run at nice 5, so that Raft, the collector and the compilers get three times their
      * share of a saturated machine. Zones load below that. This needs no privilege. See
      * journal/overload-and-cold-start.md and journal/rebalancing.md.
      */

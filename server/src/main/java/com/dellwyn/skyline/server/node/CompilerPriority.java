@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lowers the priority of the optimizing compiler, once it has compiled the vector kernels. At nice 0 each of its threads takes
+ * Lowers the priority of the optimizing compiler on a one-core machine, after the warm-up. At nice 0 each of its threads takes
  * three times the share of an engine's during the first minute of a load, which delays the cuts of all zones. See
  * journal/tick-schedule.md and journal/cold-gateways.md.
  */

@@ -63,9 +63,6 @@ final class Node implements AutoCloseable {
         lockDataDirectory();
         WarmupSchedule warmup = WarmupSchedule.startWarmup(config);
         CompilerDirectives.applyIfEnabled(config.getDataDirectory());
-        if (!CompilerDirectives.isEnabled()) {
-            var _ = warmup.getKernelsEnd().thenRun(CompilerPriority::lowerPriority);
-        }
         HeapTrimmer.startIfSupported(resources);
         ViewStore views = new ViewStore(config.getDataDirectory(), config.getNodeId(), settings.getPartitionCount());
         NodeRuntime runtime = new SystemRuntime(() -> views.get().getTickSchedule());
