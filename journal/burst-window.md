@@ -74,3 +74,5 @@ On a quiet machine of 32 vCPUs at scale 1.0, seed 7103, `c3d5be4` acknowledged 8
 standby, and the other loaded from the partitions. Both were live after 11 s, the maximum rose to 25 s, and the median was 0.6 s again 30 s after the division began.
 No node exited and no answer was wrong. **This is not fixed, and was not profiled.** The rule against a lagging node does not help where all nodes share the same saturated cores.
 Writers were slowed only about 10 s after the division began, presumably because the capacity share follows the median zone.
+
+The sharing of batches after a tick of over 200 ms was [removed again](hotspot-regression.md).

@@ -61,3 +61,4 @@ These runs have different seeds and were not alternated. They do not show the sh
 - In seeds 771071 and 771072, every reported `listing` violation was on the marked stream of a restarted gateway, with gaps of 1.9 to 3.4 s. In traced runs, such a stream waited within a
   message of 310 to 750 KB of first answers, which exceeds the reserve of 256 KB. Not built: holding an answer until the shared window admits all of it.
 - `rejoin_freshness` allows 4 s from the rejoin until every query is fresh. When two or three nodes restart, that takes 3.5 to 6 s at scale 0.02 and up to 13 s at 0.05, on saturated CPUs.
+- C2 is back at nice 0, after [runs at scale 1.0](hotspot-regression.md).

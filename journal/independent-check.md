@@ -251,3 +251,9 @@ and 932 answers were exact. Writes resumed 3.6 to 4.6 s after the second node's 
 - At scale 1.0: added nodes, a lost majority, upgrades, restores, expiry, and the freshness verdicts.
 - On the final code: `region-loss`, `node-loss`, `control-loss`, `clock-jump`, `overload` and `slow-client`.
 - At all: TLS, `explain`, `--force-recovery-without`, injected packet loss and delay, slow disks, role pools and long ticks, memory admission at its limit, and a tombstone's 24 hours.
+
+## The repeat at c4dc804
+
+After [one later change of scheduling](hotspot-regression.md), another model ran `metro` at scale 0.05 with `--fault random` and seed 738291: 14 faults, 1,071,572 acknowledged
+updates and 1,349 compared answers. Only `rejoin_freshness` failed, 19,920 times; the printed cases follow `restart-all`. Writes resumed 3.3 s after the
+`one-way-partition`, against a target of 2 s. Scale 1.0 was not repeated.
