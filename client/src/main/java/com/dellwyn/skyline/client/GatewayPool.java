@@ -191,7 +191,8 @@ final class GatewayPool implements AutoCloseable {
                 .disableRetry()
                 .disableServiceConfigLookUp()
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .intercept(new ShutdownRaceInterceptor());
         return usesTls(url) ? builder.sslContext(sslContext) : builder.usePlaintext();
     }
 
