@@ -27,6 +27,20 @@ CPU time, so on a saturated machine they make further ticks slow. Sharing had no
 
 The last row was fresh 5 s sooner, and may save a core. Those flags stay because they shorten [a takeover](takeover.md); their cost needs alternating runs.
 
+## Alternating runs
+
+**They do not confirm the fix.** Both builds broke the 2 s promise, and the earlier one waited longer for its host, so the pairs prove no gain.
+With seed 50901, neither run ended within a timeout of 190 s.
+
+| build | seed | host wait, s | held | freshness p99 / max, ms | server cores | queries reset |
+| --- | --- | --- | --- | --- | --- | --- |
+| `5887ede` | 50902 | 289 | no | 4,065 / 15,071 | 20.2 | 1,223 |
+| `c4dc804` | 50902 | 69 | yes | 600 / 13,451 | 21.4 | 240 |
+| `5887ede` | 50903 | 174 | no | 4,809 / 13,122 | 20.4 | 391 |
+| `c4dc804` | 50903 | 70 | yes | 1,715 / 6,779 | 21.5 | 397 |
+
+The resets suggest that the port's zone was divided within each window.
+
 ## Open
 
 The division of the port's zone resets 150 to 180 queries in these runs, also at `c3d5be4`. The shorter runs ended before it.
