@@ -15,6 +15,7 @@ import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
 import com.google.protobuf.ByteString;
 import java.util.zip.GZIPOutputStream;
 
@@ -28,6 +29,8 @@ final Random random = new Random(1);
 
 final List<ByteString> ids =
         IntStream.range(0, 5).mapToObj(index -> ByteString.copyFromUtf8("T" + index)).toList();
+// Version 0.2.0 stored the last name, which is not in NFKC.
+final List<String> equipmentNames = List.of("", "e", "ee", "j\u030c");
 final List<Partition> partitions = List.of(new Partition(0), new Partition(1));
 final ByteArrayOutputStream recording = new ByteArrayOutputStream();
 long nowMs = 1_700_000_000_000L;
@@ -100,6 +103,7 @@ void main(String[] arguments) throws IOException {
                 new RowCollector(partition, remotes).expireTombstones(2);
                 new RowCollector(partition, remotes).dropPointers(2);
             }
+            case 2 -> new RowCollector(partition, remotes).expirePositions(Duration.ofMillis(500), true);
             default -> sendUpdate(id, partition.number);
         }
     }
@@ -128,7 +132,7 @@ FieldUpdate.Builder createUpdate() {
     if (random.nextInt(4) == 0) {
         return update.setRemove(true);
     }
-    int fieldMask = random.nextInt(3) == 0 ? 15 + 16 * random.nextInt(2) : random.nextInt(1, 32);
+    int fieldMask = random.nextInt(3) == 0 ? 15 + 16 * random.nextInt(4) : random.nextInt(1, 64);
     if ((fieldMask & 1) != 0) {
         update.setPrice(random.nextInt(5_000));
     }
@@ -141,9 +145,19 @@ FieldUpdate.Builder createUpdate() {
     if ((fieldMask & 8) != 0) {
         ByteBuffer fix = ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN);
         update.setFixes(ByteString.copyFrom(fix.putInt(random.nextInt(100)).putInt(1).putDouble(1).flip()));
+        update.setExpired(random.nextInt(8) == 0);
     }
     if ((fieldMask & 16) != 0) {
-        update.setEquipment(ByteString.copyFromUtf8("e".repeat(random.nextInt(3))));
+        update.setEquipment(ByteString.copyFromUtf8(equipmentNames.get(random.nextInt(equipmentNames.size()))));
+    }
+    if ((fieldMask & 32) != 0) {
+        update.setAvailable(random.nextBoolean());
+    }
+    if (update.hasTimeMs() && random.nextInt(4) == 0) {
+        UpdateTimes.Builder times = update.getTimesBuilder()
+                .setFullUpdateMs(random.nextBoolean() ? update.getTimeMs() - 3 : -1)
+                .setRemovalMs(random.nextBoolean() ? update.getTimeMs() - 4 : -1);
+        random.longs(6, 0, 4).forEach(offsetMs -> times.addFieldMs(update.getTimeMs() - offsetMs));
     }
     return update;
 }

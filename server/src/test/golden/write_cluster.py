@@ -1,8 +1,8 @@
 """Records the data directories of a released build, with the responses that it gave on them.
 
-Usage: python3 write_cluster.py RELEASE/bin/skyline OUTPUT.zip
+Usage: python3 write_cluster.py RELEASE/bin/skyline OUTPUT.zip [OPTION OF cluster start]...
 
-Control takes its first snapshot only after 4 MiB of log. Build the release with control-snapshot-0.1.0.patch, which
+Control takes its first snapshot only after 4 MiB of log. Build the release with control-snapshot.patch, which
 requests one after each entry and changes no format.
 """
 
@@ -56,6 +56,11 @@ def write_trucks(url: str, prefix: str) -> None:
         create_update(f"{prefix}-unknown", 10, remove=True),
         create_truck(f"{prefix}-6", 5, 7),
         create_truck(f"{prefix}-7", 5, 6),
+        create_update(f"{prefix}-8", 5, available=False),
+        create_update(f"{prefix}-incomplete", 5, rating=4, fixes=position),
+        create_truck(f"{prefix}-expired", 0, 0) | {"expired": True},
+        create_truck(f"{prefix}-restored", 9, 1)
+        | {"field_times_ms": {"rating": TIME_MS + 7, "full_update": TIME_MS + 5, "removal": TIME_MS + 3}},
     ]
     for update in updates:
         result = call_api(f"{url}/v1/updates", {"updates": [update]})["results"][0]
@@ -72,6 +77,10 @@ def force_snapshots(url: str, directory: Path) -> None:
         time.sleep(0.5)
 
 
+def is_truck(update: Json) -> bool:
+    return not update.get("remove") and "price_per_mile" in update
+
+
 def read_responses(url: str) -> Json:
     changes = []
     for partition in range(PARTITION_COUNT):
@@ -86,17 +95,18 @@ def read_responses(url: str) -> Json:
     return {
         "changes": changes,
         "export": export,
-        "reads": [call_api(f"{url}/v1/trucks/{truck['truck_id']}") for truck in export],
+        "reads": [call_api(f"{url}/v1/trucks/{truck['truck_id']}") for truck in export if is_truck(truck)],
         "query": query,
         "answer": call_api(f"{url}/v1/skyline", query),
     }
 
 
-def main(launcher: str, output_file: str) -> None:
+def main(launcher: str, output_file: str, *start_options: str) -> None:
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         options = ["--data-dir", name]
-        subprocess.run([launcher, "cluster", "start", *options, "--partitions", str(PARTITION_COUNT)], check=True)
+        start_command = [launcher, "cluster", "start", *options, *start_options]
+        subprocess.run([*start_command, "--partitions", str(PARTITION_COUNT)], check=True)
         try:
             url = json.loads((directory / "cluster.json").read_text())["nodes"][0]["url"]
             write_trucks(url, "snapshot")

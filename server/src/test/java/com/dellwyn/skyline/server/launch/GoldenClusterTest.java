@@ -9,6 +9,7 @@ import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
+import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.client.SkylineClient;
@@ -25,23 +26,27 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Starts three nodes on the data directories of version 0.1.0, and expects the responses that it gave on them. Both their
+ * Starts three nodes on the data directories of a released version, and expects the responses that it gave on them. Both their
  * snapshots and their logs hold handoffs and tombstones. See src/test/golden/write_cluster.py.
  */
 final class GoldenClusterTest {
+    private static final String FIRST_RELEASE = "0.1.0";
     private static final int PARTITION_COUNT = 2;
     private static final long TIME_MS = 1_700_000_000_000L;
 
     @TempDir
     Path directory;
 
-    @Test
-    void opensTheDirectoriesWholeAndContinuesOnThem() throws IOException {
-        JsonNode responses = extractArchive();
+    @ParameterizedTest
+    @ValueSource(strings = {FIRST_RELEASE, "0.2.0"})
+    void opensTheDirectoriesWholeAndContinuesOnThem(String release) throws IOException {
+        JsonNode responses = extractArchive(release);
+        boolean isFirstRelease = release.equals(FIRST_RELEASE);
         for (int nodeId = 1; nodeId <= 3; nodeId++) {
             assertThat(directory.resolve("node-" + nodeId + "/raft/snapshots/control.snapshot"))
                     .isNotEmptyFile();
@@ -62,10 +67,10 @@ final class GoldenClusterTest {
             fixture.cluster.startStoppedNodes();
             try (SkylineClient client = fixture.openClient()) {
                 assertReadsAndFeedsEqual(responses, client);
-                assertExportEquals(responses, client);
+                assertExportEquals(responses, client, isFirstRelease);
                 assertAnswerEquals(responses, client);
                 for (String prefix : List.of("snapshot-", "log-")) {
-                    assertStoredTimesDecideUpdates(prefix, client);
+                    assertStoredTimesDecideUpdates(prefix, client, isFirstRelease);
                 }
             }
         }
@@ -74,7 +79,7 @@ final class GoldenClusterTest {
     private static void assertReadsAndFeedsEqual(JsonNode responses, SkylineClient client) throws IOException {
         for (JsonNode json : responses.get("reads")) {
             GetTruckResponse.Builder expected = parseJson(json, GetTruckResponse.newBuilder());
-            expected.getTruckBuilder().setAvailable(true);
+            setDefaultAvailability(expected.getTruckBuilder());
             GetTruckResponse read =
                     client.getTruck(expected.getTruck().getTruckId()).orElseThrow();
             assertThat(read.getSequence()).isGreaterThanOrEqualTo(expected.getSequence());
@@ -85,7 +90,7 @@ final class GoldenClusterTest {
             for (JsonNode json : responses.get("changes").get(partition)) {
                 Change.Builder change = parseJson(json, Change.newBuilder());
                 if (change.hasTruck()) {
-                    change.getTruckBuilder().setAvailable(true);
+                    setDefaultAvailability(change.getTruckBuilder());
                 }
                 expected.add(change.build());
             }
@@ -102,7 +107,8 @@ final class GoldenClusterTest {
         }
     }
 
-    private static void assertExportEquals(JsonNode responses, SkylineClient client) throws IOException {
+    private static void assertExportEquals(JsonNode responses, SkylineClient client, boolean isFirstRelease)
+            throws IOException {
         List<Update> expected = new ArrayList<>();
         for (JsonNode json : responses.get("export")) {
             expected.add(parseJson(json, Update.newBuilder()).build());
@@ -113,6 +119,11 @@ final class GoldenClusterTest {
             trucks.addAll(page.getTrucksList());
             absentTrucks.addAll(page.getAbsentTrucksList());
         });
+        if (!isFirstRelease) {
+            trucks.addAll(absentTrucks);
+            assertThat(trucks).containsExactlyInAnyOrderElementsOf(expected);
+            return;
+        }
         assertThat(trucks)
                 .extracting(truck -> (truck.getEquipment().isEmpty()
                                 ? truck.toBuilder().clearEquipment()
@@ -137,7 +148,7 @@ final class GoldenClusterTest {
                         assertThat(answer.get(member.getTruckId())).isCloseTo(member.getProbability(), within(1e-9)));
     }
 
-    private static void assertStoredTimesDecideUpdates(String prefix, SkylineClient client) {
+    private static void assertStoredTimesDecideUpdates(String prefix, SkylineClient client, boolean isFirstRelease) {
         List<UpdateResult> results = client.applyUpdates(List.of(
                 // Version 0.1.0 let this removal lose to a newer position.
                 createUpdate(prefix + "0", 10).setRemove(true).build(),
@@ -151,10 +162,15 @@ final class GoldenClusterTest {
         assertThat(results)
                 .noneMatch(UpdateResult::hasError)
                 .extracting(UpdateResult::getApplied)
-                .containsExactly(true, false, false, true, false, true, true);
+                .containsExactly(isFirstRelease, false, false, isFirstRelease, false, true, true);
         assertThat(client.getTruck(prefix + "2")).isPresent();
         assertThat(client.getTruck(prefix + "0")).isEmpty();
         assertThat(client.getTruck(prefix + "6").orElseThrow().getVersion()).isEqualTo(3);
+    }
+
+    /** Version 0.1.0 did not have the field. */
+    private static void setDefaultAvailability(Truck.Builder truck) {
+        truck.setAvailable(!truck.hasAvailable() || truck.getAvailable());
     }
 
     private static Update.Builder createUpdate(String truckId, long offsetMs) {
@@ -167,9 +183,9 @@ final class GoldenClusterTest {
     }
 
     /** Returns the recorded responses. */
-    private JsonNode extractArchive() throws IOException {
-        try (ZipInputStream archive =
-                new ZipInputStream(GoldenClusterTest.class.getResourceAsStream("/golden/cluster-0.1.0.zip"))) {
+    private JsonNode extractArchive(String release) throws IOException {
+        try (ZipInputStream archive = new ZipInputStream(
+                GoldenClusterTest.class.getResourceAsStream("/golden/cluster-" + release + ".zip"))) {
             for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
                 Path file = directory.resolve(entry.getName());
                 Files.createDirectories(file.getParent());

@@ -24,16 +24,21 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Replays a log that version 0.1.0 applied. See src/test/golden/WritePartitionLog.java. */
+/** Replays logs that released versions applied. See src/test/golden/WritePartitionLog.java. */
 class FormatMigrationTest {
-    /** An entry of format 1, and the snapshot that version 0.1.0 took after it. */
+    /** An entry, and the snapshot that its release took after it. */
     private record Step(Command command, List<byte[]> snapshot) {}
 
     /** Snapshots include the results of batches, so the outcomes must be the recorded ones too. */
-    @Test
-    void replayFromAnySnapshotGivesTheStateThatTheEntriesGaveThen() throws IOException {
-        List<Step> steps = readSteps();
+    @ParameterizedTest
+    @CsvSource({"0.1.0, EXPIRE_TOMBSTONES", "0.2.0, EXPIRE_POSITIONS"})
+    void replayFromAnySnapshotGivesTheStateThatTheEntriesGaveThen(String release, StepCase lastStep)
+            throws IOException {
+        List<Step> steps = readSteps(release);
         PartitionState fromStart = new PartitionState(0);
         PartitionState fromSnapshot = new PartitionState(0);
         for (Step step : steps) {
@@ -49,12 +54,12 @@ class FormatMigrationTest {
         }
         assertThat(steps)
                 .extracting(step -> step.command().getStepCase())
-                .containsAll(EnumSet.complementOf(EnumSet.of(StepCase.EXPIRE_POSITIONS, StepCase.STEP_NOT_SET)));
+                .containsAll(EnumSet.range(StepCase.UPDATES, lastStep));
     }
 
     @Test
     void positionTtlStartsAtTheUpgrade() throws IOException {
-        PartitionState state = readSteps().reversed().stream()
+        PartitionState state = readSteps("0.1.0").reversed().stream()
                 .map(step -> Snapshots.restoreState(0, step.snapshot()))
                 .filter(restored -> restored.getTrucks().getTruckCount() > 1)
                 .findFirst()
@@ -72,9 +77,10 @@ class FormatMigrationTest {
         assertThat(countDueTrucks(state, 1_000)).isEqualTo(state.getTrucks().getTruckCount());
     }
 
-    @Test
-    void corruptEntryOrSnapshotIsRefusedOrLeavesAStateThatCanBeRestored() throws IOException {
-        List<Step> steps = readSteps();
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    void corruptEntryOrSnapshotIsRefusedOrLeavesAStateThatCanBeRestored(String release) throws IOException {
+        List<Step> steps = readSteps(release);
         Set<Boolean> refusals = new HashSet<>();
         Fuzz.runSeeds(4_000, random -> {
             int stepIndex = random.nextInt(1, steps.size());
@@ -122,10 +128,10 @@ class FormatMigrationTest {
                 .toList();
     }
 
-    private static List<Step> readSteps() throws IOException {
+    private static List<Step> readSteps(String release) throws IOException {
         List<Step> steps = new ArrayList<>();
-        try (InputStream input =
-                new GZIPInputStream(FormatMigrationTest.class.getResourceAsStream("/golden/partition-log-0.1.0.gz"))) {
+        try (InputStream input = new GZIPInputStream(
+                FormatMigrationTest.class.getResourceAsStream("/golden/partition-log-" + release + ".gz"))) {
             for (RowList step; (step = RowList.parseDelimitedFrom(input)) != null; ) {
                 List<byte[]> parts =
                         step.getRowsList().stream().map(ByteString::toByteArray).toList();

@@ -16,7 +16,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 /** Parses and checks log entries and rows. Every method throws IllegalArgumentException for malformed input. */
 public final class Formats {
     /** The version in which log entries and snapshots are written. All earlier ones are read. */
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     private Formats() {}
 
