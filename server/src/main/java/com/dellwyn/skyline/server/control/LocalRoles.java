@@ -7,12 +7,16 @@ import com.dellwyn.skyline.server.replication.StateMachine;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.Set;
 
 /** What the control agent needs from the rest of its node. Called from one thread, which may block briefly. */
 public interface LocalRoles {
     Replica<?> openPartition(int partition, List<Integer> initialNodeIds);
 
     <R> Replica<R> openControlGroup(List<Integer> initialNodeIds, StateMachine<R> stateMachine);
+
+    /** Returns the groups that had state on disk when this process started. */
+    Set<Integer> getRecoveredGroupIds();
 
     void deleteReplica(int groupId);
 

@@ -117,6 +117,11 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
     }
 
     @Override
+    public Set<Integer> getRecoveredGroupIds() {
+        return raftHost.getRecoveredGroupIds();
+    }
+
+    @Override
     public void deleteReplica(int groupId) {
         if (groupId == ReplicaHost.CONTROL_GROUP_ID) {
             raftHost.deleteReplica(groupId);

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.replication;
 
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -43,6 +44,9 @@ public interface Replica<R> {
 
     /** Returns the voters of the committed membership. */
     List<Integer> getMemberNodeIds();
+
+    /** Returns the log index of the committed membership, which is 0 for the initial one, or empty during the start. */
+    OptionalLong getMembershipIndex();
 
     /**
      * On the leader, moves the membership to {@code nodeIds}, adding and catching up before it removes. A leader that is

@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,6 +68,10 @@ public final class LogStore {
             state.damaged = corrupt;
             return new GroupLog(groupId, state, log, metrics.entries());
         });
+    }
+
+    public Set<Integer> getGroupIds() {
+        return new TreeSet<>(groups.keySet());
     }
 
     public boolean hasGroup(int groupId) {

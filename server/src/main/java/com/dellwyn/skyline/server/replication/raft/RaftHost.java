@@ -47,6 +47,7 @@ public final class RaftHost implements ReplicaHost {
     private final FileChannel lockFile;
     private final HostContext context;
     private final ReplicationService service;
+    private final Set<Integer> recoveredGroupIds;
 
     /** Recovers the state under {@code dataDirectory}, which only one host may use at a time. */
     public RaftHost(int nodeId, Path dataDirectory, PeerChannels channels, MeterRegistry registry) {
@@ -73,6 +74,7 @@ public final class RaftHost implements ReplicaHost {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open " + directory + ": " + e.getMessage(), e);
         }
+        recoveredGroupIds = context.logs().getGroupIds();
         service = new ReplicationService(
                 context.loop(),
                 context.timeouts(),
@@ -96,6 +98,11 @@ public final class RaftHost implements ReplicaHost {
     /** Returns the services for the node's peer port. */
     public List<BindableService> getServices() {
         return List.of(service);
+    }
+
+    /** Returns the groups that had state on disk when this host started. */
+    public Set<Integer> getRecoveredGroupIds() {
+        return recoveredGroupIds;
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +57,7 @@ public final class RaftReplica<R> implements Replica<R> {
     private @Nullable MembershipChange membershipChange;
     private long learnerDeadlineMs;
     private volatile List<Integer> silentNodeIds = List.of();
+    private volatile boolean started;
     private volatile boolean caughtUp;
     private volatile boolean closed;
 
@@ -149,6 +151,14 @@ public final class RaftReplica<R> implements Replica<R> {
         return current == null
                 ? initialNodeIds
                 : NodeEndpoint.toNodeIds(current.getNode().getCommittedMembers().getVotingMembers());
+    }
+
+    @Override
+    public OptionalLong getMembershipIndex() {
+        RaftGroup current = group;
+        return current == null || !started
+                ? OptionalLong.empty()
+                : OptionalLong.of(current.getNode().getCommittedMembers().getLogIndex());
     }
 
     @Override
@@ -259,10 +269,11 @@ public final class RaftReplica<R> implements Replica<R> {
         if (closed) {
             return;
         }
-        RaftGroup started = new RaftGroup(groupId, initialNodeIds, stateMachine, snapshot, host, this::onStep);
-        group = started;
-        started.start();
-        started.onTick();
+        RaftGroup created = new RaftGroup(groupId, initialNodeIds, stateMachine, snapshot, host, this::onStep);
+        group = created;
+        created.start();
+        started = true;
+        created.onTick();
     }
 
     private void startMembershipChange(RaftGroup leader, List<Integer> targetNodeIds, CompletableFuture<Void> result) {
