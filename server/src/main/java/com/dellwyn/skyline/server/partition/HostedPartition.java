@@ -167,7 +167,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     @Override
     public long commitCommand(Command.Builder command) {
-        return awaitReplica(proposeCommand(command)).getSequence();
+        return awaitReplica(proposeCommand(command)).requireAccepted();
     }
 
     @Override

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HandoffTest {
@@ -67,6 +68,24 @@ class HandoffTest {
                 fleet.assertCutIsConsistent(new long[] {first, second});
             }
         }
+    }
+
+    /** With 0 lost entries the freeze sequence repeats, and otherwise it falls. */
+    @ParameterizedTest
+    @CsvSource({"0, 3", "0, 7", "5, 3", "5, 7"})
+    void sourceWithATruncatedLogKeepsATruckThatTheTargetDidNotAdopt(int lostEntryCount, int crashPoint) {
+        source.createTruck(ByteString.copyFromUtf8("early"), TestUpdates.getLongitude(1));
+        IntStream.range(0, lostEntryCount).forEach(_ -> source.advanceAge(Duration.ZERO));
+        fleet.crashCountdown = crashPoint;
+        assertThatThrownBy(() -> new HandoffProtocol(fleet.createLeader(0), fleet).moveTrucks(1, source.listRows()))
+                .hasMessage("UNAVAILABLE");
+        SimulatedPartition emptied = new SimulatedPartition(0);
+        emptied.createTruck(ID, TestUpdates.getLongitude(1));
+
+        assertThatThrownBy(() -> new HandoffProtocol(emptied, fleet).moveTrucks(1, emptied.listRows()))
+                .hasMessageStartingWith("ABORTED: the target does not store the trucks");
+
+        assertThat(emptied.listRows()).extracting(Ownership::getTruckId).containsExactly(ID);
     }
 
     @Test

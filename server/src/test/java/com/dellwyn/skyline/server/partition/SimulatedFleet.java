@@ -49,7 +49,7 @@ final class SimulatedFleet implements RemotePartitions {
     public long commitStep(int partition, Command.Builder step) {
         deliveries.add(new Delivery(partitions.get(partition), step.build()));
         passCrashPoint();
-        long sequence = partitions.get(partition).commitCommand(step);
+        long sequence = partitions.get(partition).applyCommand(step).requireAccepted();
         passCrashPoint();
         return sequence;
     }

@@ -7,6 +7,6 @@ public interface RemotePartitions {
     /** Returns only if {@code partition} has a leader that a quorum has just confirmed. */
     void requireQuorum(int partition);
 
-    /** Commits an idempotent step in {@code partition}, and returns a sequence that includes it. */
+    /** Commits an idempotent step in {@code partition}, and returns a sequence that includes it. Throws ABORTED if it is refused. */
     long commitStep(int partition, Command.Builder step);
 }

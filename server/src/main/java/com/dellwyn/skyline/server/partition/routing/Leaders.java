@@ -166,7 +166,7 @@ public final class Leaders {
                 throw Tasks.restoreInterrupt();
             } catch (ExecutionException exception) {
                 Status status = Status.fromThrowable(exception);
-                if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+                if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED || status.getCode() == Status.Code.ABORTED) {
                     throw status.asRuntimeException();
                 }
                 reportFailure(partition, nodeId);

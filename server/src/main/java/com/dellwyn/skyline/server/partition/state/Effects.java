@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.state;
 
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
+import io.grpc.Status;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +16,10 @@ public final class Effects {
     private final List<byte[]> updatedRows = new ArrayList<>();
     final List<BatchResult> batchResults = new ArrayList<>();
     final Map<Integer, Long> dependencies = new HashMap<>();
+
+    /** Why the entry's step did not take effect, if its proposer must not continue. */
+    @Nullable
+    String refusal;
 
     private final IntArrayList slots = new IntArrayList();
     private final List<byte @Nullable []> records = new ArrayList<>();
@@ -44,6 +49,14 @@ public final class Effects {
     }
 
     public long getSequence() {
+        return sequence;
+    }
+
+    /** Returns the sequence, or throws ABORTED if the partition refused the entry's step. */
+    public long requireAccepted() {
+        if (refusal != null) {
+            throw Status.ABORTED.withDescription(refusal).asRuntimeException();
+        }
         return sequence;
     }
 

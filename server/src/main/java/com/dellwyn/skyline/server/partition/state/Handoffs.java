@@ -12,10 +12,12 @@ import com.dellwyn.skyline.server.proto.partition.Settle;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The handoffs of one partition. A handoff moves a batch of trucks in four entries, each of which depends on the one
@@ -92,6 +94,10 @@ public final class Handoffs {
 
     void applyAdopt(Adopt adopt, int formatVersion, Effects effects) {
         if (adopt.getFreezeSequence() <= getIncoming(adopt.getSource()).getFreezeSequence()) {
+            if (!storesCopies(adopt, formatVersion)) {
+                effects.refusal = "the target does not store the trucks that partition %d froze at sequence %d"
+                        .formatted(adopt.getSource(), adopt.getFreezeSequence());
+            }
             return;
         }
         Handoff.Builder handoff =
@@ -114,6 +120,23 @@ public final class Handoffs {
         }
         incoming.put(adopt.getSource(), handoff.build());
         effects.addDependency(adopt.getSource(), adopt.getFreezeSequence());
+    }
+
+    /** Returns whether {@code adopt} repeats the unsettled adoption. Its source deletes its own copies on that basis. */
+    private boolean storesCopies(Adopt adopt, int formatVersion) {
+        Handoff latest = getIncoming(adopt.getSource());
+        RowList rows = adopt.getTrucks();
+        if (latest.getFreezeSequence() != adopt.getFreezeSequence()
+                || latest.getTruckIdsCount() != rows.getRowsCount()) {
+            return false;
+        }
+        return IntStream.range(0, rows.getRowsCount()).allMatch(index -> {
+            int slot = trucks.findSlot(latest.getTruckIds(index));
+            byte[] stored = trucks.getRow(slot);
+            byte[] offered = Formats.readRow(rows.getRows(index), formatVersion);
+            Rows.setStoredAgeMs(offered, Rows.getStoredAgeMs(stored));
+            return trucks.getEpoch(slot) == rows.getEpochs(index) && Arrays.equals(stored, offered);
+        });
     }
 
     void applyRelease(Release release, Effects effects) {
