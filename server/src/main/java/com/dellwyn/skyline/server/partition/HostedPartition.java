@@ -25,6 +25,7 @@ import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOError;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -196,11 +197,17 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     @Override
     public Supplier<List<byte[]>> captureSnapshot() {
-        Supplier<List<byte[]>> chunks = Snapshots.captureState(state);
-        return () -> {
-            feed.syncEntries();
-            return chunks.get();
-        };
+        return Snapshots.captureState(state);
+    }
+
+    @Override
+    public void syncHistory() throws IOException {
+        feed.syncEntries();
+    }
+
+    @Override
+    public @Nullable String getHistoryFailure() {
+        return feed.getFailure();
     }
 
     @Override

@@ -76,8 +76,8 @@ public final class PartitionRole implements AutoCloseable {
         HostedPartition hosted = partitions.get(partition);
         if (hosted == null) {
             try {
-                ChangeFeed feed =
-                        new ChangeFeed(feedDirectory.resolve(Integer.toString(partition)), runtime::getMonotonicNs);
+                ChangeFeed feed = new ChangeFeed(
+                        feedDirectory.resolve(Integer.toString(partition)), runtime::getMonotonicNs, host.getDisk());
                 hosted = new HostedPartition(partition, feed, environment);
             } catch (IOException exception) {
                 throw new UncheckedIOException("cannot open the change feed of partition " + partition, exception);

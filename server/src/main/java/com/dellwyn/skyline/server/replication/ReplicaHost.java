@@ -22,6 +22,9 @@ public interface ReplicaHost extends AutoCloseable {
     /** Returns an executor for the thread that runs all groups. It rejects tasks once the host is closed. */
     Executor getExecutor();
 
+    /** Returns the disk of the log, which state machines also use for their own files. */
+    Disk getDisk();
+
     @Override
     void close();
 }

@@ -1,11 +1,14 @@
 package com.dellwyn.skyline.server.replication;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The deterministic state of one Raft group. All methods run on the group's thread and must not block.
+ * The deterministic state of one Raft group. Unless stated otherwise, methods run on the group's thread and must not
+ * block.
  *
  * @param <R> the result of a command, which reaches only its local proposer
  */
@@ -27,7 +30,18 @@ public interface StateMachine<R> {
         return CompletableFuture.completedFuture(null);
     }
 
-    /** Unlike the other methods, this one is called from any thread. */
+    /**
+     * Makes the history of the applied commands durable, before a snapshot replaces their log entries. Runs on another
+     * thread, and blocks. After an exception the snapshot is not stored.
+     */
+    default void syncHistory() throws IOException {}
+
+    /** Returns why the history of further commands cannot be stored, or null. Meanwhile the replica is silent. */
+    default @Nullable String getHistoryFailure() {
+        return null;
+    }
+
+    /** Called from any thread. */
     default HistoryStatus getHistoryStatus() {
         return HistoryStatus.COMPLETE;
     }

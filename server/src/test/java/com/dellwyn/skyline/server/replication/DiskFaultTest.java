@@ -97,6 +97,22 @@ class DiskFaultTest {
     }
 
     @Test
+    void leaderThatCannotStoreItsHistoryIsReplacedAndAppliesNothing() {
+        try (TestGroup group = new TestGroup(directory, 1, 2, 3)) {
+            group.write(10);
+            group.awaitConvergence();
+            ListStateMachine failing = group.getStateMachine(group.awaitLeader());
+            List<Long> expected = failing.getValues();
+            failing.historyFailure = "No space left on device";
+            group.write(10);
+            assertThat(failing.getValues()).isEqualTo(expected);
+
+            failing.historyFailure = null;
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
     void commitsOnDisksSlowerThanLeaderTimeout() {
         try (TestGroup group = new TestGroup(directory, 1, 2, 3)) {
             group.write(1);

@@ -5,12 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Appends the number in each command to a list, and returns the command's index. */
 final class ListStateMachine implements StateMachine<Long> {
     private final List<Long> values = new ArrayList<>();
     private final List<Long> ledTerms = new CopyOnWriteArrayList<>();
     private volatile boolean leading;
+    volatile @Nullable String historyFailure;
 
     static byte[] encodeCommand(long value, int sizeBytes) {
         return ByteBuffer.allocate(sizeBytes).putLong(value).array();
@@ -43,6 +45,11 @@ final class ListStateMachine implements StateMachine<Long> {
                 values.add(buffer.getLong());
             }
         }
+    }
+
+    @Override
+    public @Nullable String getHistoryFailure() {
+        return historyFailure;
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.server.replication.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ public final class SimulatedDisk implements Disk {
     private final Map<FileChannel, Long> firstUnsyncedOffsets = new LinkedHashMap<>();
     private Duration maxSyncTime = Duration.ofMillis(3);
     private boolean full;
+    private boolean feedFull;
 
     SimulatedDisk(Simulation simulation, SimulatedProcess process, Image image) {
         this.simulation = simulation;
@@ -56,14 +58,20 @@ public final class SimulatedDisk implements Disk {
         this.full = full;
     }
 
+    /** Fails only the writes of the change feed, which are the little-endian ones. */
+    public void setFeedFull(boolean feedFull) {
+        this.feedFull = feedFull;
+    }
+
     public void setMaxSyncTime(Duration time) {
         maxSyncTime = time;
     }
 
     @Override
     public void write(FileChannel file, ByteBuffer source, long offset) throws IOException {
+        firstUnsyncedOffsets.keySet().removeIf(other -> !other.isOpen());
         firstUnsyncedOffsets.merge(file, offset, Math::min);
-        if (full) {
+        if (full || (feedFull && source.order() == ByteOrder.LITTLE_ENDIAN)) {
             Disk.super.write(file, source.slice(source.position(), source.remaining() / 2), offset);
             throw new IOException(FULL_DISK_MESSAGE);
         }

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.feed.FeedBlocks;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
+import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.Simulation;
@@ -58,6 +59,23 @@ final class FeedRetentionTest {
     void drainGivesUpTheRangeOfADownReplica() {
         assertThat(SeedRunner.findViolations(1, simulation -> replaceLastHolder(simulation, true)))
                 .isEmpty();
+    }
+
+    @Test
+    void logKeepsTheEntriesThatNoFeedCouldWrite() {
+        assertThat(SeedRunner.findViolations(2, FeedRetentionTest::restartWithUnwrittenFeeds))
+                .isEmpty();
+    }
+
+    /** Snapshots become due while only the feeds cannot be written, and then every process loses its queue. */
+    private static void restartWithUnwrittenFeeds(Simulation simulation) {
+        ClusterRun run = startOnePartition(simulation, 3);
+        run.cluster.machines.forEach(machine -> machine.getDisk().setFeedFull(true));
+        writeTrucks(run, 80);
+        run.cluster.machines.forEach(machine -> machine.stop(false));
+        run.cluster.machines.forEach(SimulatedMachine::start);
+        simulation.requireWithin(TIMEOUT, "no rejoin", run.cluster::findPendingWork);
+        checkFeeds(run);
     }
 
     /** Each node cannot store its copy of the feed for a while, and the next disk is emptied as soon as it is ready. */
@@ -122,7 +140,7 @@ final class FeedRetentionTest {
                     .getDisk()
                     .getDirectory()
                     .resolve("feed/0");
-            var feed = new ChangeFeed(directory, () -> 0);
+            var feed = new ChangeFeed(directory, () -> 0, Disk.SYSTEM);
             List<Change> changes = new ArrayList<>();
             FeedPage page = feed.readPage(0, Long.MAX_VALUE);
             for (;

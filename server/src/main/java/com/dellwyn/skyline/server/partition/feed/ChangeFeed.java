@@ -2,6 +2,8 @@ package com.dellwyn.skyline.server.partition.feed;
 
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
+import com.dellwyn.skyline.server.replication.Disk;
+import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -9,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,15 +21,16 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The recent changes of one replica, on disk. Thread-safe. {@link #addEntry} is free of I/O.
+ * The recent changes of one replica, on disk. Thread-safe. An entry stays queued, and readable, until it is written.
  *
- * <p>The feed has gaps where the replica installed a snapshot or could not write. A segment never spans a gap, so a
+ * <p>The feed has gaps where the replica installed a snapshot or a file is corrupt. A segment never spans a gap, so a
  * read inside one is reported as missing, and the gateway asks another replica until {@link FeedRepair} has filled it.
  */
 public final class ChangeFeed {
@@ -36,45 +40,57 @@ public final class ChangeFeed {
     /** The promised 10 minutes, with a margin for readers that are paging. */
     public static final Duration RETENTION = Duration.ofMinutes(11);
 
+    static final int MAX_QUEUED_BYTES = 8 << 20;
+
     private static final Logger LOG = LoggerFactory.getLogger(ChangeFeed.class);
     private static final long SEGMENT_NANOS = Duration.ofMinutes(1).toNanos();
     private static final int SEGMENT_BYTES = 16 << 20;
-    private static final int MAX_QUEUED_ROW_COUNT = 200_000;
 
     private final Path directory;
     private final LongSupplier nanoClock;
+    private final Disk disk;
     private final Queue<Entry> queue = new ConcurrentLinkedQueue<>();
-    private final AtomicInteger queuedRowCount = new AtomicInteger();
+    private final AtomicLong queuedByteCount = new AtomicLong();
     private final AtomicInteger gapCount = new AtomicInteger();
     private final NavigableMap<Long, FeedSegment> segments = new TreeMap<>();
     private @Nullable FeedSegment activeSegment;
     private @Nullable FeedSegment copiedSegment;
     private long activeSinceNanos;
-    private long writtenSequence;
     private long expiredSequence;
-    private boolean isFailing;
+    private volatile @Nullable IOException writeFailure;
     private boolean isClosed;
 
-    public ChangeFeed(Path directory, LongSupplier nanoClock) throws IOException {
+    public ChangeFeed(Path directory, LongSupplier nanoClock, Disk disk) throws IOException {
         this.directory = AtomicFiles.createDirectories(directory);
         this.nanoClock = nanoClock;
+        this.disk = disk;
         FeedSegment.migrateFiles(directory);
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]*" + FeedSegment.SUFFIX)) {
             for (Path file : files) {
-                FeedSegment segment = FeedSegment.openSegment(file, nanoClock.getAsLong());
+                FeedSegment segment = FeedSegment.openSegment(file, disk, nanoClock.getAsLong());
                 segments.put(segment.getStartSequence(), segment);
             }
         }
     }
 
-    /** Queues a committed entry, or leaves a gap if the disk is too far behind. Call it from one thread, in order. */
+    /**
+     * Queues a committed entry. Call it from one thread, in order. It does I/O only if the queue is full, as during a
+     * replay of the log, and then slows its caller to the speed of the disk.
+     */
     public void addEntry(Entry entry) {
-        if (queuedRowCount.get() < MAX_QUEUED_ROW_COUNT) {
-            queuedRowCount.addAndGet(entry.rows().size() + 1);
-            queue.add(entry);
-        } else {
-            recordGap();
+        queue.add(entry);
+        if (queuedByteCount.addAndGet(FeedBlocks.computeLength(entry.rows())) > MAX_QUEUED_BYTES
+                && writeFailure == null) {
+            flushEntries();
         }
+    }
+
+    /** Returns why the replica must accept no more log entries, or null. Free of I/O. */
+    public @Nullable String getFailure() {
+        IOException failure = writeFailure;
+        return failure != null && queuedByteCount.get() > MAX_QUEUED_BYTES
+                ? "the change feed cannot be written: " + failure
+                : null;
     }
 
     /** Records that entries were skipped. Free of I/O. */
@@ -87,70 +103,79 @@ public final class ChangeFeed {
         return gapCount.get();
     }
 
-    /** Writes the queued entries, and deletes the segments that are past retention. */
+    /** Writes the queued entries, and deletes the segments that are past retention. The next call retries a failure. */
     public synchronized void flushEntries() {
-        List<Entry> entries = new ArrayList<>();
-        for (Entry entry; (entry = queue.poll()) != null; ) {
-            queuedRowCount.addAndGet(-entry.rows().size() - 1);
-            entries.add(entry);
-        }
         if (isClosed) {
+            queue.clear();
             return;
         }
         try {
             deleteExpiredSegments();
-            for (int start = 0, end = 1; start < entries.size(); end++) {
-                if (end == entries.size()
-                        || entries.get(end).previousSequence()
-                                != entries.get(end - 1).sequence()) {
-                    writeConsecutive(entries.subList(start, end));
-                    start = end;
+            // Entries that arrive meanwhile wait for the next call, so that this one ends.
+            for (int remainingCount = queue.size(); remainingCount > 0; ) {
+                int storedCount = storeConsecutive(listQueued(queue.element().previousSequence(), Long.MAX_VALUE));
+                for (int index = 0; index < storedCount; index++) {
+                    queuedByteCount.addAndGet(
+                            -FeedBlocks.computeLength(queue.remove().rows()));
                 }
+                remainingCount -= storedCount;
             }
+            writeFailure = null;
         } catch (IOException exception) {
-            if (!isFailing) {
-                LOG.warn("Cannot write to {}; other replicas must serve these changes", directory, exception);
+            if (writeFailure == null) {
+                LOG.warn("Cannot write to {}; the changes stay queued until a retry succeeds", directory, exception);
             }
-            isFailing = true;
-            recordGap();
+            writeFailure = exception;
             activeSegment = null;
         }
     }
 
-    /** Makes the queued entries durable. A snapshot waits for this, because a restart replays only later entries. */
-    public void syncEntries() {
-        List<Path> paths = new ArrayList<>();
+    /** Makes the queued entries durable. A snapshot depends on this, because a restart replays only later entries. */
+    public void syncEntries() throws IOException {
+        Map<FeedSegment, Long> writeCounts = new LinkedHashMap<>();
         synchronized (this) {
             flushEntries();
-            segments.values().forEach(segment -> segment.takeUnsyncedFile().ifPresent(paths::add));
-        }
-        paths.add(directory);
-        for (Path path : paths) {
-            try {
-                AtomicFiles.syncPath(path);
-            } catch (NoSuchFileException exception) {
-                LOG.debug("{} was deleted before its sync", path, exception);
-            } catch (IOException exception) {
-                LOG.warn("Cannot sync {}; after a power loss other replicas must serve it", path, exception);
+            if (isClosed) {
+                return;
             }
+            if (writeFailure != null) {
+                throw new IOException("cannot write to " + directory + ": " + writeFailure, writeFailure);
+            }
+            for (FeedSegment segment : segments.values()) {
+                segment.prepareSync().ifPresent(writeCount -> writeCounts.put(segment, writeCount));
+            }
+        }
+        for (Map.Entry<FeedSegment, Long> unsynced : writeCounts.entrySet()) {
+            unsynced.getKey().syncFile(unsynced.getValue());
+        }
+        try {
+            AtomicFiles.syncPath(directory);
+        } catch (NoSuchFileException exception) {
+            LOG.debug("{} was deleted before its sync", directory, exception);
         }
     }
 
-    /** Returns the next page after {@code after}, which must be below the replica's {@code appliedSequence}. */
+    /**
+     * Returns the next page after {@code after}, which must be below the replica's {@code appliedSequence}. Throws
+     * UNAVAILABLE if a file that may be intact cannot be read.
+     */
     public synchronized FeedPage readPage(long after, long appliedSequence) {
         flushEntries();
-        Map.Entry<Long, FeedSegment> segment = segments.floorEntry(after);
-        if (segment != null) {
-            long limit =
-                    Math.min(appliedSequence, Objects.requireNonNullElse(segments.higherKey(after), appliedSequence));
-            try {
-                FeedPage page = segment.getValue().readPage(after, limit);
-                if (page != null) {
-                    return page;
-                }
-            } catch (IOException exception) {
-                LOG.warn("Cannot read the changes after sequence {} in {}", after, directory, exception);
+        List<Entry> queued = listQueued(after, appliedSequence);
+        if (!queued.isEmpty()) {
+            return FeedBlocks.createPage(
+                    FeedBlocks.encodeEntries(queued), queued.getLast().sequence());
+        }
+        try {
+            FeedPage stored = readStoredPage(after, appliedSequence);
+            if (stored != null) {
+                return stored;
             }
+        } catch (IOException exception) {
+            throw Status.UNAVAILABLE
+                    .withDescription("cannot read the changes after sequence " + after + ": " + exception)
+                    .withCause(exception)
+                    .asRuntimeException();
         }
         FeedPage.Builder page = FeedPage.newBuilder()
                 .setCoverage(after < expiredSequence ? FeedPage.Coverage.EXPIRED : FeedPage.Coverage.MISSING);
@@ -172,7 +197,12 @@ public final class ChangeFeed {
             if (segment == null) {
                 return position;
             }
-            segment.getValue().buildIndex();
+            try {
+                segment.getValue().buildIndex();
+            } catch (IOException exception) {
+                LOG.warn("Cannot read the changes after sequence {} in {}", position, directory, exception);
+                return position;
+            }
             long end = Math.min(
                     segment.getValue().getLastKnownSequence(),
                     Objects.requireNonNullElse(segments.higherKey(position), limit));
@@ -191,13 +221,8 @@ public final class ChangeFeed {
         if (isClosed) {
             return;
         }
-        if (copiedSegment == null
-                || copiedSegment.getLastKnownSequence() != after
-                || copiedSegment.getByteCount() >= SEGMENT_BYTES
-                || !copiedSegment.equals(Optional.ofNullable(segments.floorEntry(after))
-                        .map(Map.Entry::getValue)
-                        .orElse(null))) {
-            copiedSegment = FeedSegment.createSegment(directory, after, nanoClock.getAsLong());
+        if (copiedSegment == null || !canAppend(copiedSegment, after)) {
+            copiedSegment = FeedSegment.createSegment(directory, disk, after, nanoClock.getAsLong());
             segments.put(after, copiedSegment);
             if (segments.lastKey() == after) {
                 // The copy would hide later blocks of the active segment.
@@ -218,22 +243,103 @@ public final class ChangeFeed {
         Files.deleteIfExists(directory);
     }
 
+    /** Returns a page of the consecutive queued entries in (after, limit], or none if the first is not queued. */
+    private List<Entry> listQueued(long after, long limit) {
+        List<Entry> entries = new ArrayList<>();
+        long position = after;
+        int byteCount = 0;
+        for (Entry entry : queue) {
+            if (entry.previousSequence() > position
+                    || entry.sequence() > limit
+                    || byteCount >= FeedSegment.PAGE_BYTES) {
+                break;
+            }
+            if (entry.sequence() > position) {
+                entries.add(entry);
+                position = entry.sequence();
+                byteCount += FeedBlocks.computeLength(entry.rows());
+            }
+        }
+        return entries;
+    }
+
+    /** Returns null at a gap. A failure that shrinks the coverage of a file counts as a gap, which starts a repair. */
+    private @Nullable FeedPage readStoredPage(long after, long limit) throws IOException {
+        FeedSegment segment = findSegment(after);
+        if (segment == null) {
+            return null;
+        }
+        long coveredSequence = segment.getLastKnownSequence();
+        try {
+            return segment.readPage(after, Math.min(limit, getNextStartSequence(after)));
+        } catch (IOException exception) {
+            LOG.warn("Cannot read the changes after sequence {} in {}", after, directory, exception);
+            segment.clearIndex();
+            if (segment.getLastKnownSequence() < coveredSequence) {
+                recordGap();
+            }
+            if (exception instanceof FeedSegment.CorruptFileException) {
+                return null;
+            }
+            throw exception;
+        }
+    }
+
+    /** Stores a prefix of {@code entries}, and returns its length, which is at least 1. */
+    private int storeConsecutive(List<Entry> entries) throws IOException {
+        long previousSequence = entries.getFirst().previousSequence();
+        FeedPage stored;
+        try {
+            stored = readStoredPage(previousSequence, Long.MAX_VALUE);
+        } catch (IOException _) {
+            // A new segment hides the unreadable one.
+            stored = null;
+        }
+        // A restart replays entries that the files already hold.
+        int equalCount = stored == null ? 0 : FeedBlocks.countEqualBlocks(stored, entries);
+        if (equalCount > 0) {
+            return equalCount;
+        }
+        if (stored != null
+                || getNextStartSequence(previousSequence) < entries.getFirst().sequence()) {
+            // From here on the files are of a history that the log has lost.
+            deleteSegments(segments.tailMap(previousSequence, true));
+        }
+        long nextStartSequence = getNextStartSequence(previousSequence);
+        List<Entry> missing = entries.stream()
+                .takeWhile(entry -> entry.sequence() <= nextStartSequence)
+                .toList();
+        writeConsecutive(missing);
+        return missing.size();
+    }
+
     private void writeConsecutive(List<Entry> entries) throws IOException {
         long nowNanos = nanoClock.getAsLong();
         long previousSequence = entries.getFirst().previousSequence();
         if (activeSegment == null
-                || previousSequence != writtenSequence
-                || activeSegment.getByteCount() >= SEGMENT_BYTES
+                || !canAppend(activeSegment, previousSequence)
                 || nowNanos - activeSinceNanos >= SEGMENT_NANOS) {
-            // After a restart, the replayed log replaces whatever the files hold beyond previousSequence.
-            deleteSegments(segments.tailMap(previousSequence, true));
-            activeSegment = FeedSegment.createSegment(directory, previousSequence, nowNanos);
+            activeSegment = FeedSegment.createSegment(directory, disk, previousSequence, nowNanos);
             activeSinceNanos = nowNanos;
             segments.put(previousSequence, activeSegment);
         }
-        activeSegment.appendEntries(entries, nowNanos);
-        writtenSequence = entries.getLast().sequence();
-        isFailing = false;
+        activeSegment.appendBlocks(FeedBlocks.encodeEntries(entries), nowNanos);
+    }
+
+    private boolean canAppend(FeedSegment segment, long previousSequence) {
+        return segment.getLastKnownSequence() == previousSequence
+                && segment.getByteCount() < SEGMENT_BYTES
+                && segment.equals(findSegment(previousSequence));
+    }
+
+    /** Returns the only segment that may hold the entry that follows the sequence {@code after}. */
+    private @Nullable FeedSegment findSegment(long after) {
+        Map.Entry<Long, FeedSegment> segment = segments.floorEntry(after);
+        return segment == null ? null : segment.getValue();
+    }
+
+    private long getNextStartSequence(long after) {
+        return Objects.requireNonNullElse(segments.higherKey(after), Long.MAX_VALUE);
     }
 
     private void deleteExpiredSegments() throws IOException {

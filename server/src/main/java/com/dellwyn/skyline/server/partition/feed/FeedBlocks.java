@@ -8,6 +8,8 @@ import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.replication.Disk;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -35,7 +37,36 @@ public final class FeedBlocks {
         return length;
     }
 
-    static void writeBlock(ByteBuffer buffer, long sequence, List<byte[]> rows) {
+    /** Returns the blocks of {@code entries}, at position 0. */
+    static ByteBuffer encodeEntries(List<ChangeFeed.Entry> entries) {
+        int length =
+                entries.stream().mapToInt(entry -> computeLength(entry.rows())).sum();
+        ByteBuffer buffer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+        entries.forEach(entry -> writeBlock(buffer, entry.sequence(), entry.rows()));
+        return buffer.flip();
+    }
+
+    static FeedPage createPage(ByteBuffer blocks, long through) {
+        return FeedPage.newBuilder()
+                .setThrough(through)
+                .setBlocks(UnsafeByteOperations.unsafeWrap(blocks))
+                .build();
+    }
+
+    /** Returns how many of the first blocks of {@code page} are those of the first {@code entries}. */
+    static int countEqualBlocks(FeedPage page, List<ChangeFeed.Entry> entries) {
+        ByteString remaining = page.getBlocks();
+        for (int index = 0; index < entries.size(); index++) {
+            ByteString block = UnsafeByteOperations.unsafeWrap(encodeEntries(entries.subList(index, index + 1)));
+            if (!remaining.startsWith(block)) {
+                return index;
+            }
+            remaining = remaining.substring(block.size());
+        }
+        return entries.size();
+    }
+
+    private static void writeBlock(ByteBuffer buffer, long sequence, List<byte[]> rows) {
         int start = buffer.position();
         buffer.putInt(0).putInt(0).putLong(sequence);
         for (byte[] row : rows) {

@@ -2,58 +2,70 @@ package com.dellwyn.skyline.server.partition.feed;
 
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.replication.Disk;
-import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A file with the blocks of consecutive log entries. Its name holds the sequence before its first block and the format
- * version. It covers the entries up to its first invalid block. Not thread-safe.
+ * version. It covers the entries up to its first invalid block. Only {@link #syncFile} is thread-safe.
  */
 final class FeedSegment {
+    /** The file has lost blocks that it held. */
+    static final class CorruptFileException extends IOException {
+        CorruptFileException(String message, @Nullable Throwable cause) {
+            super(message, cause);
+        }
+    }
+
     static final String SUFFIX = ".v2.feed";
+    static final int PAGE_BYTES = 512 << 10;
 
     private static final String FORMAT_ONE_SUFFIX = ".v1.feed";
 
-    private static final int PAGE_BYTES = 512 << 10;
-
     private final Path file;
+    private final Disk disk;
     private final long startSequence;
     private final LongArrayList sequences = new LongArrayList();
 
     /** The offset of each block, then the end of the last one. */
     private final IntArrayList offsets = IntArrayList.of(0);
 
+    private final AtomicLong syncedWriteCount = new AtomicLong();
+    private volatile boolean hasSyncFailed;
+
+    /** Starts at 1, because a process that was killed may have left unsynced writes. */
+    private long writeCount = 1;
+
     private boolean isIndexed;
-    private boolean needsSync;
     private long lastWriteNanos;
 
-    private FeedSegment(Path file, long startSequence, boolean isNew, long nowNanos) {
+    private FeedSegment(Path file, Disk disk, long startSequence, boolean isNew, long nowNanos) {
         this.file = file;
+        this.disk = disk;
         this.startSequence = startSequence;
         this.isIndexed = isNew;
-        // A process that was killed may have left unsynced writes.
-        this.needsSync = true;
         this.lastWriteNanos = nowNanos;
     }
 
-    static FeedSegment createSegment(Path directory, long startSequence, long nowNanos) throws IOException {
+    static FeedSegment createSegment(Path directory, Disk disk, long startSequence, long nowNanos) throws IOException {
         Path file = directory.resolve(startSequence + SUFFIX);
         Files.write(file, new byte[0]);
-        return new FeedSegment(file, startSequence, true, nowNanos);
+        return new FeedSegment(file, disk, startSequence, true, nowNanos);
     }
 
     /** Renames the files of format 1, whose blocks need no change. A crash leaves each file under one of its names. */
@@ -67,9 +79,9 @@ final class FeedSegment {
     }
 
     /** Defers reading the file to {@link #buildIndex}, so that a restart does not wait for it. */
-    static FeedSegment openSegment(Path file, long nowNanos) {
+    static FeedSegment openSegment(Path file, Disk disk, long nowNanos) {
         long startSequence = Long.parseLong(file.getFileName().toString().replace(SUFFIX, ""));
-        return new FeedSegment(file, startSequence, false, nowNanos);
+        return new FeedSegment(file, disk, startSequence, false, nowNanos);
     }
 
     long getStartSequence() {
@@ -89,22 +101,10 @@ final class FeedSegment {
         return offsets.getInt(offsets.size() - 1);
     }
 
-    void appendEntries(List<ChangeFeed.Entry> entries, long nowNanos) throws IOException {
-        int length = entries.stream()
-                .mapToInt(entry -> FeedBlocks.computeLength(entry.rows()))
-                .sum();
-        ByteBuffer buffer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-        entries.forEach(entry -> FeedBlocks.writeBlock(buffer, entry.sequence(), entry.rows()));
-        appendBlocks(buffer.flip(), nowNanos);
-    }
-
     /** Appends the little-endian blocks in {@code buffer}, which must be at position 0. */
     void appendBlocks(ByteBuffer buffer, long nowNanos) throws IOException {
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            Disk.SYSTEM.write(channel, buffer, getByteCount());
-        }
+        writeBytes(buffer, getByteCount());
         indexBlocks(buffer);
-        needsSync = true;
         lastWriteNanos = nowNanos;
     }
 
@@ -126,20 +126,33 @@ final class FeedSegment {
         ByteBuffer buffer = readBytes(offsets.getInt(first), offsets.getInt(end) - offsets.getInt(first));
         for (int index = first; index < end; index++) {
             if (FeedBlocks.verifyBlock(buffer, offsets.getInt(index) - offsets.getInt(first)) == 0) {
-                throw new IOException("block at offset %d of %s is corrupt".formatted(offsets.getInt(index), file));
+                throw new CorruptFileException(
+                        "block at offset %d of %s is corrupt".formatted(offsets.getInt(index), file), null);
             }
         }
-        return FeedPage.newBuilder()
-                .setThrough(sequences.getLong(end - 1))
-                .setBlocks(UnsafeByteOperations.unsafeWrap(buffer))
-                .build();
+        return FeedBlocks.createPage(buffer, sequences.getLong(end - 1));
     }
 
-    /** Returns the file if it was written since the previous call. The caller must then sync it. */
-    Optional<Path> takeUnsyncedFile() {
-        Optional<Path> unsynced = needsSync ? Optional.of(file) : Optional.empty();
-        needsSync = false;
-        return unsynced;
+    /** Returns the argument for {@link #syncFile}, unless every write is synced. */
+    OptionalLong prepareSync() throws IOException {
+        if (hasSyncFailed) {
+            // Linux marks the pages of a failed sync as clean, so another sync alone would not write them.
+            writeBytes(readFile(), 0);
+            hasSyncFailed = false;
+        }
+        return syncedWriteCount.get() < writeCount ? OptionalLong.of(writeCount) : OptionalLong.empty();
+    }
+
+    void syncFile(long preparedWriteCount) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            disk.sync(channel);
+        } catch (NoSuchFileException _) {
+            // The segment was deleted since prepareSync.
+        } catch (IOException exception) {
+            hasSyncFailed = true;
+            throw exception;
+        }
+        syncedWriteCount.accumulateAndGet(preparedWriteCount, Math::max);
     }
 
     void deleteFile() throws IOException {
@@ -148,9 +161,16 @@ final class FeedSegment {
 
     void buildIndex() throws IOException {
         if (!isIndexed) {
-            indexBlocks(readBytes(0, Math.toIntExact(Files.size(file))));
+            indexBlocks(readFile());
             isIndexed = true;
         }
+    }
+
+    /** Makes the next read verify the whole file again. */
+    void clearIndex() {
+        sequences.clear();
+        offsets.size(1);
+        isIndexed = false;
     }
 
     private void indexBlocks(ByteBuffer buffer) {
@@ -160,9 +180,23 @@ final class FeedSegment {
         }
     }
 
+    private void writeBytes(ByteBuffer buffer, int offset) throws IOException {
+        writeCount++;
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            disk.write(channel, buffer, offset);
+        }
+    }
+
+    /** A missing file has no blocks. */
+    private ByteBuffer readFile() throws IOException {
+        return Files.notExists(file) ? ByteBuffer.allocate(0) : readBytes(0, Math.toIntExact(Files.size(file)));
+    }
+
     private ByteBuffer readBytes(int offset, int length) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
             return ByteBuffer.wrap(Disk.readBytes(channel, offset, length)).order(ByteOrder.LITTLE_ENDIAN);
+        } catch (EOFException | NoSuchFileException exception) {
+            throw new CorruptFileException(file + " is truncated or missing", exception);
         }
     }
 }

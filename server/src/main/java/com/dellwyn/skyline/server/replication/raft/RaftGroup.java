@@ -120,7 +120,7 @@ public final class RaftGroup {
 
     void onMessage(int senderNodeId, RaftEnvelope envelope) {
         // A replica that cannot write stays silent, so the others elect a leader that can.
-        if (!host.getWriteAheadLog().isFailing()) {
+        if (!isStorageFailing()) {
             runStep(() -> {
                 rejoin.onMessage(senderNodeId, envelope);
                 link.onMessage(senderNodeId, envelope);
@@ -194,13 +194,13 @@ public final class RaftGroup {
     }
 
     void sendNow(int nodeId, RaftEnvelope.Builder envelope) {
-        if (!stopped && !host.getWriteAheadLog().isFailing()) {
+        if (!stopped && !isStorageFailing()) {
             host.peers().getStream(nodeId).enqueue(envelope.setGroupId(id).build());
         }
     }
 
     void sendWhenSynced(int nodeId, RaftEnvelope.Builder envelope) {
-        if (!host.getWriteAheadLog().isFailing()) {
+        if (!isStorageFailing()) {
             log.runWhenSynced(() -> sendNow(nodeId, envelope));
         }
     }
@@ -301,6 +301,10 @@ public final class RaftGroup {
         return getGate().getPhase() == RejoinGate.Phase.CAUGHT_UP && getState().isVotingMember(node.getLocalEndpoint());
     }
 
+    private boolean isStorageFailing() {
+        return host.getWriteAheadLog().isFailing() || stateMachine.getHistoryFailure() != null;
+    }
+
     /** A follower waits for its leader, and any other replica for all members. */
     private long computeTimeoutMs() {
         RaftState state = getState();
@@ -338,8 +342,7 @@ public final class RaftGroup {
                 return;
             }
             // Each round of an election writes a term, and none may pile up behind a failing disk.
-            if (getState().role() == RaftRole.CANDIDATE
-                    && host.getWriteAheadLog().isFailing()) {
+            if (getState().role() == RaftRole.CANDIDATE && isStorageFailing()) {
                 node.toFollower(getState().term());
             }
             task.run();

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.replication.raft;
 
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.replication.EventLoop;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
@@ -165,6 +166,11 @@ public final class RaftHost implements ReplicaHost {
     }
 
     /** Must not be called on the groups' thread. */
+    @Override
+    public Disk getDisk() {
+        return context.options().disk();
+    }
+
     @Override
     public void close() {
         if (closed.getAndSet(true)) {

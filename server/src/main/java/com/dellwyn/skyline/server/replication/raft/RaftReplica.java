@@ -343,7 +343,8 @@ public final class RaftReplica<R> implements Replica<R> {
         if (uncommittedCount >= RaftGroup.MAX_UNCOMMITTED_ENTRIES) {
             return "group " + groupId + " has " + uncommittedCount + " uncommitted entries";
         }
-        return host.getWriteAheadLog().getRefusal();
+        String historyFailure = stateMachine.getHistoryFailure();
+        return historyFailure != null ? historyFailure : host.getWriteAheadLog().getRefusal();
     }
 
     @SuppressWarnings("unchecked") // The outcome comes from the state machine or reader that defines T.

@@ -12,6 +12,8 @@ import io.microraft.RaftRole;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import io.microraft.report.RaftGroupMembers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -107,7 +109,7 @@ final class Snapshotter {
         download = host.peers().downloadSnapshot(leaderNodeId, group.getId());
         var unused = download.thenCompose(this::preserveHistory)
                 .thenCompose(snapshot -> isInstallable(snapshot)
-                        ? host.snapshots().writeSnapshot(() -> snapshot)
+                        ? storeSnapshot(() -> snapshot)
                         : CompletableFuture.failedFuture(new IllegalStateException("it is outdated")))
                 .whenComplete((snapshot, error) -> {
                     download = null;
@@ -149,6 +151,17 @@ final class Snapshotter {
                         .preserveHistory(lastIndex)
                         .thenApply(_ -> snapshot)
                         .whenCompleteAsync((_, _) -> {}, host.loop()::tryExecute);
+    }
+
+    private CompletableFuture<Snapshot> storeSnapshot(Supplier<Snapshot> encoder) {
+        return host.snapshots().writeSnapshot(() -> {
+            try {
+                stateMachine.syncHistory();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return encoder.get();
+        });
     }
 
     private boolean isInstallable(Snapshot snapshot) {
@@ -193,8 +206,7 @@ final class Snapshotter {
             truncatedIndex = Math.max(truncatedIndex, index - retainedEntryCount);
             log.setSnapshot(RaftModels.toSnapshotEntry(header), truncatedIndex);
         }
-        var unused = host.snapshots()
-                .writeSnapshot(() -> {
+        var unused = storeSnapshot(() -> {
                     List<byte[]> chunks = encoder.get();
                     return new Snapshot(
                             header.toBuilder().setChunkCount(chunks.size()).build(), chunks);

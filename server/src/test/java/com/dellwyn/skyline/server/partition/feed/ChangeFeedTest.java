@@ -1,17 +1,24 @@
 package com.dellwyn.skyline.server.partition.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
+import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import io.grpc.Status;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +32,34 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ChangeFeedTest {
+    private static final class FailingDisk implements Disk {
+        boolean isFull;
+        boolean isSyncFailing;
+        long writtenByteCount;
+        int syncCount;
+
+        @Override
+        public void write(FileChannel file, ByteBuffer source, long offset) throws IOException {
+            if (isFull) {
+                Disk.super.write(file, source.slice(0, source.remaining() / 2), offset);
+                throw new IOException("No space left on device");
+            }
+            writtenByteCount += source.remaining();
+            Disk.super.write(file, source, offset);
+        }
+
+        @Override
+        public void sync(FileChannel file) throws IOException {
+            if (isSyncFailing) {
+                throw new IOException("Input/output error");
+            }
+            syncCount++;
+        }
+    }
+
     private final AtomicLong clockNanos = new AtomicLong();
+
+    private final FailingDisk disk = new FailingDisk();
 
     @TempDir
     private Path directory;
@@ -68,6 +102,111 @@ class ChangeFeedTest {
         addEntries(feed, 10, 40);
 
         assertThat(readSequences(feed, 0, 40)).isEqualTo(listSequences(0, 40));
+    }
+
+    @Test
+    void replayKeepsIntactFilesAndWritesOnlyWhatTheyLack() throws IOException {
+        addEntries(feed, 0, 20);
+        addEntries(feed, 30, 40);
+        long bytesPerEntry = disk.writtenByteCount / 15;
+        feed = openFeed("first");
+
+        addEntries(feed, 0, 4);
+        assertThat(readSequences(feed, 0, 20)).isEqualTo(listSequences(0, 20));
+        assertThat(readSequences(feed, 30, 40)).isEqualTo(listSequences(30, 40));
+
+        addEntries(feed, 4, 50);
+        assertThat(readSequences(openFeed("first"), 0, 50)).isEqualTo(listSequences(0, 50));
+        assertThat(disk.writtenByteCount).isEqualTo(25 * bytesPerEntry);
+    }
+
+    @Test
+    void replayOfAnotherHistoryReplacesTheFiles() throws IOException {
+        addEntries(feed, 0, 20);
+        addEntries(feed, 30, 40);
+        feed = openFeed("first");
+
+        addEntries(feed, 0, 10);
+        queueEntries(feed, 10, 12, 3);
+        feed.syncEntries();
+
+        feed = openFeed("first");
+        assertThat(readSequences(feed, 8, 12)).containsExactly(10L, 12L, 12L, 12L);
+        assertThat(feed.readPage(12, 40).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+        assertThat(feed.readPage(30, 40).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+    }
+
+    @Test
+    void fullQueueIsWrittenByItsProducer() {
+        queueEntries(feed, 0, 500, 1_000);
+        long producerByteCount = disk.writtenByteCount;
+
+        feed.flushEntries();
+
+        assertThat(disk.writtenByteCount - producerByteCount).isLessThanOrEqualTo(ChangeFeed.MAX_QUEUED_BYTES);
+        assertThat(listSequences(0, 500))
+                .allMatch(sequence -> feed.readPage(sequence - 2, sequence).getThrough() == sequence);
+    }
+
+    @Test
+    void entriesStayReadableOnAFullDiskAndAreWrittenAfterIt() throws IOException {
+        addEntries(feed, 0, 10);
+        disk.isFull = true;
+        queueEntries(feed, 10, 4_000, 1);
+
+        assertThatIOException().isThrownBy(feed::syncEntries);
+        assertThat(readSequences(feed, 0, 3_000)).isEqualTo(listSequences(0, 3_000));
+        assertThat(feed.getFailure()).isNull();
+        queueEntries(feed, 4_000, 40_000, 1);
+        assertThat(feed.getFailure()).contains("No space left");
+
+        disk.isFull = false;
+        feed.syncEntries();
+        assertThat(feed.getFailure()).isNull();
+        assertThat(readSequences(openFeed("first"), 0, 40_000)).isEqualTo(listSequences(0, 40_000));
+    }
+
+    @Test
+    void fileIsWrittenAndSyncedAgainAfterAFailedSync() throws IOException {
+        queueEntries(feed, 0, 10, 1);
+        disk.isSyncFailing = true;
+        assertThatIOException().isThrownBy(feed::syncEntries);
+        long fileByteCount = disk.writtenByteCount;
+
+        disk.isSyncFailing = false;
+        feed.syncEntries();
+
+        assertThat(disk.writtenByteCount).isEqualTo(2 * fileByteCount);
+        assertThat(disk.syncCount).isOne();
+    }
+
+    @Test
+    void blockThatIsCorruptedWhileTheFeedIsOpenIsRepaired() throws IOException {
+        ChangeFeed second = openFeed("second");
+        addEntries(second, 0, 20);
+        addEntries(feed, 0, 10);
+        Path file = directory.resolve("first").resolve("0" + FeedSegment.SUFFIX);
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 1_000));
+
+        assertThat(feed.readPage(0, 10).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+        assertThat(feed.getGapCount()).isOne();
+        addEntries(feed, 10, 20);
+        new FeedRepair(SystemRuntime.INSTANCE).fillGaps(feed, 0, 20, List.of(after -> second.readPage(after, 20)));
+
+        assertThat(readSequences(feed, 0, 20)).isEqualTo(listSequences(0, 20));
+    }
+
+    @Test
+    void unreadableFileIsUnavailableAndNotMissing() throws IOException {
+        addEntries(feed, 0, 10);
+        Path file = directory.resolve("first").resolve("0" + FeedSegment.SUFFIX);
+        Path movedFile = Files.move(file, directory.resolve("moved"));
+        Files.createDirectory(file);
+
+        assertThatRuntimeException().isThrownBy(() -> feed.readPage(0, 10)).withMessageStartingWith("UNAVAILABLE");
+
+        Files.move(movedFile, file, StandardCopyOption.REPLACE_EXISTING);
+        assertThat(readSequences(feed, 0, 10)).isEqualTo(listSequences(0, 10));
     }
 
     @Test
@@ -173,17 +312,21 @@ class ChangeFeedTest {
     }
 
     private ChangeFeed openFeed(String name) throws IOException {
-        return new ChangeFeed(directory.resolve(name), clockNanos::get);
+        return new ChangeFeed(directory.resolve(name), clockNanos::get, disk);
     }
 
     /** Adds an entry with one change at each even sequence in (after, through]. */
     private static void addEntries(ChangeFeed feed, long after, long through) {
+        queueEntries(feed, after, through, 1);
+        assertThatNoException().isThrownBy(feed::syncEntries);
+    }
+
+    private static void queueEntries(ChangeFeed feed, long after, long through, int changeCount) {
         byte[] row = Arrays.copyOf(
                 TruckRecord.allocate(new byte[] {'T'}, new byte[0], 0, 0, TruckRecord.MAX_FIX_COUNT), 589);
         for (long sequence : listSequences(after, through)) {
-            feed.addEntry(new ChangeFeed.Entry(sequence - 2, sequence, List.of(row)));
+            feed.addEntry(new ChangeFeed.Entry(sequence - 2, sequence, Collections.nCopies(changeCount, row)));
         }
-        feed.syncEntries();
     }
 
     private static List<Long> listSequences(long after, long through) {
