@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,10 @@ public final class EvaluatorSimulation {
     private final CrowdedScenario scenario;
     private final Tile tile;
     private final ZoneEvaluator evaluator;
+
+    /** The first is {@code evaluator}. All get the same trucks. */
+    private final List<ZoneEvaluator> evaluators = new ArrayList<>();
+
     private final @Nullable Truck[] trucks;
     private final Oracle oracle = new Oracle();
     private final List<SimulatedQuery> queries = new ArrayList<>();
@@ -69,17 +74,19 @@ public final class EvaluatorSimulation {
             }
         };
         evaluator = new ZoneEvaluator(tile, parallelism, limits);
+        evaluators.add(evaluator);
     }
 
-    /** Runs both kinds of seeds from the first argument to before the second, on all cores. */
+    /** Runs all kinds of seeds from the first argument to before the second, on all cores. */
     public static void main(String[] arguments) {
         System.out.println(runSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
         System.out.println(runDenseSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
+        System.out.println(runRelocationSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])));
     }
 
     /** Runs each seed in [firstSeed, endSeed), and returns the number of verified answers. An AssertionError names a seed. */
     public static long runSeeds(long firstSeed, long endSeed) {
-        return runSeeds(firstSeed, endSeed, false);
+        return runSeeds(firstSeed, endSeed, seed -> new EvaluatorSimulation(seed, false).run());
     }
 
     /**
@@ -87,13 +94,18 @@ public final class EvaluatorSimulation {
      * counts only the answers that were verified while there were such trucks.
      */
     public static long runDenseSeeds(long firstSeed, long endSeed) {
-        return runSeeds(firstSeed, endSeed, true);
+        return runSeeds(firstSeed, endSeed, seed -> new EvaluatorSimulation(seed, true).run());
     }
 
-    private static long runSeeds(long firstSeed, long endSeed, boolean isDense) {
+    /** The same with {@link RelocatingQueries} among three evaluators, whose methods and rounding differ. */
+    public static long runRelocationSeeds(long firstSeed, long endSeed) {
+        return runSeeds(firstSeed, endSeed, seed -> new EvaluatorSimulation(seed, true).runRelocations());
+    }
+
+    private static long runSeeds(long firstSeed, long endSeed, LongUnaryOperator runSeed) {
         return LongStream.range(firstSeed, endSeed)
                 .parallel()
-                .map(seed -> Simulation.nameFailingSeed(seed, () -> new EvaluatorSimulation(seed, isDense).run()))
+                .map(seed -> Simulation.nameFailingSeed(seed, () -> runSeed.applyAsLong(seed)))
                 .sum();
     }
 
@@ -118,6 +130,23 @@ public final class EvaluatorSimulation {
         return verifiedCount;
     }
 
+    private long runRelocations() {
+        evaluators.add(new ZoneEvaluator(tile, Parallelism.NONE));
+        evaluators.add(new ZoneEvaluator(tile, Parallelism.NONE, WorkLimits.DEFAULT.withMinOverlapFixCount(1)));
+        RelocatingQueries relocating = new RelocatingQueries(
+                random, evaluators, oracle, includesDetails -> scenario.drawQuery(tile, includesDetails));
+        applyBatch(2 * trucks.length);
+        for (int step = 0; step < STEP_COUNT / 2; step++) {
+            if (random.nextInt(3) == 0) {
+                applyBatch(1 + random.nextInt(pick(2, 10, trucks.length)));
+            } else {
+                relocating.changeQueries();
+            }
+            verifiedCount += relocating.verifyAnswers();
+        }
+        return verifiedCount;
+    }
+
     private void applyBatch(int changeCount) {
         for (int count = 0; count < changeCount; count++) {
             int slot = random.nextInt(trucks.length);
@@ -125,15 +154,15 @@ public final class EvaluatorSimulation {
             if (previous != null && random.nextInt(6) == 0) {
                 trucks[slot] = null;
                 oracle.removeTruck(previous.getTruckId());
-                evaluator.putTruck(slot, null);
+                evaluators.forEach(target -> target.putTruck(slot, null));
             } else {
                 Truck truck = previous == null ? scenario.drawTruck("T" + slot) : scenario.drawChange(previous);
                 trucks[slot] = truck;
                 oracle.putTruck(truck);
-                evaluator.putTruck(slot, Candidate.fromRecord(Messages.toRecord(truck)));
+                evaluators.forEach(target -> target.putTruck(slot, Candidate.fromRecord(Messages.toRecord(truck))));
             }
         }
-        evaluator.updateAnswers();
+        evaluators.forEach(ZoneEvaluator::updateAnswers);
         queries.forEach(this::verifyAnswer);
     }
 

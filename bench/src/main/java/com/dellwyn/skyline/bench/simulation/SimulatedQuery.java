@@ -28,6 +28,7 @@ public final class SimulatedQuery implements AnswerSink {
     private Query query;
     private Subscribe request;
     private QueryParameters parameters;
+    private boolean acceptsAnyRemoval;
 
     /** Opens {@code request} in {@code zone}. */
     public SimulatedQuery(Zone zone, Subscribe request) {
@@ -71,6 +72,15 @@ public final class SimulatedQuery implements AnswerSink {
                 : Long.MAX_VALUE;
         return new QueryParameters(
                 pickup, request.getThreshold(), worstCriteria, maxSquaredChord, request.getIncludeDetails());
+    }
+
+    /** For a threshold within the tolerance of a probability, where a zone also removes trucks that may be no members. */
+    void acceptAnyRemoval() {
+        acceptsAnyRemoval = true;
+    }
+
+    Query getQuery() {
+        return query;
     }
 
     Subscribe getRequest() {
@@ -124,7 +134,7 @@ public final class SimulatedQuery implements AnswerSink {
 
     @Override
     public void onRemoval(byte[] truck) {
-        if (members.remove(TruckRecord.getId(truck)) == null) {
+        if (members.remove(TruckRecord.getId(truck)) == null && !acceptsAnyRemoval) {
             throw new AssertionError("wrong answer: removal of " + TruckRecord.getId(truck) + ", which is no member");
         }
     }

@@ -19,6 +19,11 @@ class SimulationTest {
     }
 
     @Test
+    void everyAnswerOfARelocatedQueryIsExact() {
+        assertThat(EvaluatorSimulation.runRelocationSeeds(0, DENSE_SEED_COUNT)).isGreaterThan(50_000);
+    }
+
+    @Test
     void everyPublishedCutIsExact() {
         Simulation.Coverage coverage = Simulation.runSeeds(0, SEED_COUNT);
 

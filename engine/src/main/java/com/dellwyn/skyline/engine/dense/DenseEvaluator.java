@@ -153,6 +153,8 @@ public final class DenseEvaluator {
     public void moveQuery(DenseQuery query, Request request) {
         query.resendsMembers |= request.includesDetails()
                 && !(query.request.includesDetails() && query.request.pickup().equals(request.pickup()));
+        // The caller derives membership from an entry and the cutoff.
+        query.resendsMembers |= request.cutoff() != query.request.cutoff();
         query.request = request;
         queries.retireHandle(query.handle);
         assignHandle(query);

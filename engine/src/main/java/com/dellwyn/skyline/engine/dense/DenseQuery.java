@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.engine.dense;
 
 import com.dellwyn.skyline.engine.geometry.Point;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,5 +31,12 @@ public final class DenseQuery {
 
     DenseQuery(Request request) {
         this.request = request;
+    }
+
+    /** Passes each entry to {@code consumer} as it was last sent. */
+    public void visitMembers(DenseEvaluator.EntryConsumer consumer) {
+        if (members != null) {
+            Int2DoubleMaps.fastForEach(members, entry -> consumer.accept(entry.getIntKey(), entry.getDoubleValue()));
+        }
     }
 }

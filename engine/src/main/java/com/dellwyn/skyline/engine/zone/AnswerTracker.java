@@ -244,7 +244,7 @@ final class AnswerTracker {
             double cutoff = tree.queries[index].cutoff;
             double valueAfter = valuesAfter[lane] < cutoff ? 0 : valuesAfter[lane];
             if (Evaluator.isChange(valuesBefore[lane] < cutoff ? 0 : valuesBefore[lane], valueAfter, false)) {
-                changes.addChange(index, reportedOwner, valueAfter);
+                changes.addChange(tree.queries[index], reportedOwner, valueAfter);
             }
         }
         evaluator.pickups.clear();
@@ -259,7 +259,7 @@ final class AnswerTracker {
         double valueAfter = evaluator.evaluate(owner, false, after, verdictAfter, parameters);
         boolean resends = isTruckChanged && parameters.includesDetails();
         if (Evaluator.isChange(valueBefore, valueAfter, resends)) {
-            changes.addChange(index, reportedOwner, valueAfter);
+            changes.addChange(tree.queries[index], reportedOwner, valueAfter);
         }
     }
 }

@@ -85,7 +85,8 @@ final class ChangeFanOut {
         if (dense.getResultCount() > 0) {
             dense.drainResults(
                     queries[index],
-                    (slot, value) -> writer.addChange(sink, includesDetails, slot, trucks.copyId(slot), value));
+                    (slot, value) -> writer.addChange(
+                            sink, includesDetails, slot, trucks.copyId(slot), queries[index].toSentValue(value)));
         }
         if (unsharedLevels == 0 && ancestors.isEmpty() && !writer.hasChanges()) {
             return;

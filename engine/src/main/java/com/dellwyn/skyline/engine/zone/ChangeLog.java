@@ -46,8 +46,8 @@ final class ChangeLog {
         return count * BYTES_PER_CHANGE;
     }
 
-    void addChange(int queryIndex, int owner, double value) {
-        addChanges(queryIndex, queryIndex + 1, owner, value);
+    void addChange(Query query, int owner, double value) {
+        addChanges(query.treeIndex, query.treeIndex + 1, owner, query.toSentValue(value));
     }
 
     /** Adds one change to each query with an index in [firstQuery, endQuery). */
@@ -126,7 +126,7 @@ final class ChangeLog {
         clear();
     }
 
-    void clear() {
+    private void clear() {
         changeCount = 0;
         owners.clear();
         values.clear();

@@ -72,7 +72,7 @@ public record Explanation(
         double probability = overall.getValue();
         return new Explanation(
                 probability,
-                probability >= parameters.getCutoff(),
+                parameters.reachesThreshold(probability),
                 hasFixWithinRadius,
                 listedRivals.stream().sorted(ORDER).toList(),
                 rivalCount);

@@ -13,6 +13,7 @@ import com.dellwyn.skyline.engine.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a first answer, or the difference after a move, from the verdicts of the tiles that hold the pickups. */
@@ -74,7 +75,6 @@ final class PickupScanner {
         QueryParameters parameters = query.parameters;
         selectChangingSlots(previous, parameters);
         QueryParameters origin = previous != null ? previous : parameters;
-        boolean resends = parameters.includesDetails() && !parameters.pickup().equals(origin.pickup());
         int prefetchedBytes = parameters.isPlain() ? ZoneTrucks.ID_PREFETCH_BYTES : ZoneTrucks.TRUCK_PREFETCH_BYTES;
         selectOwners(slots);
         for (int position = 0; position < slots.size(); position++) {
@@ -87,11 +87,11 @@ final class PickupScanner {
             }
             double valueBefore = evaluator.evaluate(owner, false, certificate, verdictBefore, origin);
             double valueAfter = evaluator.evaluate(owner, false, certificate, verdictAfter, parameters);
-            if (Evaluator.isChange(valueBefore, valueAfter, resends)) {
+            if (Evaluator.isChange(valueBefore, valueAfter, requiresResend(origin, parameters, valueAfter))) {
                 sendChange(query, owner, valueAfter);
             }
         }
-        sendStoredDifference(query, resends);
+        sendStoredDifference(origin, query);
         completeChanges(query);
     }
 
@@ -101,15 +101,16 @@ final class PickupScanner {
         verdictMap.collectUndecidedAmong(
                 fleet.maskInsufficient(), query.parameters.pickup().toDirection(), slots);
         separateStoredParts();
-        sendStoredDifference(query, false);
+        sendStoredDifference(query.parameters, query);
         completeChanges(query);
     }
 
-    /** Sends the stored part of an open query's answer as it is. */
+    /** Sends the stored and the dense part of an open query's answer as they are. */
     void resendStoredValues(Query query) {
         Int2DoubleMaps.fastForEach(
                 query.storedValues, entry -> sendChange(query, entry.getIntKey(), entry.getDoubleValue()));
-        completeChanges(query);
+        Objects.requireNonNull(query.dense).visitMembers((slot, value) -> sendChange(query, slot, value));
+        query.sink.onChangesComplete();
     }
 
     private void completeChanges(Query query) {
@@ -117,7 +118,14 @@ final class PickupScanner {
         query.sink.onChangesComplete();
     }
 
-    private void sendStoredDifference(Query query, boolean resends) {
+    /** Returns whether a move must send a tracked truck although its probability stays {@code value}. */
+    private static boolean requiresResend(QueryParameters origin, QueryParameters target, double value) {
+        return (target.includesDetails() && !target.pickup().equals(origin.pickup()))
+                || origin.isBorderline(value)
+                || target.isBorderline(value);
+    }
+
+    private void sendStoredDifference(QueryParameters origin, Query query) {
         Direction pickup = query.getDirection();
         int keptCount = 0;
         for (int position = 0; position < storedParts.size(); position++) {
@@ -136,7 +144,8 @@ final class PickupScanner {
             if (position == 0 || owner != selectedOwners.getInt(position - 1)) {
                 proofs.loadOwner(owner);
                 double value = proofs.evaluate(query);
-                if (StoredAnswers.isChange(query.storedValues.get(owner), value) || (resends && value > 0)) {
+                if (StoredAnswers.isChange(query.storedValues.get(owner), value)
+                        || (value > 0 && requiresResend(origin, query.parameters, value))) {
                     query.storeValue(owner, value);
                     sendChange(query, owner, value);
                 }
@@ -153,7 +162,7 @@ final class PickupScanner {
 
     private void sendChange(Query query, int owner, double value) {
         if (!TruckOwners.isGroup(owner)) {
-            writer.sendChange(query.sink, query.includesDetails, owner, trucks.copyId(owner), value);
+            writer.sendChange(query.sink, query.includesDetails, owner, trucks.copyId(owner), query.toSentValue(value));
             return;
         }
         for (int slot : owners.listSlots(owner, false)) {

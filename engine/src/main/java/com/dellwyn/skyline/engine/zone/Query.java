@@ -34,13 +34,10 @@ public final class Query {
     boolean includesDetails;
     double cutoff;
 
-    /** The position in the zone's list of queries, or -1 after its removal. */
-    int listIndex;
+    /** The position in the zone's list of queries, or -1 while it is not in that list. */
+    int listIndex = -1;
 
-    /** The tile of the current tile tree that holds only this query's pickup, or -1 if the tree lacks the query. */
-    int leafTile = -1;
-
-    /** The index in the current tile tree. */
+    /** The index in the last tile tree that has held the query. */
     int treeIndex;
 
     public Query(QueryParameters parameters, AnswerSink sink) {
@@ -64,6 +61,11 @@ public final class Query {
 
     boolean isOpen() {
         return dense != null;
+    }
+
+    /** Returns {@code value} for a member, and 0, which is a removal, for a truck that is only tracked. */
+    double toSentValue(double value) {
+        return value >= cutoff + QueryParameters.TRACKING_MARGIN ? value : 0;
     }
 
     /** A {@code value} of 0 removes the entry. */

@@ -17,8 +17,25 @@ public record QueryParameters(
     /** Half of the tolerance of 1e-9, so that rounding can neither drop an exact tie nor admit a truck below it. */
     private static final double THRESHOLD_TOLERANCE = 5e-10;
 
+    /**
+     * Exceeds the difference between a probability that any zone has last sent and the one that any other computes. A client
+     * may hold another zone's answer, so a zone also tracks the trucks this far below membership, and sends their changes as
+     * removals.
+     */
+    static final double TRACKING_MARGIN = 3e-10;
+
+    /** Returns the lowest probability of a tracked truck. */
     double getCutoff() {
-        return threshold - THRESHOLD_TOLERANCE;
+        return threshold - THRESHOLD_TOLERANCE - TRACKING_MARGIN;
+    }
+
+    boolean reachesThreshold(double probability) {
+        return probability >= getCutoff() + TRACKING_MARGIN;
+    }
+
+    /** Returns whether zones may disagree on the membership of a tracked truck with {@code probability}. */
+    boolean isBorderline(double probability) {
+        return probability > 0 && probability < getCutoff() + 2 * TRACKING_MARGIN;
     }
 
     /** Returns whether an unbeaten truck is a member whose entry never changes, whatever its record. */

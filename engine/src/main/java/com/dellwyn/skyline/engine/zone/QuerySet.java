@@ -34,12 +34,18 @@ final class QuerySet {
     }
 
     void addQuery(Query query) {
+        if (query.listIndex >= 0) {
+            throw new IllegalStateException("the query is already registered: " + query.parameters);
+        }
         query.listIndex = queries.size();
         queries.add(query);
         markChanged(query);
     }
 
     void removeQuery(Query query) {
+        if (query.listIndex < 0 || query.listIndex >= queries.size() || queries.get(query.listIndex) != query) {
+            throw new IllegalStateException("the query is not registered in this zone: " + query.parameters);
+        }
         Query last = queries.removeLast();
         if (last != query) {
             last.listIndex = query.listIndex;

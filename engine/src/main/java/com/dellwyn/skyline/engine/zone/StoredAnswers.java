@@ -113,7 +113,7 @@ final class StoredAnswers {
     private static void applyChanges(List<Change> changes, ChangeLog log) {
         for (Change change : changes) {
             change.query().storeValue(change.owner(), change.value());
-            log.addChange(change.query().treeIndex, change.owner(), change.value());
+            log.addChange(change.query(), change.owner(), change.value());
         }
         changes.clear();
     }

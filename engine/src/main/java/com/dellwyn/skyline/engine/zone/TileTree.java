@@ -39,6 +39,9 @@ final class TileTree {
     /** By query index, the first index from there on whose query is not plain, or the number of queries. */
     final int[] nextSpecialQueries;
 
+    /** By query index, the tile that holds only that query's pickup. */
+    private final int[] leafTiles;
+
     /** By block, the tile whose children it holds. */
     private int[] parentTiles = new int[1];
 
@@ -65,6 +68,7 @@ final class TileTree {
         fillBlock(0, 0, queryCount);
         queries = new Query[queryCount];
         nextSpecialQueries = new int[queryCount];
+        leafTiles = new int[queryCount];
         for (int index = queryCount - 1, nextSpecial = queryCount; index >= 0; index--) {
             queries[index] = unordered.get((int) keys[index]);
             queries[index].treeIndex = index;
@@ -75,17 +79,18 @@ final class TileTree {
                 Arrays.stream(queries).filter(query -> query.includesDetails).toArray(Query[]::new);
         for (int tile = 0; tile < blockCount * WIDTH; tile++) {
             for (int index = firstQueries[tile]; index < endQueries[tile] && childBlocks[tile] == 0; index++) {
-                queries[index].leafTile = tile;
+                leafTiles[index] = tile;
             }
         }
     }
 
     /** Follows a query that was added, moved or removed, and returns false if that needs a new tree. */
     boolean tryUpdateQuery(Query query) {
-        int leaf = query.leafTile;
-        if (leaf < 0 || query.listIndex < 0) {
-            return leaf < 0 && query.listIndex < 0;
+        boolean isInTree = query.treeIndex < queries.length && queries[query.treeIndex] == query;
+        if (!isInTree || query.listIndex < 0) {
+            return !isInTree && query.listIndex < 0;
         }
+        int leaf = leafTiles[query.treeIndex];
         int index = firstQueries[leaf];
         if (endQueries[leaf] > index + 1
                 || query.isPlain == (nextSpecialQueries[index] == index)

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.engine.dense.DenseWork;
 import com.dellwyn.skyline.engine.geometry.Area;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
@@ -85,10 +86,6 @@ public final class ZoneEvaluator {
 
     /** Ends a batch, and sends the changes of the answers to their sinks. */
     public void updateAnswers() {
-        runBatch(true);
-    }
-
-    private void runBatch(boolean sendsChanges) {
         openingCount = 0;
         TileTree tree = queries.getTree();
         List<ChangeLog> logs =
@@ -106,12 +103,7 @@ public final class ZoneEvaluator {
         checkQueryMemory(
                 logs.stream().mapToLong(log -> log.countGroupBytes(owners)).sum()
                         + (long) dense.getResultCount() * ChangeLog.BYTES_PER_CHANGE);
-        if (sendsChanges) {
-            ChangeLog.sendChanges(logs, dense, owners, tree.queries, writer, parallelism);
-        } else {
-            logs.forEach(ChangeLog::clear);
-            Stream.of(tree.queries).forEach(query -> dense.drainResults(query, (_, _) -> {}));
-        }
+        ChangeLog.sendChanges(logs, dense, owners, tree.queries, writer, parallelism);
         view.releaseView();
         parts.freeVacatedParts();
         owners.publishOwners();
@@ -142,43 +134,47 @@ public final class ZoneEvaluator {
         usesEvents = false;
     }
 
+    /** Sends the whole answers. If that delegates trucks, the open queries get those again. */
     public void openQueries(List<Query> newQueries) {
         addQueries(newQueries, (scanner, query) -> scanner.sendDifference(null, query));
     }
 
     /**
      * Sends again only the members with stored values, to clients that hold the current answers. A query may be new or
-     * open. An open one needs no scan, unless the dense evaluator holds some of its values.
+     * open. An open one needs no scan.
      */
     public void resumeQueries(List<Query> resumedQueries) {
+        requireDistinct(resumedQueries);
         List<Query> newQueries = new ArrayList<>();
         for (Query query : resumedQueries) {
-            if (query.isOpen() && dense.getTruckCount() == 0) {
-                scanners.getFirst().resendStoredValues(query);
-                continue;
-            }
             if (query.isOpen()) {
-                closeQuery(query);
-                query.storedValues.clear();
+                scanners.getFirst().resendStoredValues(query);
+            } else {
+                newQueries.add(query);
             }
-            newQueries.add(query);
         }
         addQueries(newQueries, PickupScanner::sendStoredAnswer);
     }
 
     private void addQueries(List<Query> newQueries, BiConsumer<PickupScanner, Query> firstAnswer) {
         for (int first = 0; first < newQueries.size(); first += OPENINGS_PER_ROUND) {
-            // Without a change of the trucks, a batch only delegates some of them, and changes no answer.
+            // Without a change of the trucks, a batch only delegates some of them, which may change their rounding.
             for (boolean isDue = openingCount >= OPENINGS_PER_ROUND; isDue && dense.hasCostlyTrucks(); ) {
-                runBatch(false);
+                updateAnswers();
             }
             List<Query> round = newQueries.subList(first, Math.min(newQueries.size(), first + OPENINGS_PER_ROUND));
             if (dense.detectOverlaps(round, () -> queries.getTree().queries)) {
-                runBatch(false);
+                updateAnswers();
             }
             openingCount += round.size();
             round.forEach(queries::addQuery);
             scanQueries(round, (scanner, index) -> firstAnswer.accept(scanner, round.get(index)));
+        }
+    }
+
+    private static void requireDistinct(List<Query> selectedQueries) {
+        if (new HashSet<>(selectedQueries).size() < selectedQueries.size()) {
+            throw new IllegalArgumentException("a query occurs twice in a list of " + selectedQueries.size());
         }
     }
 
@@ -189,6 +185,7 @@ public final class ZoneEvaluator {
     /** Moves different queries. Among dense trucks that costs far less than one move at a time. */
     public void moveQueries(List<QueryMove> moves) {
         List<Query> movedQueries = moves.stream().map(QueryMove::query).toList();
+        requireDistinct(movedQueries);
         List<QueryParameters> origins =
                 movedQueries.stream().map(query -> query.parameters).toList();
         for (QueryMove move : moves) {
@@ -226,6 +223,7 @@ public final class ZoneEvaluator {
         stored.watches.removeQuery(query);
         dense.closeQuery(query);
         queryBytes -= query.countBytes();
+        query.storedValues.clear();
         checkMemory(0);
     }
 
@@ -274,7 +272,7 @@ public final class ZoneEvaluator {
         for (Query query : selectedQueries) {
             double value = query.storedValues.get(member.owner());
             if (value > 0) {
-                observers.getFirst().changes.addChange(query.treeIndex, member.slot(), isRemoval ? 0 : value);
+                observers.getFirst().changes.addChange(query, member.slot(), isRemoval ? 0 : value);
             }
         }
     }

@@ -87,15 +87,14 @@ final class GatewayQueries {
 
     /** Sends the changes that led to the cut in {@code header}. */
     void publishCut(ZoneFrame header) {
-        if (!openQueries.isEmpty() || !frame.isEmpty()) {
+        if (!openQueries.isEmpty() || hasUnsentDeltas()) {
             sender.send(
                     ZoneFrames.newBuilder().addFrames(frame.drainFrame(header)).build());
         }
     }
 
-    /** Adds waiting openings whose min_cut {@code isReached} to {@code group} until it is full. Returns whether there was any. */
-    boolean takeOpenings(OpeningGroup group, Predicate<List<Long>> isReached) {
-        boolean hasTakenAny = false;
+    /** Adds waiting openings whose min_cut {@code isReached} to {@code group} until it is full. */
+    void takeOpenings(OpeningGroup group, Predicate<List<Long>> isReached) {
         Iterator<OpenQuery> commands = waitingCommands.values().iterator();
         while (commands.hasNext() && !group.isFull()) {
             OpenQuery command = commands.next();
@@ -108,10 +107,12 @@ final class GatewayQueries {
                         openQueries.put(command.getQueryKey(), served);
                     }
                 }
-                hasTakenAny = true;
             }
         }
-        return hasTakenAny;
+    }
+
+    boolean hasUnsentDeltas() {
+        return !frame.isEmpty();
     }
 
     Stream<List<Long>> streamHeldCuts() {

@@ -4,7 +4,9 @@ import com.dellwyn.skyline.engine.zone.Query;
 import com.dellwyn.skyline.engine.zone.QueryMove;
 import com.dellwyn.skyline.engine.zone.Zone;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** The queries that a zone opens or resumes between two of its other tasks. */
@@ -15,7 +17,10 @@ final class OpeningGroup {
     private static final int MAX_RESUMPTION_COUNT = 1024;
 
     private final List<Query> openings = new ArrayList<>();
-    private final List<Query> resumptions = new ArrayList<>();
+
+    /** A set, because one opening may resume the query that an earlier, deferred one has added. */
+    private final Set<Query> resumptions = new LinkedHashSet<>();
+
     private final List<Supplier<QueryMove>> moves = new ArrayList<>();
 
     boolean isFull() {
@@ -37,7 +42,7 @@ final class OpeningGroup {
 
     void openIn(Zone zone) {
         if (!resumptions.isEmpty()) {
-            zone.resumeQueries(resumptions);
+            zone.resumeQueries(List.copyOf(resumptions));
         }
         if (!moves.isEmpty()) {
             zone.moveQueries(moves.stream().map(Supplier::get).toList());

@@ -181,16 +181,16 @@ final class ZoneQueries {
 
     private OpeningGroup openGroup() {
         OpeningGroup group = new OpeningGroup();
-        List<GatewayQueries> servedGateways = new ArrayList<>();
         for (int count = gateways.size(); count > 0 && !group.isFull(); count--) {
             Map.Entry<BoundedSender<ZoneFrames>, GatewayQueries> first = gateways.pollFirstEntry();
             gateways.putLast(first.getKey(), first.getValue());
-            if (first.getValue().takeOpenings(group, this::isReached)) {
-                servedGateways.add(first.getValue());
-            }
+            first.getValue().takeOpenings(group, this::isReached);
         }
         group.openIn(zone);
-        servedGateways.forEach(queries -> queries.publishCut(header));
+        // An opening that delegates trucks also causes deltas for the queries of other gateways.
+        gateways.values().stream()
+                .filter(GatewayQueries::hasUnsentDeltas)
+                .forEach(queries -> queries.publishCut(header));
         return group;
     }
 

@@ -9,35 +9,96 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The committed logs of all partitions, with their leaders. A truck has one fix, so an answer is a plain skyline. */
+/** The committed logs of all partitions, with their leaders. A truck has one fix, unless it is in a yard. */
 final class FleetModel {
     static final int PARTITION_COUNT = 2;
 
     private static final int SLOT_COUNT = 30;
 
-    private record Truck(String id, int price, int rating, int hours, int latE7, int lonE7) {
-        byte[] toRecord() {
-            byte[] record = TruckRecord.allocate(
-                    id.getBytes(StandardCharsets.UTF_8), new byte[0], Criteria.pack(price, rating, hours), 0, 1);
-            TruckRecord.setFix(record, 0, latE7, lonE7, 1);
-            return record;
+    /** Per partition and yard. The clouds of a yard have just enough fixes for a delegation at the lowest threshold. */
+    private static final int YARD_SLOT_COUNT = 240;
+
+    private static final int SLOTS_PER_TARIFF = 2;
+    private static final int YARD_RADIUS_E7 = 20_000;
+
+    record Position(int latE7, int lonE7) {
+        static Position drawAnywhere(RandomGenerator random) {
+            return new Position(drawLatE7(random), drawLonE7(random));
+        }
+
+        Position drawNearby(RandomGenerator random, int radiusE7) {
+            return new Position(
+                    latE7 + random.nextInt(-radiusE7, radiusE7), lonE7 + random.nextInt(-radiusE7, radiusE7));
         }
     }
 
-    private record MeasuredTruck(Truck truck, long squaredChord) {
-        boolean dominates(MeasuredTruck other) {
-            return squaredChord < other.squaredChord
-                    && truck.price <= other.truck.price
-                    && truck.rating >= other.truck.rating
-                    && truck.hours >= other.truck.hours;
+    /** Its fixes have equal weights. */
+    private static final class Truck {
+        final String id;
+        final int price;
+        final int rating;
+        final int hours;
+        final List<Position> fixes;
+        final Map<Point, long[]> squaredChordsByPickup = new HashMap<>();
+
+        Truck(String id, int price, int rating, int hours, List<Position> fixes) {
+            this.id = id;
+            this.price = price;
+            this.rating = rating;
+            this.hours = hours;
+            this.fixes = fixes;
+        }
+
+        byte[] toRecord() {
+            byte[] record = TruckRecord.allocate(
+                    id.getBytes(StandardCharsets.UTF_8),
+                    new byte[0],
+                    Criteria.pack(price, rating, hours),
+                    0,
+                    fixes.size());
+            for (int index = 0; index < fixes.size(); index++) {
+                TruckRecord.setFix(record, index, fixes.get(index).latE7, fixes.get(index).lonE7, 1);
+            }
+            return record;
+        }
+
+        long[] measureFixes(Point pickup) {
+            return squaredChordsByPickup.computeIfAbsent(
+                    pickup,
+                    _ -> fixes.stream()
+                            .map(fix -> Point.fromE7(fix.latE7, fix.lonE7))
+                            .mapToLong(fix -> pickup.computeSquaredChord(fix.x(), fix.y(), fix.z()))
+                            .sorted()
+                            .toArray());
+        }
+
+        /** {@code rivals} must include each truck that is no worse on the static criteria. */
+        double computeProbability(Point pickup, List<Truck> rivals) {
+            long[] chords = measureFixes(pickup);
+            double[] shares = new double[chords.length];
+            Arrays.fill(shares, 1.0 / chords.length);
+            for (Truck rival : rivals) {
+                if (!rival.equals(this) && rival.price <= price && rival.rating >= rating && rival.hours >= hours) {
+                    long[] rivalChords = rival.measureFixes(pickup);
+                    int tieBreak = rival.price == price && rival.rating == rating && rival.hours == hours ? 1 : 0;
+                    for (int fix = 0, nearerCount = 0; fix < chords.length; fix++) {
+                        while (nearerCount < rivalChords.length && rivalChords[nearerCount] + tieBreak <= chords[fix]) {
+                            nearerCount++;
+                        }
+                        shares[fix] *= 1 - (double) nearerCount / rivalChords.length;
+                    }
+                }
+            }
+            return Arrays.stream(shares).sum();
         }
     }
 
@@ -53,8 +114,9 @@ final class FleetModel {
 
         Partition(int id) {
             this.id = id;
-            states.add(
-                    IntStream.range(0, SLOT_COUNT).mapToObj(_ -> createTruck()).toArray(Truck[]::new));
+            states.add(IntStream.range(0, SLOT_COUNT + yards.size() * YARD_SLOT_COUNT)
+                    .mapToObj(slot -> createTruck(slot))
+                    .toArray(Truck[]::new));
         }
     }
 
@@ -62,10 +124,13 @@ final class FleetModel {
     private final RandomGenerator random;
     private final List<ZoneNode> nodes;
     private final List<Partition> partitions;
+    private final List<Position> yards;
     private int truckCount;
+    private boolean isIdle;
 
     /** {@code nodes} has the latest process of each node. */
-    FleetModel(Simulation simulation, List<ZoneNode> nodes) {
+    FleetModel(Simulation simulation, List<ZoneNode> nodes, List<Position> yards) {
+        this.yards = yards;
         this.simulation = simulation;
         this.nodes = nodes;
         random = simulation.getRandom();
@@ -82,35 +147,42 @@ final class FleetModel {
         return random.nextInt(-1_100_000_000, -820_000_000);
     }
 
+    /** An idle fleet commits no updates. */
+    void setIdle(boolean newIsIdle) {
+        isIdle = newIsIdle;
+    }
+
     List<Long> getCut() {
         return partitions.stream()
                 .map(partition -> partition.states.size() - 1L)
                 .toList();
     }
 
-    /** Two trucks are practically never equally distant. */
-    Set<String> computeAnswer(QuerySpec spec, List<Long> cut) {
+    /** Returns the positive probabilities at the pickup of {@code spec}, by truck id. */
+    Map<String, Double> computeProbabilities(QuerySpec spec, List<Long> cut) {
         Point pickup = Point.fromE7(spec.getLatE7(), spec.getLonE7());
-        List<MeasuredTruck> trucks = new ArrayList<>();
-        for (Partition partition : partitions) {
-            for (Truck truck : partition.states.get(cut.get(partition.id).intValue())) {
-                if (truck != null) {
-                    Point fix = Point.fromE7(truck.latE7, truck.lonE7);
-                    trucks.add(new MeasuredTruck(truck, pickup.computeSquaredChord(fix.x(), fix.y(), fix.z())));
-                }
+        Map<String, Double> probabilities = new HashMap<>();
+        for (int firstSlot = 0; firstSlot < SLOT_COUNT + yards.size() * YARD_SLOT_COUNT; ) {
+            int endSlot = Math.max(SLOT_COUNT, firstSlot + SLOTS_PER_TARIFF);
+            List<Truck> rivals = new ArrayList<>();
+            for (Partition partition : partitions) {
+                Arrays.stream(partition.states.get(cut.get(partition.id).intValue()), firstSlot, endSlot)
+                        .filter(Objects::nonNull)
+                        .forEach(rivals::add);
             }
+            rivals.forEach(truck -> probabilities.put(truck.id, truck.computeProbability(pickup, rivals)));
+            firstSlot = endSlot;
         }
-        Set<String> answer = new TreeSet<>();
-        trucks.stream()
-                .filter(truck -> trucks.stream().noneMatch(rival -> rival.dominates(truck)))
-                .forEach(truck -> answer.add(truck.truck.id));
-        return answer;
+        probabilities.values().removeIf(probability -> probability == 0);
+        return probabilities;
     }
 
     private void runRound() {
         for (Partition partition : partitions) {
             if (partition.leader != null && partition.leader.isResponsive()) {
-                commitUpdate(partition, partition.leader);
+                if (!isIdle) {
+                    commitUpdate(partition, partition.leader);
+                }
             } else if (++partition.missedRoundCount > 10) {
                 electLeader(partition);
             }
@@ -120,14 +192,12 @@ final class FleetModel {
 
     private void commitUpdate(Partition partition, ZoneNode leader) {
         @Nullable Truck[] state = partition.states.getLast().clone();
-        int slot = random.nextInt(SLOT_COUNT);
-        Truck drawn = createTruck();
+        int slot = random.nextInt(yards.isEmpty() || random.nextBoolean() ? SLOT_COUNT : state.length);
+        Truck drawn = createTruck(slot);
         Truck old = state[slot];
         Truck truck = old == null
                 ? drawn
-                : random.nextInt(8) == 0
-                        ? null
-                        : new Truck(old.id, drawn.price, old.rating, old.hours, drawn.latE7, drawn.lonE7);
+                : random.nextInt(8) == 0 ? null : new Truck(old.id, drawn.price, old.rating, old.hours, drawn.fixes);
         state[slot] = truck;
         partition.states.add(state);
         leader.candidates.onEntryApplied(
@@ -161,13 +231,21 @@ final class FleetModel {
                 () -> simulation.reportViolation("partition " + partition.id + " restarts its streams", null));
     }
 
-    private Truck createTruck() {
+    /** A later tariff has a higher price and more hours, so a truck of a yard has rivals only within its tariff. */
+    private Truck createTruck(int slot) {
+        if (slot >= SLOT_COUNT) {
+            int tariff = (slot - SLOT_COUNT) / SLOTS_PER_TARIFF;
+            Position yard = yards.get((slot - SLOT_COUNT) / YARD_SLOT_COUNT);
+            List<Position> fixes = Stream.generate(() -> yard.drawNearby(random, YARD_RADIUS_E7))
+                    .limit(31)
+                    .toList();
+            return new Truck("T" + truckCount++, 2_000 + tariff, 0, 10 + tariff, fixes);
+        }
         return new Truck(
                 "T" + truckCount++,
                 random.nextInt(1_000, 1_020),
                 random.nextInt(3),
                 random.nextInt(3),
-                drawLatE7(random),
-                drawLonE7(random));
+                List.of(Position.drawAnywhere(random)));
     }
 }

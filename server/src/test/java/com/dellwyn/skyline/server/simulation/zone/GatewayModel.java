@@ -72,8 +72,17 @@ final class GatewayModel {
         return queries.stream().allMatch(query -> !query.cut.isEmpty() && covers(query.cut, cut));
     }
 
-    private static boolean covers(List<Long> cut, List<Long> other) {
+    static boolean covers(List<Long> cut, List<Long> other) {
         return IntStream.range(0, other.size()).allMatch(index -> cut.get(index) >= other.get(index));
+    }
+
+    static ClientCall<QueryCommands, ZoneFrames> startCall(
+            PeerChannels channels, int nodeId, ClientCall.Listener<ZoneFrames> listener) {
+        ClientCall<QueryCommands, ZoneFrames> call = channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS)
+                .newCall(CoordinatorGrpc.getStreamAnswersMethod(), CallOptions.DEFAULT);
+        call.start(listener, new Metadata());
+        call.request(Integer.MAX_VALUE);
+        return call;
     }
 
     private void runRound() {
@@ -144,7 +153,7 @@ final class GatewayModel {
             }
             cut = frame.getCutList();
             lastFrameNs = simulation.getTimeNs();
-            Set<String> expected = fleet.computeAnswer(spec, cut);
+            Set<String> expected = fleet.computeProbabilities(spec, cut).keySet();
             simulation.check(members.equals(expected), "the answer at %s is %s instead of %s", cut, members, expected);
         }
     }
@@ -160,10 +169,7 @@ final class GatewayModel {
             this.query = query;
             this.nodeId = nodeId;
             this.zone = zone;
-            call = channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS)
-                    .newCall(CoordinatorGrpc.getStreamAnswersMethod(), CallOptions.DEFAULT);
-            call.start(this, new Metadata());
-            call.request(Integer.MAX_VALUE);
+            call = startCall(channels, nodeId, this);
             OpenQuery.Builder open = OpenQuery.newBuilder()
                     .setQueryKey(1)
                     .setRevision(1)

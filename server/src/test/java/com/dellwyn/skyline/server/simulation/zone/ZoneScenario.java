@@ -3,20 +3,10 @@ package com.dellwyn.skyline.server.simulation.zone;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.server.cluster.KdTree;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
-import com.dellwyn.skyline.server.cluster.Roles;
-import com.dellwyn.skyline.server.cluster.StateView;
-import com.dellwyn.skyline.server.proto.ClusterState;
-import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.KdEntry;
-import com.dellwyn.skyline.server.proto.Member;
-import com.dellwyn.skyline.server.proto.ZoneAssignment;
-import com.dellwyn.skyline.server.simulation.FaultInjector;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
-import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -33,54 +23,23 @@ final class ZoneScenario {
         SPLIT
     }
 
-    private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
-
     /** Covers the probation of a failed node, the return of its queries, and a new standby. */
     private static final Duration SETTLING_TIME = Duration.ofSeconds(13);
 
     private final Simulation simulation;
-    private final SimulatedNetwork network;
-    private final List<SimulatedMachine> machines;
-    private final List<ZoneNode> nodes = new ArrayList<>();
+    private final ZoneCluster cluster;
     private final FleetModel fleet;
     private final GatewayModel gateway;
-    private StateView view;
 
     private ZoneScenario(Simulation simulation) {
         this.simulation = simulation;
-        network = new SimulatedNetwork(simulation);
-        view = createView();
-        machines = NODE_IDS.stream()
-                .map(nodeId -> new SimulatedMachine(simulation, network, nodeId, this::startNode))
-                .toList();
-        machines.forEach(SimulatedMachine::start);
-        simulation.runFor(Duration.ofMillis(10));
-        fleet = new FleetModel(simulation, nodes);
-        gateway = new GatewayModel(simulation, network, () -> view, fleet);
+        cluster = new ZoneCluster(simulation);
+        fleet = new FleetModel(simulation, cluster.nodes, List.of());
+        gateway = new GatewayModel(simulation, cluster.network, cluster::getView, fleet);
     }
 
     static void runScenario(Simulation simulation) {
         new ZoneScenario(simulation).runPhases();
-    }
-
-    private static StateView createView() {
-        KdTree map = KdTree.create(tile -> new Leaf(tile, List.of(1)));
-        ClusterState.Builder state = ClusterState.newBuilder()
-                .addAllPartitions(Collections.nCopies(
-                        FleetModel.PARTITION_COUNT,
-                        GroupPlacement.newBuilder()
-                                .addAllTargetNodeIds(NODE_IDS)
-                                .build()))
-                .addAllRegions(map.encode())
-                .addAllZones(map.encode());
-        NODE_IDS.forEach(
-                nodeId -> state.addMembers(Member.newBuilder().setNodeId(nodeId).addRoles(Roles.COORDINATOR)));
-        return new StateView(state.build());
-    }
-
-    private void startNode(SimulatedMachine machine) {
-        nodes.removeIf(node -> !node.process.isAlive());
-        nodes.add(new ZoneNode(machine.getProcess(), network, () -> view));
     }
 
     private void runPhases() {
@@ -89,16 +48,13 @@ final class ZoneScenario {
             simulation.runFor(simulation.drawDuration(1, 200));
             runEvent(simulation.drawElement(List.of(Event.values())));
         }
-        FaultInjector faults = new FaultInjector(simulation, network, machines, _ -> true);
-        faults.start(Duration.ofSeconds(3));
-        simulation.runFor(Duration.ofSeconds(10));
-        faults.stop();
+        cluster.injectFaults();
         requireFresh("the last fault", Duration.ofSeconds(20));
     }
 
     private void runEvent(Event event) {
-        Leaf zone = view.getZoneMap().findLeaf(new FacePoint(0, 0.001, 0));
-        SimulatedMachine owner = machines.get(zone.values().getFirst() - 1);
+        Leaf zone = cluster.getView().getZoneMap().findLeaf(new FacePoint(0, 0.001, 0));
+        SimulatedMachine owner = cluster.machines.get(zone.values().getFirst() - 1);
         simulation.log("event %s at node %d", event, owner.getNodeId());
         switch (event) {
             case KILL, POWER_LOSS -> {
@@ -112,9 +68,9 @@ final class ZoneScenario {
                 owner.getProcess().setPaused(false);
             }
             case GATEWAY_LINK_LOSS -> {
-                network.blockLink(owner.getNodeId(), 0);
+                cluster.network.blockLink(owner.getNodeId(), 0);
                 awaitFailover(event, 1_800);
-                network.healLinks();
+                cluster.network.healLinks();
             }
             case MOVE -> changeZone(zone, new Leaf(zone.tile(), List.of(owner.getNodeId() % 3 + 1)));
             case SPLIT ->
@@ -124,7 +80,7 @@ final class ZoneScenario {
                                 .splitTile(
                                         zone.tile(),
                                         low -> new Leaf(low, zone.values()),
-                                        high -> new Leaf(high, List.of(simulation.drawElement(NODE_IDS)))));
+                                        high -> new Leaf(high, List.of(simulation.drawElement(ZoneCluster.NODE_IDS)))));
         }
         simulation.runFor(event == Event.MOVE || event == Event.SPLIT ? Duration.ofSeconds(3) : SETTLING_TIME);
         simulation.check(gateway.getResetCount() == 0, "%s caused %d resets", event, gateway.getResetCount());
@@ -137,33 +93,13 @@ final class ZoneScenario {
         simulation.runFor(simulation.drawDuration(100, 3_000));
     }
 
-    /** Does what control does: the successors warm up, and then the map changes. */
     private void changeZone(Leaf zone, KdTree.Node successor) {
-        KdTree nextMap = view.getZoneMap().replaceLeaves(leaf -> leaf.equals(zone) ? successor : leaf);
-        List<ZoneAssignment> warmingZones = new ArrayList<>(StateView.listAssignments(nextMap));
-        warmingZones.removeAll(StateView.listAssignments(view.getZoneMap()));
-        view = new StateView(
-                view.getState().toBuilder().addAllWarmingZones(warmingZones).build());
-        simulation.check(
-                simulation.runUntil(() -> warmingZones.stream().allMatch(this::isReady), Duration.ofSeconds(5)),
-                "the successors are not ready");
-        simulation.runFor(simulation.drawDuration(10, 12_000));
-        view = new StateView(view.getState().toBuilder()
-                .clearWarmingZones()
-                .clearZones()
-                .addAllZones(nextMap.encode())
-                .build());
+        cluster.changeMap(
+                cluster.getView().getZoneMap().replaceLeaves(leaf -> leaf.equals(zone) ? successor : leaf), 12_000);
         for (int count = 0; count < 10; count++) {
             requireFresh("a planned move", Duration.ofMillis(500));
             simulation.runFor(Duration.ofMillis(50));
         }
-    }
-
-    private boolean isReady(ZoneAssignment assignment) {
-        return nodes.stream()
-                .filter(node -> node.process.getNodeId() == assignment.getNodeId())
-                .flatMap(node -> node.coordinator.getLoads().stream())
-                .anyMatch(load -> load.getReady() && load.getZone().equals(assignment.getZone()));
     }
 
     private void requireFresh(String cause, Duration timeout) {

@@ -12,6 +12,12 @@ final class ZoneSimulationTest {
     }
 
     @Test
+    void relocatedQueriesAmongDenseTrucksStayExact() {
+        assertThat(SeedRunner.findViolations(8, 4, RelocationScenario::runScenario))
+                .isEmpty();
+    }
+
+    @Test
     void seedReplaysExactly() {
         assertThat(SeedRunner.runSeed(1, ZoneScenario::runScenario))
                 .isEqualTo(SeedRunner.runSeed(1, ZoneScenario::runScenario));
