@@ -73,6 +73,9 @@ public final class ControlAgent implements AutoCloseable {
     /** The view of an old disk may omit groups in which this node votes, so it cannot show that the node has rejoined. */
     private boolean hasConfirmedView;
 
+    /** Whether the last state from another node lacked changes of the view, so that the control leader needs the view. */
+    private boolean offersView;
+
     private long acceptedAtMs;
     private int reporterCount;
 
@@ -90,12 +93,12 @@ public final class ControlAgent implements AutoCloseable {
         this.growths = new GrowthExchange(options, views, channels, runtime, failure);
         this.service = new ControlService(options, views, growths, runtime);
         this.client = new ControlClient(options.seedIds(), channels, views, runtime);
-        this.replicas = new LocalReplicas(options.getNodeId(), roles, service);
+        this.replicas = new LocalReplicas(options.getNodeId(), roles, service, channels, runtime);
         this.seeds = SeedSurvey.create(options, channels, runtime);
     }
 
     public List<BindableService> getServices() {
-        return List.of(service, client.getReportService());
+        return List.of(service, client.getReportService(), replicas.getMembershipService());
     }
 
     public ClusterAdmin getAdmin() {
@@ -185,6 +188,7 @@ public final class ControlAgent implements AutoCloseable {
                 growths.sendNoticesIfDue();
                 replicas.openAssignedReplicas(views.get());
                 joined.complete(null);
+                replicas.deleteUnassignedReplicas(views.get());
                 if ((hasConfirmedView || !mayHostReplicas()) && replicas.haveRejoined(views.get())) {
                     client.markRejoined();
                 }
@@ -239,10 +243,11 @@ public final class ControlAgent implements AutoCloseable {
     private void reportIfDue() {
         ClusterState state = views.get().getState();
         Member member = options.member().toBuilder().setStopping(stopping).build();
-        List<ReplicaReport> replicaReports = replicas.createReports();
+        List<ReplicaReport> replicaReports = replicas.createReports(views.get());
         OptionalDouble lateCutShare = roles.measureLateCutShare();
         boolean areReplicasFull = roles.areReplicasFull();
         boolean hasNews = stopping
+                || offersView
                 || areReplicasFull != acceptedReport.getReplicasFull()
                 || (lateCutShare.orElse(0) > 0) != (acceptedReport.getLateCutShare() > 0)
                 || (state.getVersion() == 0 && reporterCount <= MAX_EAGER_REPORTER_COUNT)
@@ -263,7 +268,8 @@ public final class ControlAgent implements AutoCloseable {
                 .setReplicasFull(areReplicasFull)
                 .putAllMetrics(roles.getMetrics());
         lateCutShare.ifPresent(share -> report.setLateCutShare((float) share));
-        ReportResponse response = client.sendReport(report.build());
+        ReportResponse response = client.sendReport((offersView ? report.clone().setState(state) : report).build());
+        offersView &= !response.getAccepted();
         if (response.getRequestsState()) {
             response = client.sendReport(report.clone().setState(state).build());
         }
@@ -304,6 +310,10 @@ public final class ControlAgent implements AutoCloseable {
                 || !canBindTo(state.getClusterId())) {
             return;
         }
+        offersView = StateMerge.lacksChanges(state, current);
+        if (offersView) {
+            return;
+        }
         // Before the node is a member: a sole voter, which may be control's, first needs Raft's answer from its seeds.
         views.bindCluster(state.getClusterId());
         // A second process with this node's id must not open the first one's replicas.
@@ -313,8 +323,6 @@ public final class ControlAgent implements AutoCloseable {
                                 && member.getPeerAddress()
                                         .equals(options.member().getPeerAddress()))) {
             views.publishState(state);
-            // Deleted before the save, because a restart opens, and so can delete, only what the saved view assigns.
-            replicas.deleteUnassignedReplicas(views.get());
             views.saveState();
         }
     }

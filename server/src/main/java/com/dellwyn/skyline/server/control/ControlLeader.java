@@ -12,6 +12,8 @@ import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,10 @@ final class ControlLeader {
     private final SoleMemberFence fence;
     private final ClusterBootstrap bootstrap;
     private volatile ReportTable reports;
+
+    /** By node, a view that the state may not cover. */
+    private final NavigableMap<Integer, ClusterState> offeredViews = new ConcurrentSkipListMap<>();
+
     private final LoadAssessor assessor = new LoadAssessor();
     private volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
     private long lastAssessmentMs;
@@ -77,7 +83,12 @@ final class ControlLeader {
                                     .formatted(options.getNodeId(), senderId))
                     .asRuntimeException();
         }
-        boolean requestsState = state.getVersion() == 0 && bootstrap.inspectReport(report);
+        boolean requestsState = state.getVersion() == 0
+                ? bootstrap.inspectReport(report)
+                : report.getStateVersion() > state.getVersion();
+        if (state.getVersion() > 0 && report.hasState()) {
+            offeredViews.put(senderId, report.getState());
+        }
         return reports.acceptReport(report, state, runtime.getMonotonicMs()).toBuilder()
                 .setRequestsState(requestsState)
                 .setClusterLoad(clusterLoad)
@@ -107,6 +118,9 @@ final class ControlLeader {
             bootstrap.findFirstState(observation.getLiveReports(), nowMs).ifPresent(this::commitState);
             return;
         }
+        if (mergeOfferedViews(state)) {
+            return;
+        }
         Planner.Decision decision = planner.planNextState(state, observation);
         reports.queueTransfers(decision.transfers());
         if (decision.state().getVersion() != state.getVersion()) {
@@ -125,6 +139,25 @@ final class ControlLeader {
     void drainNode(int nodeId) {
         ClusterState state = stateMachine.getState();
         commitChange(state, Planner.planDrain(state, nodeId));
+    }
+
+    /** Returns whether the state has changed. */
+    private boolean mergeOfferedViews(ClusterState state) {
+        ClusterState merged = state;
+        for (var offer = offeredViews.pollFirstEntry(); offer != null; offer = offeredViews.pollFirstEntry()) {
+            merged = StateMerge.mergeView(merged, offer.getValue());
+        }
+        if (merged.getVersion() == state.getVersion()) {
+            return false;
+        }
+        commitChange(
+                state,
+                merged.toBuilder().setMergeBaseVersion(state.getVersion()).build());
+        LOG.warn(
+                "State version {} lacked changes of a node's view. Version {} has them",
+                state.getVersion(),
+                merged.getVersion());
+        return true;
     }
 
     private void commitChange(ClusterState before, ClusterState after) {

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 
 /**
  * The replicated state of the control group. A command is a whole {@link ClusterState}, which applies only if it has
- * the next version, so a decision that was made from an older state is discarded. The getters are thread-safe.
+ * the next version or merges a view into the current one, so a decision that was made from an older state is discarded. The getters are thread-safe.
  */
 final class ControlStateMachine implements StateMachine<Boolean> {
     static final long NOT_LEADER = -1;
@@ -27,7 +27,7 @@ final class ControlStateMachine implements StateMachine<Boolean> {
     @Override
     public Boolean apply(long index, byte[] command) {
         ClusterState next = parseState(command);
-        if (state.getVersion() > 0 && next.getVersion() != state.getVersion() + 1) {
+        if (state.getVersion() > 0 && next.getVersion() != state.getVersion() + 1 && !isMerge(next)) {
             return false;
         }
         state = next;
@@ -53,6 +53,10 @@ final class ControlStateMachine implements StateMachine<Boolean> {
     @Override
     public void onLeadershipLost() {
         leaderTerm = NOT_LEADER;
+    }
+
+    private boolean isMerge(ClusterState next) {
+        return next.getMergeBaseVersion() == state.getVersion() && next.getVersion() > state.getVersion();
     }
 
     private static ClusterState parseState(byte[] bytes) {

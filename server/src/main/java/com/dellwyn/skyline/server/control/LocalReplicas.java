@@ -8,16 +8,23 @@ import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.transport.PeerChannels;
 import com.google.common.collect.Sets;
+import io.grpc.BindableService;
 import io.grpc.Status;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +35,13 @@ final class LocalReplicas {
     private final int nodeId;
     private final LocalRoles roles;
     private final ControlService controlService;
-    private final Map<Integer, Replica<?>> replicas = new TreeMap<>();
+    private final Map<Integer, Replica<?>> replicas = new ConcurrentSkipListMap<>();
+    private final NodeRuntime runtime;
+    private final MembershipExchange memberships;
+    private final Map<Integer, RemovalCheck> removalChecks = new HashMap<>();
+
+    /** The groups that have state on disk, and that this process has not opened yet. */
+    private final Set<Integer> unopenedGroupIds = ConcurrentHashMap.newKeySet();
 
     /** The membership change or leadership transfer in progress, by group. */
     private final Map<Integer, CompletableFuture<?>> operations = new HashMap<>();
@@ -36,10 +49,18 @@ final class LocalReplicas {
     /** By group, the leaving nodes of the last view. */
     private final Map<Integer, List<Member>> leavingMembers = new HashMap<>();
 
-    LocalReplicas(int nodeId, LocalRoles roles, ControlService controlService) {
+    LocalReplicas(
+            int nodeId, LocalRoles roles, ControlService controlService, PeerChannels channels, NodeRuntime runtime) {
+        this.runtime = runtime;
+        memberships = new MembershipExchange(this::findReplica, channels, runtime);
+        unopenedGroupIds.addAll(roles.getRecoveredGroupIds());
         this.nodeId = nodeId;
         this.roles = roles;
         this.controlService = controlService;
+    }
+
+    BindableService getMembershipService() {
+        return memberships;
     }
 
     boolean hasControlReplica() {
@@ -49,6 +70,7 @@ final class LocalReplicas {
     /** Returns whether each replica has caught up, has copied its history, and is a voter, unless it is leaving its group. */
     boolean haveRejoined(StateView view) {
         return replicas.entrySet().stream()
+                .filter(entry -> isAssigned(view, entry.getKey()))
                 .allMatch(entry -> entry.getValue().isCaughtUp()
                         && !entry.getValue().getHistoryStatus(nodeId).isCopying()
                         && (entry.getValue().getMemberNodeIds().contains(nodeId)
@@ -63,6 +85,7 @@ final class LocalReplicas {
      */
     boolean isVoterChangeDue(StateView view) {
         return replicas.entrySet().stream()
+                .filter(entry -> isAssigned(view, entry.getKey()))
                 .anyMatch(entry -> isVoterChangeDue(view, view.getPlacement(entry.getKey()), entry.getValue()));
     }
 
@@ -72,11 +95,13 @@ final class LocalReplicas {
                 _ -> groupId == ReplicaHost.CONTROL_GROUP_ID
                         ? controlService.openReplica(roles, initialNodeIds)
                         : roles.openPartition(groupId, initialNodeIds));
+        unopenedGroupIds.remove(groupId);
     }
 
+    /** Also opens the stored replicas that {@code view} does not assign, because their groups may still need them. */
     void openAssignedReplicas(StateView view) {
         for (int groupId = ReplicaHost.CONTROL_GROUP_ID; groupId < view.getPartitionCount(); groupId++) {
-            if (isAssigned(view, groupId)) {
+            if (isAssigned(view, groupId) || unopenedGroupIds.contains(groupId)) {
                 openReplica(groupId, view.getPlacement(groupId).getInitialNodeIdsList());
                 leavingMembers.put(
                         groupId,
@@ -87,9 +112,12 @@ final class LocalReplicas {
         }
     }
 
+    /** A view alone deletes nothing, since it can be older than its version suggests. The group must confirm the removal. */
     void deleteUnassignedReplicas(StateView view) {
         for (int groupId : List.copyOf(replicas.keySet())) {
-            if (!isAssigned(view, groupId)) {
+            if (isAssigned(view, groupId)) {
+                removalChecks.remove(groupId);
+            } else if (checkRemoval(view.getPlacement(groupId))) {
                 LOG.info("Deleting the replica of group {}, which has moved to other nodes", groupId);
                 if (groupId == ReplicaHost.CONTROL_GROUP_ID) {
                     controlService.onReplicaDeleted();
@@ -97,6 +125,7 @@ final class LocalReplicas {
                 roles.deleteReplica(groupId);
                 replicas.remove(groupId);
                 operations.remove(groupId);
+                removalChecks.remove(groupId);
             }
         }
     }
@@ -107,6 +136,7 @@ final class LocalReplicas {
             GroupPlacement group = view.getPlacement(groupId);
             List<Integer> targetIds = StateView.getVoterNodeIds(group);
             if (isIdleLeader(groupId, replica)
+                    && belongsToPlacement(view, groupId, replica)
                     && !Set.copyOf(replica.getMemberNodeIds()).equals(Set.copyOf(targetIds))
                     && !wouldLoseLiveVoter(group, replica.getMemberNodeIds(), replica.getSilentNodeIds())) {
                 trackOperation(groupId, "membership change to nodes " + targetIds, replica.changeMembers(targetIds));
@@ -148,7 +178,7 @@ final class LocalReplicas {
         return true;
     }
 
-    List<ReplicaReport> createReports() {
+    List<ReplicaReport> createReports(StateView view) {
         List<ReplicaReport> reports = new ArrayList<>();
         replicas.forEach((groupId, replica) -> reports.add(ReplicaReport.newBuilder()
                 .setGroupId(groupId)
@@ -161,6 +191,9 @@ final class LocalReplicas {
                                 ? replica.getMemberNodeIds()
                                 : List.of())
                 .build()));
+        reports.removeIf(report -> !isAssigned(view, report.getGroupId())
+                && !(report.getLeader()
+                        && belongsToPlacement(view, report.getGroupId(), getReplica(report.getGroupId()))));
         return reports;
     }
 
@@ -202,6 +235,44 @@ final class LocalReplicas {
                         .anyMatch(history -> history.isCopying()
                                 || ((!leaving.getDown() || (history.hasRecentGap() && !leaving.getDraining()))
                                         && history.unreachableNodeIds().contains(leaving.getNodeId()))));
+    }
+
+    /** Returns whether the group has removed the local replica, and asks it again if that is due. */
+    private boolean checkRemoval(GroupPlacement group) {
+        int groupId = group.getGroupId();
+        Replica<?> replica = getReplica(groupId);
+        RemovalCheck check = removalChecks.get(groupId);
+        if (check != null && !check.hasExpired(runtime.getMonotonicMs())) {
+            return check.isRemovalProven() && !isLeader(replica);
+        }
+        if (replica.getMembershipIndex().isPresent()) {
+            removalChecks.put(
+                    groupId,
+                    new RemovalCheck(
+                            nodeId,
+                            replica,
+                            StateView.getHostNodeIds(group),
+                            peerId -> memberships.fetchMembership(peerId, groupId),
+                            runtime.getMonotonicMs()));
+        }
+        return false;
+    }
+
+    /** A replica whose voters are all outside the placement may have another log, which must not reach the hosts. */
+    private static boolean belongsToPlacement(StateView view, int groupId, Replica<?> replica) {
+        return !Collections.disjoint(StateView.getHostNodeIds(view.getPlacement(groupId)), replica.getMemberNodeIds());
+    }
+
+    private Replica<?> getReplica(int groupId) {
+        return Objects.requireNonNull(replicas.get(groupId));
+    }
+
+    /** Thread-safe. */
+    private Optional<Replica<?>> findReplica(int groupId) {
+        if (unopenedGroupIds.contains(groupId)) {
+            throw Status.UNAVAILABLE.withDescription("the replica is starting").asRuntimeException();
+        }
+        return Optional.ofNullable(replicas.get(groupId));
     }
 
     private boolean isAssigned(StateView view, int groupId) {

@@ -53,6 +53,9 @@ final class SoleMemberFence {
 
     /** Returns {@code after}, with one more growth if it admits a second member. Called on the control leader. */
     ClusterState recordGrowth(ClusterState before, ClusterState after) {
+        if (after.getGrowthsCount() > before.getGrowthsCount()) {
+            return after;
+        }
         ClusterState.Builder next = after.toBuilder().clearGrowths().addAllGrowths(listGrowths(before));
         if (before.getMembersCount() == 1 && after.getMembersCount() > 1) {
             next.addGrowthsBuilder().setNodeId(before.getMembers(0).getNodeId()).addAllRunIds(readRunIds());

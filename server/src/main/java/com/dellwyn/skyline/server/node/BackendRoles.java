@@ -102,7 +102,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         return services;
     }
 
-    void forceRecovery(Set<Integer> lostNodeIds) {
+    public void forceRecovery(Set<Integer> lostNodeIds) {
         raftHost.forceRecovery(lostNodeIds);
     }
 

@@ -105,6 +105,16 @@ public final class SimulatedMachine {
         }
     }
 
+    /** Returns the files of the stopped node. */
+    public SimulatedDisk.Image getStoredFiles() {
+        return storedFiles;
+    }
+
+    /** Replaces the files of the stopped node. */
+    public void restoreDisk(SimulatedDisk.Image image) {
+        storedFiles = image;
+    }
+
     /** Empties the disk of the stopped node. */
     public void emptyDisk() {
         storedFiles = SimulatedDisk.Image.EMPTY;

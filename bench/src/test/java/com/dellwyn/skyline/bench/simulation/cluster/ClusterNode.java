@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One process with all four production roles, which it starts and stops in the order of a real node. */
@@ -34,12 +35,10 @@ final class ClusterNode {
     private final BackendRoles roles;
     private @Nullable SimulatedGateway gateway;
 
-    ClusterNode(SimulatedMachine machine, SimulatedNetwork network, ClusterSettings settings) {
+    ClusterNode(SimulatedMachine machine, SimulatedNetwork network, ClusterSettings settings, NodeConfig config) {
         this.network = network;
         process = machine.getProcess();
         process.getCpu().configure(settings.coreCount(), settings.cpuCostFactor());
-        NodeConfig config =
-                settings.createConfig(machine.getNodeId(), machine.getDisk().getDirectory());
         views = new ViewStore(config.getDataDirectory(), config.getNodeId(), settings.partitionCount());
         environment = new NodeEnvironment(
                 process,
@@ -55,6 +54,12 @@ final class ClusterNode {
                 () -> false);
         roles = new BackendRoles(config, views, environment);
         agent = new ControlAgent(config.toControlOptions(), views, environment.channels(), roles, process);
+    }
+
+    /** Does what {@code --force-recovery-without} does. It must precede {@link #start}. */
+    void forceRecovery(Set<Integer> lostNodeIds) {
+        roles.forceRecovery(lostNodeIds);
+        agent.forceRecovery(lostNodeIds);
     }
 
     /** Blocks until the node has joined the cluster and serves clients. */

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /** The configuration and the hardware that the nodes of one simulated cluster share. */
 record ClusterSettings(
@@ -25,7 +26,7 @@ record ClusterSettings(
         return new ClusterSettings(nodeCount, 2, 600, 32, 2, 0, Duration.ofMillis(1));
     }
 
-    NodeConfig createConfig(int nodeId, Path dataDirectory) {
+    NodeConfig createConfig(int nodeId, Path dataDirectory, Consumer<NodeSettings.Builder> editor) {
         NodeSettings.Builder settings = NodeSettings.newBuilder()
                 .setNodeId(nodeId)
                 .setDataDir(dataDirectory.toString())
@@ -38,11 +39,12 @@ record ClusterSettings(
         for (int seedId = 1; seedId <= SEED_NODE_COUNT; seedId++) {
             settings.putSeeds(seedId, formatPeerAddress(seedId));
         }
+        editor.accept(settings);
         return new NodeConfig(settings.build(), dataDirectory);
     }
 
     /** The simulated network routes by node id, and opens no socket. */
-    private static String formatPeerAddress(int nodeId) {
+    static String formatPeerAddress(int nodeId) {
         return "127.0.0." + nodeId + ":7401";
     }
 }

@@ -1,8 +1,10 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
@@ -13,6 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,6 +32,8 @@ final class SimulatedCluster {
 
     private final Simulation simulation;
     private final Map<Integer, ClusterNode> nodes = new TreeMap<>();
+    private final Map<Integer, Set<Integer>> lostIdsByNode = new TreeMap<>();
+    private Consumer<NodeSettings.Builder> settingsEditor = _ -> {};
 
     SimulatedCluster(Simulation simulation, ClusterSettings settings) {
         this.simulation = simulation;
@@ -48,6 +54,16 @@ final class SimulatedCluster {
     void addNode() {
         machines.add(new SimulatedMachine(simulation, network, machines.size() + 1, this::runNode));
         machines.getLast().start();
+    }
+
+    /** Applies {@code editor} to the settings of each process that starts from now on, after the earlier editors. */
+    void editSettings(Consumer<NodeSettings.Builder> editor) {
+        settingsEditor = settingsEditor.andThen(editor);
+    }
+
+    /** Passes {@code --force-recovery-without} to the next process of {@code nodeId}. */
+    void forceRecovery(int nodeId, Set<Integer> lostNodeIds) {
+        lostIdsByNode.put(nodeId, lostNodeIds);
     }
 
     ClusterNode getNode(int nodeId) {
@@ -104,7 +120,10 @@ final class SimulatedCluster {
 
     /** A node that exits ends this thread with an exception, which is a violation. */
     private void runNode(SimulatedMachine machine) {
-        ClusterNode node = new ClusterNode(machine, network, settings);
+        NodeConfig config =
+                settings.createConfig(machine.getNodeId(), machine.getDisk().getDirectory(), settingsEditor);
+        ClusterNode node = new ClusterNode(machine, network, settings, config);
+        Optional.ofNullable(lostIdsByNode.remove(machine.getNodeId())).ifPresent(node::forceRecovery);
         nodes.put(machine.getNodeId(), node);
         node.start();
         machine.setShutdownHook(node::shutDown);

@@ -64,6 +64,17 @@ final class ReplicaPlanner {
         // Repairs come first, so that they get the nodes' limited moves.
         groups.replaceAll(group -> hasLeader(group) ? repairGroup(group) : group);
         groups.replaceAll(group -> hasLeader(group) && !isMoving(group) ? rebalanceGroup(group) : group);
+        for (int index = 0; index < groups.size(); index++) {
+            GroupPlacement group = groups.get(index);
+            if (group.getMovingSinceVersion() != currentGroups.get(index).getMovingSinceVersion()
+                    || (group.getGeneration() == 0 && hasLeader(group))) {
+                groups.set(
+                        index,
+                        group.toBuilder()
+                                .setGeneration(group.getGeneration() + 1)
+                                .build());
+            }
+        }
         return groups;
     }
 

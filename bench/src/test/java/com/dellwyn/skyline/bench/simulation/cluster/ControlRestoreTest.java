@@ -1,0 +1,115 @@
+package com.dellwyn.skyline.bench.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.simulation.SeedRunner;
+import com.dellwyn.skyline.server.simulation.SimulatedDisk;
+import com.dellwyn.skyline.server.simulation.SimulatedMachine;
+import com.dellwyn.skyline.server.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The control group loses its log or its latest versions, after every partition has moved to other nodes. */
+final class ControlRestoreTest {
+    private static final int SEED_COUNT = 2;
+    private static final List<Integer> CONTROL_IDS = List.of(1, 2, 3);
+    private static final List<Integer> OLD_IDS = List.of(4, 5, 6);
+    private static final List<Integer> GATEWAY_IDS = List.of(7);
+    private static final List<Integer> NEW_IDS = List.of(8, 9, 10);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void partitionsSurviveAnOldControlState(boolean usesOldDisks) {
+        assertThat(SeedRunner.findViolations(SEED_COUNT, simulation -> runScenario(simulation, usesOldDisks)))
+                .isEmpty();
+    }
+
+    /** The view no longer assigns the replicas, as after a crash that precedes the sync of their deletion. */
+    @Test
+    void restartedNodeDeletesTheReplicasThatItsGroupsHaveRemoved() {
+        SeedRunner.runSeed(1, simulation -> {
+            OperatedCluster operator = new OperatedCluster(simulation, 4);
+            operator.cluster.start();
+            operator.storeFleet(2);
+            simulation.runFor(Duration.ofSeconds(10));
+            SimulatedMachine machine = operator.getMachine(1);
+            machine.stop(false);
+            Map<String, byte[]> files = new TreeMap<>(machine.getStoredFiles().files());
+            machine.start();
+            assertThat(operator.countStoredPartitions(1)).isPositive();
+            operator.drainNode(1, 2);
+            operator.waitUntil("the deletion", () -> operator.countStoredPartitions(1) == 0);
+
+            machine.stop(false);
+            files.put("cluster-state.gz", machine.getStoredFiles().files().get("cluster-state.gz"));
+            machine.restoreDisk(new SimulatedDisk.Image(files));
+            machine.start();
+            assertThat(operator.countStoredPartitions(1)).isPositive();
+            operator.waitUntil("the second deletion", () -> operator.countStoredPartitions(1) == 0);
+        });
+    }
+
+    private static void runScenario(Simulation simulation, boolean usesOldDisks) {
+        OperatedCluster operator = new OperatedCluster(simulation, 7);
+        operator.setRoles(CONTROL_IDS, Roles.CONTROL);
+        operator.setRoles(OLD_IDS, Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+        operator.setRoles(NEW_IDS, Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+        operator.setRoles(GATEWAY_IDS, Roles.GATEWAY);
+        operator.cluster.start();
+        operator.killNodes(GATEWAY_IDS);
+        operator.killNodes(CONTROL_IDS);
+        List<SimulatedDisk.Image> oldDisks = CONTROL_IDS.stream()
+                .map(id -> operator.getMachine(id).getStoredFiles())
+                .toList();
+        operator.startNodes(CONTROL_IDS);
+        operator.startNodes(NEW_IDS);
+        operator.waitUntilReady(NEW_IDS);
+        OLD_IDS.forEach(id -> operator.drainNode(id, 8));
+        List<Update> fleet = operator.storeFleet(8);
+
+        long lastVersion = operator.cluster.getLatestView().getVersion();
+        operator.killNodes(OLD_IDS);
+        operator.killNodes(NEW_IDS);
+        operator.eraseNodes(CONTROL_IDS);
+        if (usesOldDisks) {
+            CONTROL_IDS.forEach(id -> operator.getMachine(id).restoreDisk(oldDisks.get(id - 1)));
+        }
+        operator.startNodes(CONTROL_IDS);
+        // Each absence of the gateway raises the version.
+        for (int round = 0;
+                round < lastVersion && operator.cluster.getNode(1).views.get().getVersion() <= lastVersion;
+                round++) {
+            operator.startNodes(GATEWAY_IDS);
+            simulation.runFor(Duration.ofSeconds(usesOldDisks ? 2 : 20));
+            operator.killNodes(GATEWAY_IDS);
+            simulation.runFor(Duration.ofSeconds(6));
+        }
+        StateView oldView = operator.cluster.getNode(1).views.get();
+        assertThat(oldView.getVersion()).isGreaterThan(lastVersion);
+        assertThat(oldView.getReplicaNodeIds(0)).hasSameElementsAs(OLD_IDS);
+
+        if (simulation.drawBoolean(0.5)) {
+            operator.startNodes(OLD_IDS);
+            simulation.runFor(Duration.ofSeconds(10));
+            assertThat(operator.tryStoreFleet(4))
+                    .as("drained nodes acknowledge updates")
+                    .isFalse();
+        }
+        operator.startNodes(NEW_IDS);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(NEW_IDS.stream().mapToLong(operator::countStoredPartitions).sum())
+                .as("stored replicas")
+                .isPositive();
+        operator.startNodes(GATEWAY_IDS);
+        operator.waitUntilReady(GATEWAY_IDS);
+        assertThat(operator.exportFleet(7)).hasSameElementsAs(fleet);
+    }
+}

@@ -1,0 +1,145 @@
+package com.dellwyn.skyline.bench.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.api.DrainNodeRequest;
+import com.dellwyn.skyline.api.ExportRequest;
+import com.dellwyn.skyline.api.SkylineGrpc;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.simulation.SimulatedMachine;
+import com.dellwyn.skyline.server.simulation.Simulation;
+import io.grpc.MethodDescriptor;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** A simulated cluster with a stored fleet, and the steps of the operator's procedures. Machine N runs node N by default. */
+final class OperatedCluster {
+    static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+    private static final int TRUCK_COUNT = 20;
+
+    final SimulatedCluster cluster;
+
+    private final Simulation simulation;
+    private final ClientHost clients;
+
+    OperatedCluster(Simulation simulation, int initialNodeCount) {
+        this.simulation = simulation;
+        cluster = new SimulatedCluster(simulation, ClusterSettings.createSmall(initialNodeCount));
+        clients = new ClientHost(simulation, cluster, TRUCK_COUNT, new Violations());
+    }
+
+    void setRoles(List<Integer> nodeIds, String... roles) {
+        cluster.editSettings(settings -> {
+            if (nodeIds.contains(settings.getNodeId())) {
+                settings.clearRoles().addAllRoles(List.of(roles));
+            }
+        });
+    }
+
+    SimulatedMachine getMachine(int machineId) {
+        return cluster.machines.get(machineId - 1);
+    }
+
+    void startNodes(List<Integer> machineIds) {
+        for (int machineId : machineIds) {
+            if (machineId > cluster.machines.size()) {
+                cluster.addNode();
+            }
+            getMachine(machineId).start();
+        }
+    }
+
+    void killNodes(List<Integer> machineIds) {
+        machineIds.forEach(id -> getMachine(id).stop(false));
+    }
+
+    /** Kills the nodes and empties their data directories. */
+    void eraseNodes(List<Integer> machineIds) {
+        killNodes(machineIds);
+        machineIds.forEach(id -> getMachine(id).emptyDisk());
+    }
+
+    void waitUntil(String description, BooleanSupplier condition) {
+        assertThat(simulation.runUntil(condition, TIMEOUT)).as(description).isTrue();
+    }
+
+    void waitUntilReady(List<Integer> machineIds) {
+        waitUntil(
+                "readiness of " + machineIds,
+                () -> machineIds.stream()
+                        .allMatch(id ->
+                                cluster.hasRejoined(id) && cluster.getNode(id).isReady()));
+    }
+
+    /** Drains {@code nodeId}, and waits until the view of {@code gatewayId} assigns it no replica. */
+    void drainNode(int nodeId, int gatewayId) {
+        DrainNodeRequest request =
+                DrainNodeRequest.newBuilder().setNodeId(nodeId).build();
+        waitUntil(
+                "the start of the drain",
+                () -> sendRequest(gatewayId, SkylineGrpc.getDrainNodeMethod(), request)
+                        .isPresent());
+        waitUntil(
+                "the end of the drain",
+                () -> IntStream.range(ReplicaHost.CONTROL_GROUP_ID, cluster.settings.partitionCount())
+                        .mapToObj(cluster.getNode(gatewayId).views.get()::getPlacement)
+                        .noneMatch(group -> StateView.getHostNodeIds(group).contains(nodeId)));
+    }
+
+    /** Returns whether an update of every truck was acknowledged. */
+    boolean tryStoreFleet(int gatewayId) {
+        UpdateRequest request = UpdateRequest.newBuilder()
+                .addAllUpdates(IntStream.range(0, TRUCK_COUNT)
+                        .mapToObj(clients.generator::createFullUpdate)
+                        .toList())
+                .build();
+        return sendRequest(gatewayId, SkylineGrpc.getApplyUpdatesMethod(), request)
+                .filter(response -> response.getResultsList().stream().noneMatch(UpdateResult::hasError))
+                .isPresent();
+    }
+
+    /** Updates every truck, and returns the export. */
+    List<Update> storeFleet(int gatewayId) {
+        waitUntil("the acknowledgements", () -> tryStoreFleet(gatewayId));
+        List<Update> fleet = exportFleet(gatewayId);
+        assertThat(fleet).hasSize(TRUCK_COUNT);
+        return fleet;
+    }
+
+    List<Update> exportFleet(int gatewayId) {
+        List<List<Update>> exports = new ArrayList<>();
+        waitUntil("an export", () -> {
+            sendRequest(gatewayId, SkylineGrpc.getExportFleetMethod(), ExportRequest.getDefaultInstance())
+                    .ifPresent(page -> exports.add(page.getTrucksList()));
+            return !exports.isEmpty();
+        });
+        return exports.getFirst();
+    }
+
+    /** Returns how many partitions have a directory on the disk of the running node. */
+    long countStoredPartitions(int machineId) {
+        Path feedDirectory = getMachine(machineId).getDisk().getDirectory().resolve("feed");
+        return IntStream.range(0, cluster.settings.partitionCount())
+                .filter(partition -> Files.exists(feedDirectory.resolve(Integer.toString(partition))))
+                .count();
+    }
+
+    private <Q, R> Optional<R> sendRequest(int gatewayId, MethodDescriptor<Q, R> method, Q request) {
+        List<Optional<R>> responses = new ArrayList<>();
+        clients.sendRequest(gatewayId, method, request, (response, _) -> responses.add(response));
+        waitUntil("the end of a call", () -> !responses.isEmpty());
+        return responses.getFirst();
+    }
+}

@@ -1,0 +1,47 @@
+package com.dellwyn.skyline.server.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.server.proto.Membership;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class RemovalCheckTest {
+    private static final Membership LOCAL = createMembership(10, false, 1, 2, 3);
+    private static final Membership NO_REPLICA = Membership.getDefaultInstance();
+
+    @Test
+    void needsALaterMembershipThatALeaderHasConfirmed() {
+        assertThat(provesRemoval(Map.of(2, createMembership(20, true, 2, 3, 4))))
+                .isTrue();
+        assertThat(provesRemoval(Map.of(2, createMembership(20, false, 2, 3, 4))))
+                .isFalse();
+        assertThat(provesRemoval(Map.of(2, createMembership(5, true, 2, 3, 4)))).isFalse();
+        assertThat(provesRemoval(Map.of(2, createMembership(20, true, 1, 2, 4))))
+                .isFalse();
+        assertThat(provesRemoval(Map.of(2, NO_REPLICA, 3, NO_REPLICA))).isFalse();
+    }
+
+    @Test
+    void acceptsUnknownVotersOnlyAfterAllKnownOnesHaveLeft() {
+        Membership unknown = createMembership(20, true, 4, 5, 6);
+
+        assertThat(provesRemoval(Map.of(2, NO_REPLICA, 4, unknown))).isFalse();
+        assertThat(provesRemoval(Map.of(2, NO_REPLICA, 3, LOCAL, 4, unknown))).isFalse();
+        assertThat(provesRemoval(Map.of(2, NO_REPLICA, 3, NO_REPLICA, 4, unknown)))
+                .isTrue();
+    }
+
+    private static boolean provesRemoval(Map<Integer, Membership> answers) {
+        return RemovalCheck.provesRemoval(1, LOCAL, answers);
+    }
+
+    private static Membership createMembership(long logIndex, boolean isConfirmed, Integer... voterIds) {
+        return Membership.newBuilder()
+                .setLogIndex(logIndex)
+                .setConfirmed(isConfirmed)
+                .addAllVoterNodeIds(List.of(voterIds))
+                .build();
+    }
+}
