@@ -116,6 +116,7 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <skipTests>${skipTests}</skipTests>
           <systemPropertyVariables>
             <skyline.root>${maven.multiModuleProjectDirectory}</skyline.root>
             <skyline.archive>${project.build.directory}/skyline-${project.version}.tar.gz</skyline.archive>

@@ -25,6 +25,16 @@
       <directory>${project.basedir}/../api/src/main/proto</directory>
       <outputDirectory>proto</outputDirectory>
     </fileSet>
+    <!-- The manual links to these files. -->
+    <fileSet>
+      <directory>${project.basedir}/..</directory>
+      <outputDirectory/>
+      <includes>
+        <include>journal/*</include>
+        <include>api/src/main/proto/**</include>
+        <include>api/src/main/java/com/dellwyn/skyline/api/PackedChanges.java</include>
+      </includes>
+    </fileSet>
     <!-- Not a dependencySet: that resolves versions anew, and can differ from the class path in the manifest. -->
     <fileSet>
       <directory>${project.build.directory}/dependency</directory>

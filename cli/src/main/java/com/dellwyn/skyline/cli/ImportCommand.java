@@ -89,8 +89,10 @@ final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        // The backup of an empty cluster has no content that shows its format.
+        boolean isEmptyFile = Files.isRegularFile(file) && Files.size(file) == 0;
         var reader = new FleetReader(new ImportOptions(
-                format,
+                format == null && isEmptyFile ? FileFormat.ofName(file) : format,
                 encoding,
                 timeZone,
                 timeFormat,

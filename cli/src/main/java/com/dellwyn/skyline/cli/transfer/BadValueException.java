@@ -1,7 +1,7 @@
 package com.dellwyn.skyline.cli.transfer;
 
 /** A fault of one row. The other rows of the file can still be imported. */
-final class BadValueException extends Exception {
+class BadValueException extends Exception {
     private static final int MAX_QUOTED_LENGTH = 80;
 
     BadValueException(String message) {

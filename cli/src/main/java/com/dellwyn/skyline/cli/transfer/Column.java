@@ -28,6 +28,7 @@ enum Column {
     EXPIRED("", ""),
     OBSERVED_AT("time timestamp", "date observed at ts utc epoch seen"),
     OBSERVED_AT_MS("", ""),
+    FIELD_TIMES_MS("", ""),
     REMOVE("", "delete");
 
     private static final Pattern IGNORED_CHARACTERS = Pattern.compile("[^\\p{L}\\p{N}]");

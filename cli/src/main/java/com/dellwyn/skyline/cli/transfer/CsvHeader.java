@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.cli.transfer;
 
+import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +24,8 @@ record CsvHeader(
         CSVFormat format, long lineNumber, List<String> names, List<@Nullable Column> columns, int skippedLineCount) {
 
     private static final int MAX_LINE_NUMBER = 100;
+
+    private static final CharMatcher NUMBER_CHARACTERS = CharMatcher.anyOf("0123456789+-.,");
 
     /** The width of a spreadsheet. Each unknown name is compared with all known ones. */
     private static final int MAX_COLUMN_COUNT = 16_384;
@@ -104,6 +107,12 @@ record CsvHeader(
                 .toList();
     }
 
+    /** Returns the column of the cell at {@code index}, or null if that cell is not read. */
+    @Nullable
+    Column getColumn(int index) {
+        return index < columns.size() ? columns.get(index) : null;
+    }
+
     boolean isIgnored(int index) {
         return index < names.size()
                 && columns.get(index) == null
@@ -111,14 +120,33 @@ record CsvHeader(
     }
 
     /** Returns whether {@code row} repeats this header, as in concatenated files. */
-    boolean isRepeatedBy(CSVRecord row) {
-        for (int index = 0; index < names.size(); index++) {
+    boolean isRepeatedBy(List<String> row) {
+        for (int index = 0; index < Math.max(names.size(), row.size()); index++) {
             String cell = index < row.size() ? SpreadsheetText.trimCell(row.get(index)) : "";
-            if (!cell.equals(names.get(index))) {
+            if (!cell.equals(index < names.size() ? names.get(index) : "")) {
                 return false;
             }
         }
         return lineNumber > 0;
+    }
+
+    /** Returns the header that {@code row} is, or null unless it names two columns and has no number. */
+    @Nullable
+    CsvHeader findNextHeader(List<String> row, long rowLineNumber, ColumnMapping mapping) {
+        if (lineNumber == 0
+                || row.size() > MAX_COLUMN_COUNT
+                || row.stream().anyMatch(cell -> !cell.isEmpty() && NUMBER_CHARACTERS.matchesAllOf(cell))) {
+            return null;
+        }
+        List<String> rowNames = row.stream().map(SpreadsheetText::trimCell).toList();
+        return rowNames.stream()
+                                .map(mapping::findColumn)
+                                .filter(Objects::nonNull)
+                                .distinct()
+                                .count()
+                        > 1
+                ? createHeader(format, rowLineNumber, rowNames, 0, mapping)
+                : null;
     }
 
     private static String describeMissingHeader(String firstLine) {

@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.cli.transfer;
 
-import com.dellwyn.skyline.api.Update;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,8 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,25 +19,47 @@ import org.jspecify.annotations.Nullable;
  * of its fixes would give wrong probabilities.
  */
 final class CsvReader {
-    private final CsvHeader header;
+    private final ColumnMapping mapping;
     private final UpdateSink sink;
     private final RowParser rowParser;
-    private final @Nullable Column[] columnsByIndex;
     private final Map<RowGroup.Key, RowGroup> groupsByKey = new HashMap<>();
     private final List<RowGroup> groups = new ArrayList<>();
     // Trucks with a bad row whose time is unknown, so that it may belong to any of their updates.
     private final Set<String> rejectedTruckIds = new HashSet<>();
+    private Section section;
+    private @Nullable RowGroup previousGroup;
     private long rowCount;
 
-    CsvReader(CsvHeader header, RowParser rowParser, UpdateSink sink) {
-        this.header = header;
+    /** The rows below one header. Concatenated files have several. */
+    private record Section(
+            CsvHeader header, CsvRowParser parser, CsvAmbiguities ambiguities, TruncationDetector truncation) {}
+
+    CsvReader(CsvHeader header, ColumnMapping mapping, RowParser rowParser, UpdateSink sink) {
+        this.mapping = mapping;
         this.rowParser = rowParser;
         this.sink = sink;
-        columnsByIndex = header.columns().toArray(new Column[0]);
+        section = startSection(header);
     }
 
-    /** Reads the rows below the header, and returns the number of those that hold data. */
-    long readRows(BufferedReader reader) throws IOException {
+    /**
+     * Reads the rows below the header, and returns the number of those that hold data.
+     *
+     * @param hasFinalLineEnding is called once {@code reader} is at its end
+     */
+    long readRows(BufferedReader reader, BooleanSupplier hasFinalLineEnding) throws IOException {
+        CsvHeader header = section.header;
+        if (header.skippedLineCount() > 0) {
+            sink.onNote("The header is at line " + header.lineNumber() + ". The lines above it were skipped.");
+        }
+        new CsvRows(reader, header)
+                .forEachRow((cells, lineNumber, isLast) ->
+                        readRow(cells, lineNumber, !isLast || hasFinalLineEnding.getAsBoolean()));
+
+        passUpdates();
+        return rowCount;
+    }
+
+    private Section startSection(CsvHeader header) {
         if (!header.listIgnoredNames().isEmpty()) {
             sink.onNote("Ignored columns: "
                     + header.listIgnoredNames().stream()
@@ -46,63 +67,50 @@ final class CsvReader {
                             .collect(Collectors.joining(", "))
                     + ".");
         }
-        if (header.skippedLineCount() > 0) {
-            sink.onNote("The header is at line " + header.lineNumber() + ". The lines above it were skipped.");
-        }
-        new CsvRows(reader, header).forEachRow(this::readRow);
-
-        passUpdates();
-        return rowCount;
+        var parser = new CsvRowParser(header, rowParser);
+        return new Section(header, parser, new CsvAmbiguities(header, parser), new TruncationDetector(header));
     }
 
-    private void readRow(CSVRecord row, long lineNumber) {
-        if (isBlank(row) || header.isRepeatedBy(row)) {
+    private void readRow(List<String> cells, long lineNumber, boolean hasLineEnding) {
+        if (isBlank(cells) || section.header.isRepeatedBy(cells)) {
+            return;
+        }
+        if (section.ambiguities.hasEnclosedRows(cells)) {
+            throw new IllegalArgumentException("line " + lineNumber + ": a quoted cell starts in this row and holds"
+                    + " the rows below it; delete the stray quotes; nothing was imported");
+        }
+        CsvHeader nextHeader = section.header.findNextHeader(cells, lineNumber, mapping);
+        if (nextHeader != null) {
+            sink.onNote("The header at line " + lineNumber + " names the columns of the rows below it.");
+            section = startSection(nextHeader);
             return;
         }
         rowCount++;
-        rowParser.startRow();
-        BadValueException failure = null;
-        boolean isTimeUnknown = false;
-        // Parsing continues after a bad cell, to find the update that the row belongs to.
-        for (int index = 0; index < row.size(); index++) {
-            Column column = index < columnsByIndex.length ? columnsByIndex[index] : null;
-            try {
-                readCell(column, index, row.get(index));
-            } catch (BadValueException e) {
-                failure = failure == null ? e : failure;
-                isTimeUnknown |= column == null || column.getField() == Column.OBSERVED_AT;
-            }
+        BadValueException truncation = hasLineEnding ? null : section.truncation.findTruncation(cells);
+        BadValueException ambiguity = truncation != null ? truncation : section.ambiguities.findSplitValue(cells);
+        CsvRowParser.Result row = section.parser.parseCells(cells);
+        String truckId = row.values().getTruckId();
+        if (truncation != null
+                && previousGroup != null
+                && previousGroup.key.truckId().startsWith(truckId)) {
+            // The row's id or time may be incomplete, so it may be another fix of the preceding update.
+            previousGroup.rejected = true;
         }
-        Update.Builder values = rowParser.getPartialRow();
-        RowGroup group = findGroup(RowGroup.Key.of(values), lineNumber);
+        RowGroup group = findGroup(RowGroup.Key.of(row.values()), lineNumber);
+        previousGroup = group;
         try {
+            BadValueException failure = ambiguity != null ? ambiguity : row.failure();
             if (failure != null) {
                 throw failure;
             }
-            group.addRow(rowParser.finishRow());
+            group.addRow(row.values());
+            section.truncation.addCompleteRow(cells);
         } catch (BadValueException e) {
             group.rejected = true;
-            if (isTimeUnknown || !values.hasObservedAtMs()) {
-                rejectedTruckIds.add(values.getTruckId());
+            if (row.isTimeUnknown()) {
+                rejectedTruckIds.add(truckId);
             }
-            sink.onError(lineNumber, e.getMessage() + describeSkip(values.getTruckId()));
-        }
-    }
-
-    private void readCell(@Nullable Column column, int index, String cell) throws BadValueException {
-        boolean isText = column == Column.TRUCK_ID || column == Column.EQUIPMENT;
-        String text = isText ? SpreadsheetText.unescapeCell(cell) : SpreadsheetText.trimCell(cell);
-        if (text.isEmpty()) {
-            return;
-        }
-        if (column == Column.TRUCK_ID && !cell.startsWith("'")) {
-            RowParser.checkIdIsExact(text);
-        }
-        if (column != null) {
-            rowParser.setValue(column, text);
-        } else if (!header.isIgnored(index)) {
-            throw new BadValueException(
-                    "cell " + (index + 1), text, "the header names no column for it: is a separator unquoted?");
+            sink.onError(lineNumber, e.getMessage() + describeSkip(truckId, row.isTimeUnknown()));
         }
     }
 
@@ -112,17 +120,20 @@ final class CsvReader {
         for (RowGroup group : groups.reversed()) {
             String truckId = group.key.truckId();
             if (group.key.timeMs() == RowGroup.NO_TIME) {
-                untimedGroups.put(truckId, group);
+                if (group.rowCount > 0) {
+                    untimedGroups.put(truckId, group);
+                }
             } else if (untimedGroups.containsKey(truckId) && rejectedTruckIds.add(truckId)) {
                 sink.onError(
                         untimedGroups.get(truckId).lineNumber,
-                        "the time is missing, but line " + group.lineNumber + " has one" + describeSkip(truckId));
+                        "the time is missing, but line " + group.lineNumber + " has one" + describeSkip(truckId, true));
             }
         }
     }
 
-    private static String describeSkip(String truckId) {
-        return truckId.isEmpty() ? "" : " (truck " + BadValueException.quoteValue(truckId) + " is skipped)";
+    private static String describeSkip(String truckId, boolean skipsAllUpdates) {
+        String subject = skipsAllUpdates ? " (truck " : " (this update of truck ";
+        return truckId.isEmpty() ? "" : subject + BadValueException.quoteValue(truckId) + " is skipped)";
     }
 
     private RowGroup findGroup(RowGroup.Key key, long lineNumber) {
@@ -149,7 +160,7 @@ final class CsvReader {
         }
     }
 
-    private static boolean isBlank(CSVRecord row) {
+    private static boolean isBlank(List<String> row) {
         for (int index = 0; index < row.size(); index++) {
             if (!SpreadsheetText.trimCell(row.get(index)).isEmpty()) {
                 return false;

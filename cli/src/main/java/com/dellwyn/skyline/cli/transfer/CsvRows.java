@@ -5,12 +5,12 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.ObjLongConsumer;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -22,24 +22,31 @@ import org.apache.commons.csv.CSVRecord;
 final class CsvRows {
     private static final int BATCH_CHARACTER_COUNT = 1 << 18;
 
-    private record Row(CSVRecord cells, long lineNumber) {}
+    interface RowConsumer {
+        void acceptRow(List<String> cells, long lineNumber, boolean isLast);
+    }
+
+    private record Row(CSVRecord cells, long lineNumber, boolean isLast) {}
 
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
     private final long headerLineNumber;
+    private long nextLineNumber;
 
     CsvRows(Reader reader, CsvHeader header) throws IOException {
         parser = CSVParser.parse(reader, header.format());
         records = parser.iterator();
         headerLineNumber = header.lineNumber();
+        nextLineNumber = headerLineNumber + 1;
     }
 
     /** Passes each row and its first line's number to {@code consumer}, on the calling thread. */
-    void forEachRow(ObjLongConsumer<CSVRecord> consumer) {
+    void forEachRow(RowConsumer consumer) {
         List<Row> batch = readBatch();
         while (!batch.isEmpty()) {
             CompletableFuture<List<Row>> nextBatch = CompletableFuture.supplyAsync(this::readBatch);
-            batch.forEach(row -> consumer.accept(row.cells(), row.lineNumber()));
+            batch.forEach(
+                    row -> consumer.acceptRow(Arrays.asList(row.cells().values()), row.lineNumber(), row.isLast()));
             try {
                 batch = nextBatch.join();
             } catch (CompletionException e) {
@@ -55,11 +62,13 @@ final class CsvRows {
                 || batch.getLast().cells().getCharacterPosition()
                                 - batch.getFirst().cells().getCharacterPosition()
                         < BATCH_CHARACTER_COUNT) {
-            long lineNumber = headerLineNumber + parser.getCurrentLineNumber() + 1;
+            long lineNumber = nextLineNumber;
             if (!hasNextRecord(lineNumber)) {
                 break;
             }
-            batch.add(new Row(records.next(), lineNumber));
+            CSVRecord cells = records.next();
+            nextLineNumber = headerLineNumber + parser.getCurrentLineNumber() + 1;
+            batch.add(new Row(cells, lineNumber, !hasNextRecord(nextLineNumber)));
         }
         return batch;
     }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.cli.transfer;
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.cli.output.ProgressBar;
 import com.dellwyn.skyline.client.SkylineClient;
+import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -14,9 +15,13 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /** Writes one export of the fleet. */
 public final class Exporter {
+    /** Such a path resolves to the file that the shell has opened, which must not be replaced. */
+    private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/dev/std(out|err)|/(dev|proc/self)/fd/\\d+");
+
     private final SkylineClient client;
     private final FileFormat format;
     private final ProgressBar progress;
@@ -33,8 +38,11 @@ public final class Exporter {
 
     /** Returns the number of trucks. A failed export leaves an existing {@code file} as it was. */
     public long exportToFile(Path file) throws IOException {
-        if (Files.exists(file) && !Files.isRegularFile(file)) {
-            try (OutputStream output = Files.newOutputStream(file)) {
+        if (DESCRIPTOR_PATH
+                        .matcher(file.toAbsolutePath().normalize().toString())
+                        .matches()
+                || (Files.exists(file) && !Files.isRegularFile(file))) {
+            try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
                 return exportToStream(output);
             }
         }
@@ -47,6 +55,7 @@ public final class Exporter {
             channel.force(true);
         }
         Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+        AtomicFiles.syncPath(directory);
         return truckCount;
     }
 
@@ -64,10 +73,7 @@ public final class Exporter {
 
     private void writePage(FleetWriter writer, ExportPage page) {
         try {
-            writer.writeTrucks(page.getTrucksList());
-            if (format == FileFormat.JSONL) {
-                writer.writeTrucks(page.getAbsentTrucksList());
-            }
+            writer.writePage(page);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -28,7 +28,8 @@ public final class FleetReader {
 
     /** Returns the number of rows that hold data. */
     long readUpdates(InputStream input, UpdateSink sink) throws IOException {
-        BufferedReader reader = openText(input);
+        LineLimitReader text = openText(input);
+        var reader = new BufferedReader(text, BUFFER_LENGTH);
         FileFormat format = options.format() != null
                 ? options.format()
                 : options.hasHeader() ? detectFormat(reader) : FileFormat.CSV;
@@ -38,14 +39,15 @@ public final class FleetReader {
                                 options.hasHeader()
                                         ? CsvHeader.readHeader(reader, options.columns())
                                         : CsvHeader.createPositional(reader, options.columns()),
+                                options.columns(),
                                 rowParser,
                                 sink)
-                        .readRows(reader);
+                        .readRows(reader, text::isAtLineStart);
             case JSONL -> new JsonLinesReader(options.columns(), rowParser, sink).readLines(reader);
         };
     }
 
-    private BufferedReader openText(InputStream input) throws IOException {
+    private LineLimitReader openText(InputStream input) throws IOException {
         BOMInputStream bytes = BOMInputStream.builder()
                 .setInputStream(input)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
@@ -55,7 +57,7 @@ public final class FleetReader {
                 .onMalformedInput(CodingErrorAction.REPLACE)
                 .onUnmappableCharacter(CodingErrorAction.REPLACE)
                 .replaceWith(MALFORMED_INPUT_MARKER);
-        return new BufferedReader(new LineLimitReader(new InputStreamReader(bytes, decoder)), BUFFER_LENGTH);
+        return new LineLimitReader(new InputStreamReader(bytes, decoder));
     }
 
     private static FileFormat detectFormat(BufferedReader reader) throws IOException {

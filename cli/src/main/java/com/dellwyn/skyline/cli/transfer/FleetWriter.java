@@ -2,6 +2,8 @@ package com.dellwyn.skyline.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dellwyn.skyline.api.BackupMarkers;
+import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
@@ -13,16 +15,17 @@ import java.time.Instant;
 import java.util.List;
 import org.apache.commons.csv.CSVFormat;
 
-/** Writes the updates of an export. {@link FleetReader} reads JSON Lines back to equal updates; CSV lacks their field times. */
+/** Writes the updates of an export. {@link FleetReader} reads them back; CSV lacks the absent trucks. */
 final class FleetWriter {
     private static final String CSV_HEADER =
-            "truck_id,price_per_mile,rating,hours_left,equipment,observed_at,lat,lon,weight,available,expired\n";
+            "truck_id,price_per_mile,rating,hours_left,equipment,observed_at,lat,lon,weight,available,expired,field_times_ms\n";
 
     private static final List<FieldDescriptor> TIME_FIELDS =
             FieldTimes.getDescriptor().getFields();
 
     private final FileFormat format;
     private final OutputStream output;
+    private final BackupMarkers markers = new BackupMarkers();
     private final StringBuilder text = new StringBuilder();
 
     FleetWriter(FileFormat format, OutputStream output) {
@@ -33,14 +36,27 @@ final class FleetWriter {
 
     /** Writes {@code trucks}. The first call also writes the header. */
     void writeTrucks(List<Update> trucks) throws IOException {
+        output.write(formatTrucks(trucks).getBytes(UTF_8));
+    }
+
+    void writePage(ExportPage page) throws IOException {
+        String lines = formatTrucks(page.getTrucksList());
+        if (format == FileFormat.JSONL) {
+            lines = markers.markLines(page, lines + formatTrucks(page.getAbsentTrucksList()));
+        }
+        output.write(lines.getBytes(UTF_8));
+    }
+
+    private String formatTrucks(List<Update> trucks) throws IOException {
         for (Update truck : trucks) {
             switch (format) {
                 case CSV -> appendRows(truck);
                 case JSONL -> appendLine(truck);
             }
         }
-        output.write(text.toString().getBytes(UTF_8));
+        String lines = text.toString();
         text.setLength(0);
+        return lines;
     }
 
     private void appendRows(Update truck) throws IOException {
@@ -52,8 +68,8 @@ final class FleetWriter {
         appendTextCell(prefix, truck.getEquipment());
         // A spreadsheet would round 13 digits of epoch milliseconds; it keeps RFC 3339 as text.
         prefix.append(',').append(Instant.ofEpochMilli(truck.getObservedAtMs())).append(',');
-        String suffix =
-                "," + (truck.hasAvailable() ? truck.getAvailable() : "") + (truck.getExpired() ? ",true\n" : ",\n");
+        String suffix = "," + (truck.hasAvailable() ? truck.getAvailable() : "")
+                + (truck.getExpired() ? ",true," : ",,") + FieldTimesText.formatCell(truck) + "\n";
         for (Fix fix : truck.getFixesList()) {
             text.append(prefix).append(fix.getLat());
             text.append(',').append(fix.getLon());
@@ -63,8 +79,11 @@ final class FleetWriter {
 
     private static void appendTextCell(StringBuilder row, String value) throws IOException {
         String cell = SpreadsheetText.escapeCell(value);
-        if (cell.indexOf(';') >= 0 || cell.indexOf('\t') >= 0) {
-            // A spreadsheet that splits at these characters would otherwise see the rest as a cell of its own.
+        if (cell.indexOf(';') >= 0
+                || cell.indexOf('\t') >= 0
+                || !SpreadsheetText.trimCell(cell).equals(cell)) {
+            // A spreadsheet that splits at these characters would otherwise see the rest as a cell of its own,
+            // and the importer would trim an unquoted cell.
             row.append('"').append(cell.replace("\"", "\"\"")).append('"');
         } else if (!cell.isEmpty()) {
             CSVFormat.RFC4180.print(cell, row, true);

@@ -1,18 +1,16 @@
 package com.dellwyn.skyline.cli.transfer;
 
+import com.dellwyn.skyline.api.BackupMarkers;
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Update;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.google.common.primitives.Longs;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 
 /** Reads one update per line, in the form of the HTTP API or with a plain lat and lon, and passes each on at once. */
@@ -38,6 +36,8 @@ final class JsonLinesReader {
     long readLines(BufferedReader reader) throws IOException {
         long rowCount = 0;
         long lineNumber = 0;
+        boolean isBackup = false;
+        boolean hasBackupEnd = false;
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
             lineNumber++;
             String text = SpreadsheetText.trimCell(line);
@@ -49,6 +49,8 @@ final class JsonLinesReader {
                         + " here; expected JSON Lines, with one object per line");
             }
             rowCount++;
+            isBackup |= text.endsWith(BackupMarkers.CONTINUATION_SUFFIX);
+            hasBackupEnd |= text.endsWith(BackupMarkers.END_SUFFIX);
             try (JsonParser parser = JSON.createParser(text)) {
                 sink.onUpdate(lineNumber, 1, parseUpdate(parser));
             } catch (BadValueException e) {
@@ -63,6 +65,11 @@ final class JsonLinesReader {
                                 + e.getOriginalMessage()
                                         .replaceFirst("(?s)( \\((start marker|for )|: enable `).*", ""));
             }
+        }
+        if (isBackup && !hasBackupEnd) {
+            sink.onError(
+                    lineNumber,
+                    "the file is an export that lacks its last line, so it holds only part of the fleet; import a complete copy");
         }
         return rowCount;
     }
@@ -127,18 +134,8 @@ final class JsonLinesReader {
         }
         FieldTimes.Builder times = FieldTimes.newBuilder();
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-            FieldDescriptor field = FieldTimes.getDescriptor().findFieldByName(key.toLowerCase(Locale.ROOT));
-            if (field == null || times.hasField(field)) {
-                throw new BadValueException("field " + BadValueException.quoteValue(key) + " is "
-                        + (field == null ? "unknown" : "given twice") + " in " + FIELD_TIMES_KEY);
-            }
             parser.nextToken();
-            Long timeMs = Longs.tryParse(parser.getText());
-            if (timeMs == null) {
-                throw new BadValueException(
-                        FIELD_TIMES_KEY + "." + key, parser.getText(), "expected epoch milliseconds");
-            }
-            times.setField(field, timeMs);
+            FieldTimesText.setTime(times, key, parser.getText());
         }
         rowParser.getPartialRow().setFieldTimesMs(times);
     }

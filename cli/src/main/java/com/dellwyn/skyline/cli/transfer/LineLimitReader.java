@@ -33,6 +33,11 @@ final class LineLimitReader extends Reader {
         return count;
     }
 
+    /** Returns whether the text so far ends with a line ending. */
+    boolean isAtLineStart() {
+        return lineLength == 0;
+    }
+
     @Override
     public void close() throws IOException {
         source.close();

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.cli.transfer;
 
+import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateOrBuilder;
@@ -41,6 +42,7 @@ final class RowGroup {
     private double hoursLeft = Double.NaN;
     private @Nullable String equipment;
     private @Nullable Boolean available;
+    private @Nullable FieldTimes fieldTimes;
     private boolean expired;
     private boolean remove;
     private double[] fixValues = NO_FIXES;
@@ -75,6 +77,9 @@ final class RowGroup {
             }
             available = row.getAvailable();
         }
+        if (row.hasFieldTimesMs()) {
+            fieldTimes = row.getFieldTimesMs();
+        }
         expired |= row.getExpired();
         remove |= row.getRemove();
         if (row.getFixesCount() > 0) {
@@ -101,6 +106,9 @@ final class RowGroup {
         }
         if (available != null) {
             update.setAvailable(available);
+        }
+        if (fieldTimes != null) {
+            update.setFieldTimesMs(fieldTimes);
         }
         if (expired) {
             update.setExpired(true);

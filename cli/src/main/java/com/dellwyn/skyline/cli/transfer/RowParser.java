@@ -11,13 +11,14 @@ import java.util.regex.Pattern;
 final class RowParser {
     private static final CharMatcher SURROGATES = CharMatcher.inRange(Character.MIN_SURROGATE, Character.MAX_SURROGATE);
     private static final Pattern INTEGER_WITH_POINT = Pattern.compile("\\d+[.,]0");
-    private static final Pattern SCIENTIFIC_NUMBER = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
+    private static final Pattern SCIENTIFIC_NUMBER = Pattern.compile("\\d([.,]\\d+[eE]\\+?|[eE]\\+)\\d+");
 
     private final String defaultTruckId;
     private final NumberParser numberParser = new NumberParser();
     private final TimeParser timeParser;
     private final Update.Builder update = Update.newBuilder();
     private final Fix.Builder fix = Fix.newBuilder();
+    private String fieldTimesCell = "";
 
     RowParser(ImportOptions options) {
         defaultTruckId = Objects.requireNonNullElse(options.columns().getTruckId(), "");
@@ -27,6 +28,7 @@ final class RowParser {
     void startRow() {
         update.clear().setTruckId(defaultTruckId);
         fix.clear();
+        fieldTimesCell = "";
     }
 
     /** Sets a field. {@code text} is trimmed unless it is a truck id, and is empty only if it is text. */
@@ -41,6 +43,7 @@ final class RowParser {
             case LON -> fix.setLon(numberParser.parseNumber(column, text));
             case WEIGHT -> fix.setWeight(numberParser.parseNumber(column, text));
             case OBSERVED_AT, OBSERVED_AT_MS -> update.setObservedAtMs(timeParser.parseTimeMs(column, text));
+            case FIELD_TIMES_MS -> fieldTimesCell = text;
             case ACCURACY_METERS -> fix.setAccuracyMeters(numberParser.parseNumber(column, text));
             case AVAILABLE -> update.setAvailable(parseBoolean(column, text));
             case EXPIRED -> update.setExpired(parseBoolean(column, text));
@@ -64,6 +67,9 @@ final class RowParser {
             throw new BadValueException("truck_id is missing");
         }
         finishFix();
+        if (!fieldTimesCell.isEmpty()) {
+            FieldTimesText.applyCell(fieldTimesCell, update);
+        }
         return update;
     }
 
@@ -74,7 +80,7 @@ final class RowParser {
 
     /** Refuses an id that was saved as a floating-point number, which would merge or duplicate trucks. */
     static void checkIdIsExact(String text) throws BadValueException {
-        if (text.indexOf('+') > 0 && SCIENTIFIC_NUMBER.matcher(text).matches()) {
+        if (Character.isDigit(text.charAt(0)) && SCIENTIFIC_NUMBER.matcher(text).matches()) {
             throw new BadValueException(
                     Column.TRUCK_ID.fieldName,
                     text,

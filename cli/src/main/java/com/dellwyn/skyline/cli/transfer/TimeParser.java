@@ -21,12 +21,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses RFC 3339 and epoch times. It refuses a time that has more than one reading. Not thread-safe. */
 final class TimeParser {
+    /** A refused time that is complete and legible, so its row cannot be part of an update with a valid time. */
+    static final class DistinctTimeException extends BadValueException {
+        DistinctTimeException(Column column, String text, String expectation) {
+            super(column.fieldName, text, expectation);
+        }
+    }
+
+    private static final Pattern ZERO_DATE = Pattern.compile("0++[-/.]0++[-/.]0[0:.TZ ]*+");
     private static final Pattern NUMBER = Pattern.compile("-?\\d{1,18}([.,]\\d{1,9})?([eE]\\+?\\d{1,2})?");
     private static final Pattern UTC_INSTANT =
             Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d(\\.\\d{3})?Z");
     // Smaller numbers are spreadsheet serial dates or yyyymmdd more often than times before 1973.
     private static final double MIN_EPOCH_SECONDS = 1e8;
-    private static final double MIN_EPOCH_MS = 1e11;
+    private static final double MAX_EPOCH_SECONDS = 1e11;
+    // A number of 12 digits is yyyyMMddHHmm or yyMMddHHmmss more often than a time before September 2001.
+    private static final double MIN_EPOCH_MS = 1e12;
     private static final DateTimeFormatter YEAR_FIRST = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
             .appendValue(ChronoField.YEAR, 4)
@@ -39,6 +49,7 @@ final class TimeParser {
     private final DateTimeFormatter formatter;
     private final @Nullable String pattern;
     private final @Nullable ZoneId defaultZone;
+    private final ZoneNames zoneNames = new ZoneNames();
     // Consecutive rows of one truck repeat their time.
     private @Nullable String lastText;
     private long lastTimeMs;
@@ -69,9 +80,18 @@ final class TimeParser {
         if (column == Column.OBSERVED_AT_MS || number.doubleValue() >= MIN_EPOCH_MS) {
             return number.longValue();
         }
-        if (number.doubleValue() < MIN_EPOCH_SECONDS) {
+        if (number.doubleValue() >= MAX_EPOCH_SECONDS) {
             throw new BadValueException(
-                    column.fieldName, text, "expected RFC 3339, or epoch seconds or milliseconds after 1973");
+                    column.fieldName,
+                    text,
+                    "as epoch milliseconds it is before 2002; for a date without separators pass --time-format, such as yyyyMMddHHmm");
+        }
+        if (number.doubleValue() < MIN_EPOCH_SECONDS) {
+            String expectation = "expected RFC 3339, or epoch seconds or milliseconds after 1973";
+            // A tracker without a clock writes 0 or -1. Another small number may be a valid time that has lost digits.
+            throw number.signum() <= 0
+                    ? new DistinctTimeException(column, text, expectation)
+                    : new BadValueException(column.fieldName, text, expectation);
         }
         return number.movePointRight(3).longValue();
     }
@@ -84,8 +104,11 @@ final class TimeParser {
             }
             TemporalAccessor parsed = formatter.parse(text);
             var localTime = LocalDateTime.of(LocalDate.from(parsed), LocalTime.from(parsed));
-            ZoneId zone = parsed.query(TemporalQueries.zone());
-            if (zone == null) {
+            ZoneOffset offset = parsed.query(TemporalQueries.offset());
+            ZoneId zone = offset != null ? offset : parsed.query(TemporalQueries.zone());
+            if (zone != null) {
+                zone = zoneNames.resolveZone(column, text, zone, localTime);
+            } else {
                 String upperCase = text.toUpperCase(Locale.ROOT);
                 zone = upperCase.endsWith("UTC") || upperCase.endsWith("GMT") ? ZoneOffset.UTC : defaultZone;
             }
@@ -95,8 +118,8 @@ final class TimeParser {
             }
             List<ZoneOffset> offsets = zone.getRules().getValidOffsets(localTime);
             if (offsets.size() != 1) {
-                throw new BadValueException(
-                        column.fieldName, text, "it falls in a clock change of " + zone + ": add a UTC offset");
+                throw new DistinctTimeException(
+                        column, text, "it falls in a clock change of " + zone + ": add a UTC offset");
             }
             return localTime.toInstant(offsets.getFirst()).toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
@@ -104,7 +127,9 @@ final class TimeParser {
                     ? "expected a date and a time in the pattern " + pattern
                     : "expected RFC 3339, such as 2026-01-31T08:15:00Z, or an epoch time; for another form pass"
                             + " --time-format";
-            throw new BadValueException(column.fieldName, text, expectation);
+            throw ZERO_DATE.matcher(text).matches()
+                    ? new DistinctTimeException(column, text, expectation)
+                    : new BadValueException(column.fieldName, text, expectation);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.api.BackupMarkers;
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.DrainNodeResponse;
 import com.dellwyn.skyline.api.ExplainRequest;
@@ -152,13 +153,15 @@ final class HttpApi {
     private HttpResponse exportFleet(ServiceRequestContext context, HttpRequest request) {
         context.clearRequestTimeout();
         HttpResponseWriter response = HttpResponse.streaming();
+        BackupMarkers markers = new BackupMarkers();
         AtomicBoolean isStarted = new AtomicBoolean();
         var _ = ExportPump.copyPages(fleet, workers, page -> {
                     if (!isStarted.getAndSet(true)) {
                         response.write(createExportHeaders(page));
                     }
-                    response.write(HttpData.wrap(JsonWriter.encodeLines(
-                            Iterables.concat(page.getTrucksList(), page.getAbsentTrucksList()))));
+                    byte[] lines =
+                            JsonWriter.encodeLines(Iterables.concat(page.getTrucksList(), page.getAbsentTrucksList()));
+                    response.write(HttpData.ofUtf8(markers.markLines(page, new String(lines, StandardCharsets.UTF_8))));
                     return response.whenConsumed();
                 })
                 .whenComplete((_, failure) -> {

@@ -43,6 +43,10 @@ public enum Quantity {
                 .intValueExact();
     }
 
+    public boolean isInRange(double value) {
+        return value >= minimum && value <= maximum;
+    }
+
     public double toDecimal(int stored) {
         return stored / scale;
     }

@@ -200,7 +200,7 @@ class HttpApiTest {
     @Test
     void exportsJsonLinesAndNeverTruncatesSilently() throws Exception {
         HttpResponse<String> response = fixture.sendRequest("/v1/export", null);
-        assertThat(response.body().lines()).hasSize(3).endsWith("{\"truck_id\":\"T2\",\"remove\":false}");
+        assertThat(response.body().lines()).hasSize(3).endsWith("{\"truck_id\":\"T2\",\"remove\":false\t }");
         assertThat(response.headers().firstValue("skyline-cut")).contains("0,7");
 
         fixture.fleet.failingExportPageIndex = 0;

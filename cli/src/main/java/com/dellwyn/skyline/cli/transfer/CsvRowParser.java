@@ -1,0 +1,66 @@
+package com.dellwyn.skyline.cli.transfer;
+
+import com.dellwyn.skyline.api.Update;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the cells of a CSV row under one header. Not thread-safe. */
+final class CsvRowParser {
+    /**
+     * One parsed row.
+     *
+     * @param values those of the valid cells, until the next row is parsed
+     * @param isTimeUnknown whether a row with a failure may belong to any update of its truck
+     */
+    record Result(Update.Builder values, @Nullable BadValueException failure, boolean isTimeUnknown) {}
+
+    private final CsvHeader header;
+    private final RowParser rowParser;
+
+    CsvRowParser(CsvHeader header, RowParser rowParser) {
+        this.header = header;
+        this.rowParser = rowParser;
+    }
+
+    Result parseCells(List<String> cells) {
+        rowParser.startRow();
+        BadValueException failure = null;
+        boolean hasExtraCell = false;
+        boolean hasDistinctTime = false;
+        // Parsing continues after a bad cell, to find the update that the row belongs to.
+        for (int index = 0; index < cells.size(); index++) {
+            Column column = header.getColumn(index);
+            try {
+                readCell(column, index, cells.get(index));
+            } catch (BadValueException e) {
+                failure = failure == null ? e : failure;
+                hasExtraCell |= column == null;
+                hasDistinctTime |= e instanceof TimeParser.DistinctTimeException;
+            }
+        }
+        try {
+            rowParser.finishRow();
+        } catch (BadValueException e) {
+            failure = failure == null ? e : failure;
+        }
+        Update.Builder values = rowParser.getPartialRow();
+        return new Result(values, failure, hasExtraCell || !(values.hasObservedAtMs() || hasDistinctTime));
+    }
+
+    private void readCell(@Nullable Column column, int index, String cell) throws BadValueException {
+        boolean isText = column == Column.TRUCK_ID || column == Column.EQUIPMENT;
+        String text = isText ? SpreadsheetText.unescapeCell(cell) : SpreadsheetText.trimCell(cell);
+        if (text.isEmpty()) {
+            return;
+        }
+        if (column == Column.TRUCK_ID && !cell.startsWith("'")) {
+            RowParser.checkIdIsExact(text);
+        }
+        if (column != null) {
+            rowParser.setValue(column, text);
+        } else if (!header.isIgnored(index)) {
+            throw new BadValueException(
+                    "cell " + (index + 1), text, "the header names no column for it: is a separator unquoted?");
+        }
+    }
+}

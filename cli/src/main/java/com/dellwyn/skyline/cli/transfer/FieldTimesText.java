@@ -1,0 +1,64 @@
+package com.dellwyn.skyline.cli.transfer;
+
+import com.dellwyn.skyline.api.FieldTimes;
+import com.dellwyn.skyline.api.Update;
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The times of a truck's fields as one CSV cell, such as {@code observed_at=900 fixes=700 full_update=500}. The cell
+ * counts only while the row has the time that it starts with, so a row whose time is edited is a new update.
+ */
+final class FieldTimesText {
+    private static final String NAME = Column.FIELD_TIMES_MS.fieldName;
+    private static final String PREFIX = Column.OBSERVED_AT.fieldName + "=";
+
+    private FieldTimesText() {}
+
+    static String formatCell(Update truck) {
+        if (!truck.hasFieldTimesMs()) {
+            return "";
+        }
+        FieldTimes.Builder times = truck.getFieldTimesMs().toBuilder();
+        if (truck.getEquipment().isEmpty()) {
+            // An empty cell sets no equipment.
+            times.clearEquipment();
+        }
+        var cell = new StringBuilder(PREFIX).append(truck.getObservedAtMs());
+        times.getAllFields()
+                .forEach((field, timeMs) ->
+                        cell.append(' ').append(field.getName()).append('=').append(timeMs));
+        return cell.toString();
+    }
+
+    static void applyCell(String cell, Update.Builder update) throws BadValueException {
+        if (!cell.startsWith(PREFIX)) {
+            throw new BadValueException(NAME, cell, "expected the text that an export wrote, or an empty cell");
+        }
+        List<String> assignments = Splitter.on(' ').splitToList(cell);
+        if (update.hasObservedAtMs() && assignments.getFirst().equals(PREFIX + update.getObservedAtMs())) {
+            FieldTimes.Builder times = FieldTimes.newBuilder();
+            for (String assignment : assignments.subList(1, assignments.size())) {
+                List<String> parts = Splitter.on('=').limit(2).splitToList(assignment);
+                setTime(times, parts.getFirst(), parts.getLast());
+            }
+            update.setFieldTimesMs(times);
+        }
+    }
+
+    static void setTime(FieldTimes.Builder times, String key, String text) throws BadValueException {
+        FieldDescriptor field = FieldTimes.getDescriptor().findFieldByName(key.toLowerCase(Locale.ROOT));
+        if (field == null || times.hasField(field)) {
+            throw new BadValueException("field " + BadValueException.quoteValue(key) + " is "
+                    + (field == null ? "unknown" : "given twice") + " in " + NAME);
+        }
+        Long timeMs = Longs.tryParse(text);
+        if (timeMs == null) {
+            throw new BadValueException(NAME + "." + key, text, "expected epoch milliseconds");
+        }
+        times.setField(field, timeMs);
+    }
+}

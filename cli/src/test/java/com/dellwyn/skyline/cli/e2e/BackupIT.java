@@ -1,0 +1,82 @@
+package com.dellwyn.skyline.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup restores whole, or the import fails. */
+@ExtendWith(SharedResources.class)
+final class BackupIT {
+    private final TestCluster cluster;
+
+    @TempDir
+    Path directory;
+
+    BackupIT(TestCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @BeforeEach
+    void storeTombstones() throws IOException {
+        String prefix = cluster.createIdPrefix();
+        startImport(IntStream.range(0, 3)
+                        .mapToObj(index -> "{\"truck_id\": \"" + prefix + index + "\", \"remove\": true}")
+                        .toList())
+                .awaitSuccess();
+    }
+
+    @Test
+    void truncatedBackupOfTheCommandFails() throws IOException {
+        assertOnlyWholeBackupRestores(cluster.startCommand("export --format jsonl"));
+    }
+
+    @Test
+    void truncatedBackupOfTheHttpApiFails() throws IOException {
+        assertOnlyWholeBackupRestores(cluster.distribution.startProgram(
+                "curl", "-sSf", cluster.getUrls().getFirst() + "/v1/export"));
+    }
+
+    @Test
+    void emptyBackupRestores() throws IOException {
+        assertThat(startImport(List.of()).awaitSuccess()).startsWith("0 applied");
+    }
+
+    @Test
+    void exportToStandardOutputByPathKeepsTheFileThatTheShellOpened() throws IOException {
+        Path file = Files.writeString(directory.resolve("exports.csv"), "earlier\n");
+
+        cluster.distribution
+                .startProgram(
+                        "bash",
+                        "-c",
+                        "bin/skyline export --url \"$0\" -o /dev/stdout >> \"$1\"",
+                        cluster.getUrls().getFirst(),
+                        file)
+                .awaitSuccess();
+
+        assertThat(file).content().startsWith("earlier\ntruck_id,");
+    }
+
+    private void assertOnlyWholeBackupRestores(Program export) throws IOException {
+        List<String> lines = export.awaitSuccess().lines().toList();
+
+        Program.Result truncated =
+                startImport(lines.subList(0, lines.size() - 1)).awaitExit();
+
+        assertThat(truncated.exitCode()).isOne();
+        assertThat(truncated.stderr()).contains("lacks its last line");
+        startImport(lines.reversed()).awaitSuccess();
+    }
+
+    private Program startImport(List<String> lines) throws IOException {
+        return cluster.startCommand("import", Files.write(directory.resolve("backup.jsonl"), lines));
+    }
+}

@@ -1,0 +1,198 @@
+package com.dellwyn.skyline.cli.transfer;
+
+import static com.dellwyn.skyline.cli.transfer.ParsedFile.parseText;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.dellwyn.skyline.api.FieldTimes;
+import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.api.Update;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files that are well-formed, but whose literal reading is not what they mean. In the value sources, / ends a line. */
+final class DamagedFileTest {
+    private static final Update TRUCK = Update.newBuilder()
+            .setTruckId("T17")
+            .setPricePerMile(2.1)
+            .setRating(4.8)
+            .setHoursLeft(9)
+            .setObservedAtMs(1_700_000_000_000L)
+            .addFixes(Fix.newBuilder().setLat(41.89).setLon(-87.63).setWeight(0.25))
+            .addFixes(Fix.newBuilder().setLat(41.99).setLon(-87.64).setWeight(0.75))
+            .build();
+
+    @Test
+    void exportThatEndsInsideARowStoresNoPartOfItsTruck() throws IOException {
+        String text = exportCsv(TRUCK);
+        for (int length = text.lastIndexOf("T17") + 1; length < text.length() - 1; length++) {
+            ParsedFile file = parseText(text.substring(0, length));
+
+            assertThat(file.updates()).as("length %d", length).isEmpty();
+            assertThat(file.errors()).singleElement().asString().contains("line 3", "truncated");
+        }
+        assertThat(parseText(text.strip()).updates()).containsExactly(TRUCK);
+    }
+
+    @Test
+    void refusesALastCoordinateThatIsShorterThanAllOthers() throws IOException {
+        String text = "truck_id,lat,lon\nA,41.81,-87.61\nB,41.82,-87.62\nC,41.83,-87.63\nD,41.84,-8";
+
+        assertThat(parseText(text).getTruckIds()).containsExactly("A", "B", "C");
+        assertThat(parseText(text).errors()).singleElement().asString().contains("line 5", "truncated");
+        assertThat(parseText(text + "\n").getTruckIds()).contains("D");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "truck_id,odometer,lat,lon,notes/A,12,045,41.7,-87.5,/",
+                "truck_id,odometer,lat,lon,notes,driver/A,1,012,045,41.7,-87.5,,/",
+                "truck_id,price,hours,notes/A,2,10,9,/",
+                "truck_id,city,equipment,notes/A,Chicago, IL,reefer,/",
+                "truck_id;site;lat;lon;notes/A;Dock;12;41.7;-87.5;/"
+            })
+    void refusesShiftedCellsThatEndInAnEmptyCell(String text) throws IOException {
+        ParsedFile file = parseText(text.replace('/', '\n'));
+
+        assertThat(file.updates()).isEmpty();
+        assertThat(file.errors()).singleElement().asString().contains("line 2", "may be one value");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "truck_id,price,rating,hours,equipment,lat,lon,weight/A,2,4,8,van,41.2,-87.2,3,/B,2.1,4.8,9,van,41.5,-87.5,1,,,/",
+                "truck_id,driver,equipment,price/A,Bob,reefer,2.1,/B,Ann,van,2,/",
+                "truck_id,lat,lon,weight,notes/A,41.5,-87.5/B,41.6,-87.6",
+                "truck_id,lat,lon,notes/A,41.5,-87.5,\"12 Main St,/Chicago, IL, 60601\"/B,41.6,-87.6,/"
+            })
+    void readsTrailingSeparatorsShortRowsAndMultiLineNotes(String text) throws IOException {
+        ParsedFile file = parseText(text.replace('/', '\n'));
+
+        assertThat(file.errors()).isEmpty();
+        assertThat(file.getTruckIds()).containsExactly("A", "B");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "truck_id,rating,price,lon,lat/B,4.9,2.2,-87.7,41.9/",
+                "Lon,Lat,Notes,Rating,Price,Truck/-87.7,41.9,,4.9,2.2,B/",
+                "truck_id,price,rating,lat,lon,notes/B,2.2,4.9,41.9,-87.7,late/"
+            })
+    void readsRowsUnderTheHeaderAboveThem(String secondFile) throws IOException {
+        String firstFile = "truck_id,price,rating,lat,lon\nA,2.1,4.8,41.8,-87.6\n";
+
+        assertThat(parseText(firstFile + secondFile.replace('/', '\n')))
+                .isEqualTo(parseText(firstFile + "B,2.2,4.9,41.9,-87.7\n"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "truck_id,lat,lon,notes/A,41,-87,\"/B,41,-87,/C,41,-87,\"/",
+                "notes,truck_id,lat,lon/\",A,41,-87/\",B,41,-87/",
+                "truck_id,notes,lat,lon/A,\"call,41,-87/B,53\",41,-87/"
+            })
+    void refusesStrayQuotesThatEncloseRows(String text) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parseText(text.replace('/', '\n')))
+                .withMessageContainingAll("line 2", "stray quotes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "-1", "0000-00-00 00:00:00"})
+    void placeholderTimeSkipsOnlyItsRow(String time) throws IOException {
+        String text = "truck_id,time,lat,lon\nA,1700000000,41.7,-87.5\n";
+        ParsedFile file = parseText(text + "A," + time + ",44,-80\n");
+
+        assertThat(file.updates()).hasSize(1).isEqualTo(parseText(text).updates());
+        assertThat(file.errors()).singleElement().asString().contains("line 3", "this update of truck");
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            7/1/2026 12:00 MST,                    2026-07-01T19:00:00Z
+            7/1/2026 12:00 MDT,                    2026-07-01T18:00:00Z
+            7/1/2026 12:00 est,                    2026-07-01T17:00:00Z
+            7/1/2026 12:00 CST,                    2026-07-01T18:00:00Z
+            7/1/2026 12:00 AST,                    2026-07-01T16:00:00Z
+            7/1/2026 12:00 HST,                    2026-07-01T22:00:00Z
+            1/1/2026 12:00 PDT,                    2026-01-01T19:00:00Z
+            11/1/2026 1:30 CDT,                    2026-11-01T06:30:00Z
+            7/1/2026 12:00 CEST,                   2026-07-01T10:00:00Z
+            7/1/2026 12:00 GMT,                    2026-07-01T12:00:00Z
+            7/1/2026 12:00 Mountain Standard Time, 2026-07-01T19:00:00Z
+            7/1/2026 12:00 America/Denver,         2026-07-01T18:00:00Z
+            """)
+    void zoneNameHasItsOwnOffsetAllYear(String time, Instant expected) throws IOException {
+        var options = new ImportOptions(
+                null,
+                UTF_8,
+                null,
+                "M/d/yyyy H:mm " + (time.endsWith("Time") ? "zzzz" : "z"),
+                true,
+                ParsedFile.DEFAULT_OPTIONS.columns());
+
+        assertThat(ParsedFile.parseBytes(("truck_id,time\nA," + time).getBytes(UTF_8), options)
+                        .updates())
+                .extracting(Update::getObservedAtMs)
+                .containsExactly(expected.toEpochMilli());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "A, 202607011200, --time-format",
+        "A, 260701120000, --time-format",
+        "3.56938E14, 1700000000, as text",
+        "3.5e14, 1700000000, as text"
+    })
+    void refusesCompactDatesAndRoundedIds(String truckId, String time, String remedy) throws IOException {
+        ParsedFile file = parseText("truck_id,time\n" + truckId + "," + time);
+
+        assertThat(file.updates()).isEmpty();
+        assertThat(file.errors()).singleElement().asString().contains(remedy);
+    }
+
+    @Test
+    void idThatEndsInAnyWhiteSpaceSurvivesAnExport() throws IOException {
+        for (char character = 1; character < Character.MAX_VALUE; character++) {
+            if (Character.isWhitespace(character) || Character.isSpaceChar(character)) {
+                Update truck = TRUCK.toBuilder().setTruckId("T" + character).build();
+
+                assertThat(parseText(exportCsv(truck)).updates()).containsExactly(truck);
+            }
+        }
+    }
+
+    @Test
+    void csvExportKeepsTheFieldTimesUntilTheTimeIsEdited() throws IOException {
+        long olderMs = TRUCK.getObservedAtMs() - 5_000;
+        Update truck = TRUCK.toBuilder()
+                .setFieldTimesMs(FieldTimes.newBuilder().setFixes(olderMs).setFullUpdate(olderMs))
+                .build();
+        String text = exportCsv(truck);
+
+        assertThat(parseText(text).updates()).containsExactly(truck);
+        assertThat(parseText(text.replace(":20Z", ":21Z")).updates())
+                .containsExactly(TRUCK.toBuilder()
+                        .setObservedAtMs(TRUCK.getObservedAtMs() + 1_000)
+                        .build());
+        assertThat(parseText(text.replace("2023-11-14T22:13:20Z", "")).updates())
+                .containsExactly(TRUCK.toBuilder().clearObservedAtMs().build());
+    }
+
+    private static String exportCsv(Update truck) throws IOException {
+        var output = new ByteArrayOutputStream();
+        new FleetWriter(FileFormat.CSV, output).writeTrucks(List.of(truck));
+        return output.toString(UTF_8);
+    }
+}

@@ -1,0 +1,19 @@
+# N61: rows below a second header went into the wrong fields
+
+Found by an independent tester, a model. Two concatenated files with different column orders swapped price and rating.
+
+## Cause
+
+Only an exact repetition counted as a header. Another one was a bad row, and the first header stayed in force.
+
+## Fix
+
+A row that names two known columns and holds no number is the header of the rows below it.
+
+## Cost
+
+None measured. Rows with a number leave the check at that cell.
+
+## Tests
+
+`DamagedFileTest.readsRowsUnderTheHeaderAboveThem`.

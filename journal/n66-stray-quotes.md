@@ -1,0 +1,21 @@
+# N66: two stray quotes dropped the rows between them
+
+Found by an independent tester, a model. Ditto marks in an ignored column hid two trucks, with exit code 0.
+
+## Cause
+
+The text between the quotes is one valid CSV cell.
+
+## Fix
+
+If at least two lines of a multi-line row are valid rows without the quotes, the import stops and names the line. Multi-line notes still import.
+
+The first version refused an export of the fuzz test, whose ids hold line breaks and separators. Outside ignored columns only lines of the full width count now.
+
+## Cost
+
+None for rows on one line, beyond a scan for line breaks.
+
+## Tests
+
+`DamagedFileTest.refusesStrayQuotesThatEncloseRows`.
