@@ -36,6 +36,7 @@
  * @property {boolean} [applied]
  * @property {string[]} [missing_fields]
  * @property {boolean} [removed]
+ * @property {boolean} [partly_superseded]
  * @property {ApiError} [error]
  */
 

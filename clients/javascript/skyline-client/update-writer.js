@@ -10,23 +10,31 @@ const MAX_CONCURRENT_BATCH_COUNT = 4;
 /**
  * @typedef {object} PendingUpdate
  * @property {string} truckId
- * @property {string} json The same in every attempt, time included, which makes a retry safe.
+ * @property {string} json The same in every attempt, with a time or a number, which makes a retry safe.
+ * @property {boolean} needsNumber
+ * @property {number} [number] Set at the first attempt of an update without a time.
  * @property {(result: UpdateResult) => void} resolve
  * @property {number} attemptCount
  * @property {number} deadlineMs Set at the first attempt.
+ * @property {number} maxBatchSize
  * @property {boolean} mayBeApplied
  */
 
-/** Batches and retries updates. Batches may overtake each other, because the times decide which update wins. */
+/**
+ * Batches and retries updates. A truck is ready, in one batch in progress, or in backoff, so its updates apply in the
+ * order of submission.
+ */
 export class UpdateWriter {
   #gateways;
-  /** @type {PendingUpdate[]} */
-  #queue = [];
+  /** @type {Map<string, PendingUpdate[]>} The unsent updates of each truck that has an update without a result. */
+  #queuesByTruckId = new Map();
+  /** @type {Set<string>} */
+  #readyTruckIds = new Set();
   #batchCount = 0;
-  /** @type {Map<string, number>} The stamps that are not known to be below `#clockMs`. */
-  #stampsByTruckId = new Map();
-  #maxStampMs = 0;
-  #clockMs = 0;
+  #writerId = crypto.getRandomValues(new BigInt64Array(1))[0];
+  #nextNumber = 0;
+  /** @type {Set<number | undefined>} In ascending order. */
+  #pendingNumbers = new Set();
 
   /** @param {Gateways} gateways */
   constructor(gateways) {
@@ -38,39 +46,68 @@ export class UpdateWriter {
    * @returns {Promise<UpdateResult>}
    */
   submitUpdate(update) {
-    const truckId = update.truck_id;
-    const json = encodeMessage({ ...update, observed_at_ms: update.observed_at_ms ?? this.#createStamp(truckId) });
     return new Promise((resolve) => {
-      if (this.#queue.push({ truckId, json, resolve, attemptCount: 0, deadlineMs: 0, mayBeApplied: false }) === 1) {
-        queueMicrotask(() => this.#sendBatches());
+      try {
+        this.#enqueueUpdate({
+          truckId: String(update.truck_id ?? ""),
+          json: encodeMessage({ ...update, truck_id: update.truck_id ?? "", update_number: undefined }),
+          needsNumber: update.observed_at_ms === undefined || update.observed_at_ms === null,
+          resolve,
+          attemptCount: 0,
+          deadlineMs: 0,
+          maxBatchSize: MAX_BATCH_UPDATE_COUNT,
+          mayBeApplied: false,
+        });
+      } catch (cause) {
+        const error = { code: "INVALID_ARGUMENT", message: `the update has no JSON form: ${cause}` };
+        resolve({ truck_id: update?.truck_id ?? "", error });
       }
     });
   }
 
-  /**
-   * Returns a time that rises strictly per truck, also when the system clock steps back.
-   * @param {string} truckId
-   */
-  #createStamp(truckId) {
-    this.#clockMs = Math.max(this.#clockMs, Date.now());
-    if (this.#clockMs > this.#maxStampMs) {
-      this.#stampsByTruckId.clear();
+  /** @param {PendingUpdate} pending */
+  #enqueueUpdate(pending) {
+    const queue = this.#queuesByTruckId.get(pending.truckId);
+    if (queue) {
+      queue.push(pending);
+      return;
     }
-    const stampMs = Math.max(this.#clockMs, (this.#stampsByTruckId.get(truckId) ?? 0) + 1);
-    this.#stampsByTruckId.set(truckId, stampMs);
-    this.#maxStampMs = Math.max(this.#maxStampMs, stampMs);
-    return stampMs;
+    this.#queuesByTruckId.set(pending.truckId, [pending]);
+    if (this.#readyTruckIds.add(pending.truckId).size === 1) {
+      queueMicrotask(() => this.#sendBatches());
+    }
   }
 
   #sendBatches() {
-    while (this.#queue.length > 0 && this.#batchCount < MAX_CONCURRENT_BATCH_COUNT) {
-      let length = 0;
-      const endIndex = this.#queue.findIndex(
-        ({ json }, index) =>
-          ((length += json.length) > MAX_BATCH_LENGTH && index > 0) || index === MAX_BATCH_UPDATE_COUNT,
-      );
-      void this.#sendBatch(this.#queue.splice(0, endIndex < 0 ? Infinity : endIndex));
+    while (this.#readyTruckIds.size > 0 && this.#batchCount < MAX_CONCURRENT_BATCH_COUNT) {
+      void this.#sendBatch(this.#takeBatch());
     }
+  }
+
+  #takeBatch() {
+    /** @type {PendingUpdate[]} */
+    const batch = [];
+    let length = 0;
+    let maxSize = MAX_BATCH_UPDATE_COUNT;
+    for (const truckId of this.#readyTruckIds) {
+      const queue = this.#queuesByTruckId.get(truckId) ?? [];
+      const endIndex = queue.findIndex((pending, index) => {
+        length += pending.json.length;
+        maxSize = Math.min(maxSize, pending.maxBatchSize);
+        return batch.length + index >= (length > MAX_BATCH_LENGTH ? 1 : maxSize);
+      });
+      if (endIndex === 0) {
+        break;
+      }
+      this.#readyTruckIds.delete(truckId);
+      batch.push(...queue.splice(0, endIndex < 0 ? Infinity : endIndex));
+    }
+    for (const pending of batch.filter(({ needsNumber }) => needsNumber)) {
+      pending.needsNumber = false;
+      this.#pendingNumbers.add((pending.number = this.#nextNumber++));
+      pending.json = `{"update_number":${pending.number},${pending.json.slice(1)}`;
+    }
+    return batch;
   }
 
   /** @param {PendingUpdate[]} batch */
@@ -84,19 +121,33 @@ export class UpdateWriter {
       deadlineMs = Math.max(deadlineMs, (pending.deadlineMs ||= newDeadlineMs));
     }
     const url = this.#gateways.currentUrl;
-    const body = `{"updates":[${batch.map(({ json }) => json).join(",")}]}`;
-    /** @type {UpdateResult[]} */
-    const results = await this.#gateways.callOnce("/v1/updates", body, attemptCount, deadlineMs).then(
-      (response) => response.results,
-      ({ code, message }) => batch.map(({ truckId }) => ({ truck_id: truckId, error: { code, message } })),
-    );
+    const [firstPendingNumber = this.#nextNumber] = this.#pendingNumbers;
+    const header = `"writer_id":"${this.#writerId}","first_pending_number":${firstPendingNumber}`;
+    const body = `{${header},"updates":[${batch.map(({ json }) => json).join(",")}]}`;
+    /** @type {{results?: UpdateResult[], error?: ApiError} | null} */
+    const response = await this.#gateways
+      .callOnce("/v1/updates", body, attemptCount, deadlineMs)
+      .catch(({ code, message }) => ({ error: { code, message } }));
     this.#batchCount--;
+    if (response?.error?.code === "INVALID_ARGUMENT" && batch.length > 1) {
+      // An update can exceed a limit of the gateway's JSON parser. Bisection lets it fail alone.
+      for (const pending of batch) {
+        pending.maxBatchSize = Math.ceil(batch.length / 2);
+        pending.deadlineMs = --pending.attemptCount === 0 ? 0 : pending.deadlineMs;
+      }
+      this.#releaseTrucks(batch, batch);
+      return;
+    }
+    const error = response?.error ?? { code: "UNKNOWN", message: `${url} did not return ${batch.length} results` };
+    const results =
+      response?.results?.length === batch.length
+        ? response.results
+        : batch.map(({ truckId }) => ({ truck_id: truckId, error }));
     if (results.some(({ error }) => error && isOutcomeUnknown(error.code))) {
       // The gateway may be cut off from the partitions.
       this.#gateways.recordFailure(url);
     }
     this.#completeBatch(batch, results);
-    this.#sendBatches();
   }
 
   /**
@@ -118,14 +169,37 @@ export class UpdateWriter {
         pending.mayBeApplied ||= isOutcomeUnknown(error.code);
         retries.push(pending);
         retryDelayMs ||= delayMs;
+        return;
       }
+      this.#pendingNumbers.delete(pending.number);
     });
     if (retries.length > 0) {
-      setTimeout(() => {
-        this.#queue = retries.concat(this.#queue);
-        this.#sendBatches();
-      }, retryDelayMs);
+      setTimeout(() => this.#releaseTrucks(retries, retries), retryDelayMs);
     }
+    const retriedIds = new Set(retries.map(({ truckId }) => truckId));
+    const finished = batch.filter(({ truckId }) => !retriedIds.has(truckId));
+    this.#releaseTrucks(finished, []);
+  }
+
+  /**
+   * Lets the trucks of `sent` join a batch again.
+   * @param {PendingUpdate[]} sent
+   * @param {PendingUpdate[]} retries Those of `sent` that precede their trucks' other updates.
+   */
+  #releaseTrucks(sent, retries) {
+    /** @type {Map<string, PendingUpdate[]>} */
+    const retriesByTruckId = new Map(sent.map(({ truckId }) => [truckId, []]));
+    retries.forEach((pending) => retriesByTruckId.get(pending.truckId)?.push(pending));
+    for (const [truckId, truckRetries] of retriesByTruckId) {
+      const queue = truckRetries.concat(this.#queuesByTruckId.get(truckId) ?? []);
+      if (queue.length === 0) {
+        this.#queuesByTruckId.delete(truckId);
+      } else {
+        this.#queuesByTruckId.set(truckId, queue);
+        this.#readyTruckIds.add(truckId);
+      }
+    }
+    this.#sendBatches();
   }
 }
 

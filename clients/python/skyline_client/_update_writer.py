@@ -1,6 +1,7 @@
 import asyncio
+import secrets
 import time
-from collections import deque
+from collections import OrderedDict, deque
 from dataclasses import dataclass
 
 from ._errors import UNKNOWN_OUTCOME_CODES, SkylineError
@@ -15,9 +16,12 @@ _MAX_CONCURRENT_BATCH_COUNT = 4
 @dataclass(slots=True)
 class _PendingUpdate:
     truck_id: str
-    # The same in every attempt, time included, which makes a retry safe.
+    # The same in every attempt, with a time or a number, which makes a retry safe.
     json: str
     result: asyncio.Future[UpdateResult]
+    needs_number: bool = False
+    number: int = -1
+    max_batch_size: int = _MAX_BATCH_UPDATE_COUNT
     attempt_count: int = 0
     deadline: float = 0.0
     may_be_applied: bool = False
@@ -37,32 +41,39 @@ class _PendingUpdate:
 
 
 class UpdateWriter:
-    """Batches and retries updates. Batches may overtake each other, because the times decide which update wins."""
+    """Batches and retries updates.
+
+    A truck is ready, in one batch in progress, or in backoff, so its updates apply in the order of submission.
+    """
 
     def __init__(self, gateways: Gateways) -> None:
         self._gateways = gateways
         self._loop = asyncio.get_running_loop()
-        self._queue: deque[_PendingUpdate] = deque()
+        # The unsent updates of each truck that has an update without a result.
+        self._queues_by_truck_id: dict[str, list[_PendingUpdate]] = {}
+        self._ready_truck_ids: deque[str] = deque()
         self._sender_count = 0
         self._tasks: set[asyncio.Task[None]] = set()
-        # The stamps that are not known to be below _clock_ms.
-        self._stamps_by_truck_id: dict[str, int] = {}
-        self._max_stamp_ms = 0
-        self._clock_ms = 0
+        self._writer_id = secrets.randbits(63)
+        self._next_number = 0
+        self._pending_numbers: OrderedDict[int, None] = OrderedDict()
 
     def submit_update(self, update: Update) -> asyncio.Future[UpdateResult]:
-        pending = _PendingUpdate(update.get("truck_id", ""), "", self._loop.create_future())
+        pending = _PendingUpdate("", "", self._loop.create_future())
         try:
-            stamped: dict[str, object] = dict(update)
-            if stamped.get("observed_at_ms") is None:
-                stamped["observed_at_ms"] = self._create_stamp(str(pending.truck_id))
-            pending.json = encode_message(stamped)
+            fields: dict[str, object] = {"truck_id": "", **update}
+            fields.pop("update_number", None)
+            pending.truck_id = str(fields["truck_id"])
+            pending.needs_number = fields.get("observed_at_ms") is None
+            pending.json = encode_message(fields)
         except SkylineError as error:
             pending.fail_with({"code": error.code, "message": error.message})
+        except (TypeError, ValueError, RecursionError) as cause:
+            pending.fail_with({"code": "INVALID_ARGUMENT", "message": f"the update has no JSON form: {cause}"})
         else:
-            self._queue.append(pending)
-            if self._sender_count < _MAX_CONCURRENT_BATCH_COUNT:
-                self._start_sender()
+            if pending.truck_id not in self._queues_by_truck_id:
+                self._mark_ready(pending.truck_id)
+            self._queues_by_truck_id.setdefault(pending.truck_id, []).append(pending)
         return pending.result
 
     async def flush_updates(self) -> None:
@@ -70,19 +81,11 @@ class UpdateWriter:
         while self._tasks:
             await asyncio.wait(self._tasks)
 
-    def _create_stamp(self, truck_id: str) -> int:
-        """Returns a time that rises strictly per truck, also when the system clock steps back."""
-        self._clock_ms = max(self._clock_ms, time.time_ns() // 1_000_000)
-        if self._clock_ms > self._max_stamp_ms:
-            self._stamps_by_truck_id.clear()
-        stamp_ms = max(self._clock_ms, self._stamps_by_truck_id.get(truck_id, 0) + 1)
-        self._stamps_by_truck_id[truck_id] = stamp_ms
-        self._max_stamp_ms = max(self._max_stamp_ms, stamp_ms)
-        return stamp_ms
-
-    def _start_sender(self) -> None:
-        self._sender_count += 1
-        self._track_task(self._loop.create_task(self._send_batches()))
+    def _mark_ready(self, truck_id: str) -> None:
+        self._ready_truck_ids.append(truck_id)
+        if self._sender_count < _MAX_CONCURRENT_BATCH_COUNT:
+            self._sender_count += 1
+            self._track_task(self._loop.create_task(self._send_batches()))
 
     def _track_task(self, task: asyncio.Task[None]) -> None:
         self._tasks.add(task)
@@ -90,28 +93,43 @@ class UpdateWriter:
 
     async def _send_batches(self) -> None:
         try:
-            while self._queue:
-                batch = self._take_batch()
-                self._complete_batch(batch, await self._send_batch(batch))
+            while self._ready_truck_ids:
+                await self._send_batch(self._take_batch())
         finally:
             self._sender_count -= 1
 
     def _take_batch(self) -> list[_PendingUpdate]:
-        batch = [self._queue.popleft()]
-        byte_count = len(batch[0].json)
-        while self._queue and len(batch) < _MAX_BATCH_UPDATE_COUNT:
-            byte_count += len(self._queue[0].json) + 1
-            if byte_count > _MAX_BATCH_BYTE_COUNT:
+        batch: list[_PendingUpdate] = []
+        byte_count = 0
+        max_size = _MAX_BATCH_UPDATE_COUNT
+        while self._ready_truck_ids:
+            queue = self._queues_by_truck_id[self._ready_truck_ids[0]]
+            start_size = len(batch)
+            for pending in queue:
+                byte_count += len(pending.json) + 1
+                max_size = min(max_size, 1 if byte_count > _MAX_BATCH_BYTE_COUNT else pending.max_batch_size)
+                if len(batch) >= max_size:
+                    break
+                batch.append(pending)
+            if len(batch) == start_size:
                 break
-            batch.append(self._queue.popleft())
+            del queue[: len(batch) - start_size]
+            self._ready_truck_ids.popleft()
         new_deadline = time.monotonic() + self._gateways.timeout_seconds
         for pending in batch:
             pending.attempt_count += 1
             pending.deadline = pending.deadline or new_deadline
+            if pending.needs_number and pending.number < 0:
+                pending.number = self._next_number
+                pending.json = f'{{"update_number":{pending.number},{pending.json[1:]}'
+                self._pending_numbers[pending.number] = None
+                self._next_number += 1
         return batch
 
-    async def _send_batch(self, batch: list[_PendingUpdate]) -> list[UpdateResult]:
-        body = '{"updates":[' + ",".join(pending.json for pending in batch) + "]}"
+    async def _send_batch(self, batch: list[_PendingUpdate]) -> None:
+        first_pending_number = next(iter(self._pending_numbers), self._next_number)
+        header = f'"writer_id":{self._writer_id},"first_pending_number":{first_pending_number}'
+        body = "{" + header + ',"updates":[' + ",".join(pending.json for pending in batch) + "]}"
         attempt_count = max(pending.attempt_count for pending in batch)
         url = self._gateways.current_url
         try:
@@ -119,23 +137,39 @@ class UpdateWriter:
                 "/v1/updates", body, attempt_count, max(pending.deadline for pending in batch)
             )
         except SkylineError as error:
-            return [{"truck_id": "", "error": {"code": error.code, "message": error.message}}] * len(batch)
-        results: list[UpdateResult] = response["results"]
+            if error.code == "INVALID_ARGUMENT" and len(batch) > 1:
+                self._bisect_batch(batch)
+                return
+            response = {"results": [{"error": {"code": error.code, "message": error.message}}] * len(batch)}
+        results: list[UpdateResult] = response.get("results", []) if isinstance(response, dict) else []
+        if len(results) != len(batch):
+            message = f"{url} did not return {len(batch)} results"
+            results = [{"truck_id": "", "error": {"code": "UNKNOWN", "message": message}}] * len(batch)
         if any("error" in result and result["error"]["code"] in UNKNOWN_OUTCOME_CODES for result in results):
             # The gateway may be cut off from the partitions.
             self._gateways.record_failure(url)
-        return results
+        self._complete_batch(batch, results)
+
+    def _bisect_batch(self, batch: list[_PendingUpdate]) -> None:
+        """Lets an update that exceeds a limit of the gateway's JSON parser fail alone."""
+        for pending in batch:
+            pending.max_batch_size = (len(batch) + 1) // 2
+            pending.attempt_count -= 1
+            pending.deadline = pending.deadline if pending.attempt_count > 0 else 0.0
+        self._release_trucks(batch, batch)
 
     def _complete_batch(self, batch: list[_PendingUpdate], results: list[UpdateResult]) -> None:
         retries = []
         retry_delay_seconds = 0.0
         for pending, result in zip(batch, results, strict=True):
             if "error" not in result:
+                self._pending_numbers.pop(pending.number, None)
                 pending.complete_with(result)
                 continue
             code = result["error"]["code"]
             delay_seconds = self._gateways.find_retry_delay_seconds(code, pending.attempt_count, pending.deadline)
             if delay_seconds is None:
+                self._pending_numbers.pop(pending.number, None)
                 pending.fail_with(result["error"])
             else:
                 pending.may_be_applied |= code in UNKNOWN_OUTCOME_CODES
@@ -143,9 +177,22 @@ class UpdateWriter:
                 retry_delay_seconds = retry_delay_seconds or delay_seconds
         if retries:
             self._track_task(self._loop.create_task(self._requeue_updates(retries, retry_delay_seconds)))
+        retried_ids = {pending.truck_id for pending in retries}
+        self._release_trucks([pending for pending in batch if pending.truck_id not in retried_ids], [])
 
     async def _requeue_updates(self, retries: list[_PendingUpdate], delay_seconds: float) -> None:
         await asyncio.sleep(delay_seconds)
-        self._queue.extendleft(reversed(retries))
-        if self._sender_count < _MAX_CONCURRENT_BATCH_COUNT:
-            self._start_sender()
+        self._release_trucks(retries, retries)
+
+    def _release_trucks(self, sent: list[_PendingUpdate], retries: list[_PendingUpdate]) -> None:
+        """Lets the trucks of sent join a batch again, with retries before their other updates."""
+        retries_by_truck_id: dict[str, list[_PendingUpdate]] = {pending.truck_id: [] for pending in sent}
+        for pending in retries:
+            retries_by_truck_id[pending.truck_id].append(pending)
+        for truck_id, truck_retries in retries_by_truck_id.items():
+            queue = self._queues_by_truck_id[truck_id]
+            queue[:0] = truck_retries
+            if queue:
+                self._mark_ready(truck_id)
+            else:
+                del self._queues_by_truck_id[truck_id]

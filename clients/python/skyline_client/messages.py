@@ -50,6 +50,7 @@ class UpdateResult(TypedDict, total=False):
     applied: bool
     missing_fields: list[str]
     removed: bool
+    partly_superseded: bool
     error: ApiError
 
 

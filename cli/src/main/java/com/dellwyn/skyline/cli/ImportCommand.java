@@ -109,7 +109,7 @@ final class ImportCommand implements Callable<Integer> {
                 var client = connection.openClient(ConnectionOptions.DEFAULT_TIMEOUT);
                 var progress = new ProgressBar(spec.commandLine().getErr());
                 UpdateWriter writer = client.openWriter()) {
-            summary = new Importer(client, writer, progress).importStream(reader, input, byteCount);
+            summary = new Importer(writer, progress).importStream(reader, input, byteCount);
         } catch (OutOfMemoryError e) {
             throw new IOException(file + " does not fit in memory; split it by truck, or use JSON Lines", e);
         }

@@ -3,52 +3,104 @@ package com.dellwyn.skyline.client;
 import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A stamped update that has no final result yet. */
+/** An update that has no final result yet. */
 final class PendingUpdate {
-    final Update update;
+    private static final Set<String> NOT_APPLIED_CODES =
+            Set.of("INVALID_ARGUMENT", "NOT_FOUND", "RESOURCE_EXHAUSTED", "UNAUTHENTICATED", "PERMISSION_DENIED");
+    private static final Error QUEUE_TIMEOUT = Failures.toError(Status.DEADLINE_EXCEEDED.withDescription(
+            "the gateways did not acknowledge the earlier updates within the timeout"));
+
+    final long deadlineNanos;
+
+    /** Why the update must not be sent, if so. */
+    final @Nullable Error encodingError;
+
+    private final UpdateNumbers numbers;
     private final Runnable retryListener;
     private final Consumer<UpdateResult> resultListener;
-    private final long deadlineNanos;
+    private Update update;
+    private Error lastError = QUEUE_TIMEOUT;
     private boolean possiblyApplied;
 
-    PendingUpdate(Update update, long deadlineNanos, Runnable retryListener, Consumer<UpdateResult> resultListener) {
+    PendingUpdate(
+            Update update,
+            UpdateNumbers numbers,
+            long deadlineNanos,
+            Runnable retryListener,
+            Consumer<UpdateResult> resultListener) {
         this.retryListener = retryListener;
         this.resultListener = resultListener;
-        this.update = update;
+        this.update = update.hasUpdateNumber()
+                ? update.toBuilder().clearUpdateNumber().build()
+                : update;
+        this.numbers = numbers;
         this.deadlineNanos = deadlineNanos;
+        encodingError = findEncodingError(update);
+    }
+
+    /** Returns the message of every attempt. The first call assigns its number. */
+    Update prepareUpdate() {
+        update = numbers.assignNumber(update);
+        return update;
     }
 
     boolean shouldRetry(UpdateResult result, long nowNanos) {
-        return result.hasError() && RetryPolicy.isRetryable(result.getError().getCode()) && nowNanos < deadlineNanos;
+        return result.hasError() && RetryPolicy.isRetryable(result.getError().getCode()) && !isExpired(nowNanos);
+    }
+
+    boolean isExpired(long nowNanos) {
+        return nowNanos - deadlineNanos >= 0;
     }
 
     /** Notes the result of an attempt that will be repeated. */
     void recordAttempt(UpdateResult result) {
-        possiblyApplied |= !result.hasError() || isOutcomeUnknown(result.getError());
+        possiblyApplied |= !NOT_APPLIED_CODES.contains(result.getError().getCode());
+        if (result.hasError()) {
+            lastError = result.getError();
+        }
         if (possiblyApplied) {
             retryListener.run();
         }
     }
 
-    /** Reports the result. A code that means "not applied" is reported only if that holds for every attempt. */
-    void complete(UpdateResult result) {
-        if (result.hasError() && possiblyApplied && !isOutcomeUnknown(result.getError())) {
-            Error error = result.getError();
-            if (!error.getCode().equals("INVALID_ARGUMENT") && !error.getCode().equals("NOT_FOUND")) {
-                String message = "an earlier attempt may have been applied; the last failed with " + error.getCode()
-                        + ": " + error.getMessage();
-                resultListener.accept(result.toBuilder()
-                        .setError(Error.newBuilder().setCode("UNAVAILABLE").setMessage(message))
-                        .build());
-                return;
-            }
-        }
-        resultListener.accept(result);
+    void completeAtTimeout() {
+        complete(createFailure(lastError));
     }
 
-    private static boolean isOutcomeUnknown(Error error) {
-        return RetryPolicy.isRetryable(error.getCode()) && !error.getCode().equals("RESOURCE_EXHAUSTED");
+    /** Reports the result. A code that means "not applied" is reported only if that holds for every attempt. */
+    void complete(UpdateResult result) {
+        if (update.hasUpdateNumber()) {
+            numbers.releaseNumber(update.getUpdateNumber());
+        }
+        Error error = result.getError();
+        if (possiblyApplied && NOT_APPLIED_CODES.contains(error.getCode())) {
+            String message = UpdateWriter.REFUSED_RETRY_PREFIX + error.getCode() + ": " + error.getMessage();
+            resultListener.accept(createFailure(Failures.toError(Status.UNAVAILABLE.withDescription(message))));
+        } else {
+            resultListener.accept(result);
+        }
+    }
+
+    UpdateResult createFailure(Error error) {
+        return UpdateResult.newBuilder()
+                .setTruckId(update.getTruckId())
+                .setError(error)
+                .build();
+    }
+
+    private static @Nullable Error findEncodingError(Update update) {
+        try {
+            Utf8Fields.requireEncodable("truck_id", update.getTruckId());
+            Utf8Fields.requireEncodable("equipment", update.getEquipment());
+            return null;
+        } catch (StatusRuntimeException e) {
+            return Failures.toError(e.getStatus());
+        }
     }
 }

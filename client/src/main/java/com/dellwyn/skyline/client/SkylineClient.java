@@ -21,13 +21,15 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.time.InstantSource;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -40,7 +42,10 @@ import java.util.function.Function;
 public final class SkylineClient implements AutoCloseable {
     private final ClientOptions options;
     private final GatewayPool gateways;
-    private final UpdateStamper stamper = new UpdateStamper(InstantSource.system());
+
+    /** Those of closed writers. Reusing them keeps down the number of writers that partitions remember. */
+    private final Queue<UpdateNumbers> idleNumbers = new ConcurrentLinkedQueue<>();
+
     private final Set<PackedStream> streams = ConcurrentHashMap.newKeySet();
 
     /** Creates a client with default options. Connections are opened on first use. */
@@ -59,7 +64,8 @@ public final class SkylineClient implements AutoCloseable {
 
     /** Opens a writer for a stream of updates. Close it before the client. */
     public UpdateWriter openWriter() {
-        return new UpdateWriter(options, gateways, stamper);
+        UpdateNumbers numbers = Objects.requireNonNullElseGet(idleNumbers.poll(), UpdateNumbers::new);
+        return new UpdateWriter(options, gateways, numbers, () -> idleNumbers.add(numbers));
     }
 
     /** Applies any number of updates as {@link UpdateWriter} does, and returns their results in order. */
@@ -85,15 +91,19 @@ public final class SkylineClient implements AutoCloseable {
     }
 
     public SkylineResponse querySkyline(SkylineRequest request) {
+        Utf8Fields.requireEncodable("equipment", request.getEquipment());
         return callWithRetries(stub -> stub.querySkyline(request));
     }
 
     public ExplainResponse explainTruck(ExplainRequest request) {
+        Utf8Fields.requireEncodable("truck_id", request.getTruckId());
+        Utf8Fields.requireEncodable("equipment", request.getEquipment());
         return callWithRetries(stub -> stub.explainTruck(request));
     }
 
     /** Reads a truck linearizably. The result is empty if the truck is absent. */
     public Optional<GetTruckResponse> getTruck(String truckId) {
+        Utf8Fields.requireEncodable("truck_id", truckId);
         var request = GetTruckRequest.newBuilder().setTruckId(truckId).build();
         try {
             return Optional.of(callWithRetries(stub -> stub.getTruck(request)));

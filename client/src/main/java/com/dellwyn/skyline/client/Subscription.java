@@ -35,6 +35,7 @@ public final class Subscription {
     String resumeToken = "";
 
     Subscription(PackedStream stream, SkylineRequest query, PackedListener listener, Runnable closeHandler) {
+        Utf8Fields.requireEncodable("equipment", query.getEquipment());
         this.stream = stream;
         this.query = query;
         this.listener = listener;
@@ -63,6 +64,7 @@ public final class Subscription {
      * refuses a limit or the equipment, the query ends.
      */
     public int move(SkylineRequest newQuery) {
+        Utf8Fields.requireEncodable("equipment", newQuery.getEquipment());
         return sendMove(
                 newQuery,
                 MessageFields.copyCommonFields(newQuery, Move.newBuilder()).setClearLimits(true));

@@ -6,16 +6,20 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -27,14 +31,19 @@ import java.util.function.Consumer;
  * Its updates therefore apply in the order of submission, and a truck that is being retried does not block the others.
  */
 public final class UpdateWriter implements AutoCloseable {
+    /** Precedes the code and the message of a refusal that follows an attempt with an unknown outcome. */
+    public static final String REFUSED_RETRY_PREFIX = "an earlier attempt may have been applied; the last failed with ";
+
     private static final int MAX_BATCH_UPDATES = 5_000;
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int MAX_BATCHES_IN_FLIGHT = 256;
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 16;
+    private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final ClientOptions options;
     private final GatewayPool gateways;
-    private final UpdateStamper stamper;
+    private final UpdateNumbers numbers;
+    private final Runnable closeHandler;
     private final Semaphore capacity;
     private final SendWindow window;
 
@@ -47,6 +56,7 @@ public final class UpdateWriter implements AutoCloseable {
             new PriorityQueue<>(Comparator.comparingLong(queue -> queue.retryAtNanos));
     private int inFlightBatchCount;
     private long nextBatchNanos = System.nanoTime();
+    private long nextExpiryNanos = System.nanoTime();
     private boolean closed;
 
     /** The unsent updates of one truck, oldest first. */
@@ -60,23 +70,31 @@ public final class UpdateWriter implements AutoCloseable {
         TruckQueue(String truckId) {
             this.truckId = truckId;
         }
+
+        BatchEntry takeExpiredUpdates(long nowNanos) {
+            var entry = new BatchEntry(this, new ArrayDeque<>(1));
+            while (!updates.isEmpty() && updates.element().isExpired(nowNanos)) {
+                entry.updates.add(updates.remove());
+            }
+            return entry;
+        }
     }
 
     /** The updates of one truck in a batch. Completed updates are removed; those that remain are retried. */
     private record BatchEntry(TruckQueue queue, ArrayDeque<PendingUpdate> updates) {}
 
-    UpdateWriter(ClientOptions options, GatewayPool gateways, UpdateStamper stamper) {
+    UpdateWriter(ClientOptions options, GatewayPool gateways, UpdateNumbers numbers, Runnable closeHandler) {
         this.options = options;
         this.gateways = gateways;
-        this.stamper = stamper;
+        this.numbers = numbers;
+        this.closeHandler = closeHandler;
         capacity = new Semaphore(options.maxPendingUpdates);
         window = new SendWindow(options.attemptTimeout.toNanos() / 2, System.nanoTime());
         Thread.ofPlatform().daemon().name("skyline-update-writer").start(this::runSender);
     }
 
     /**
-     * Queues {@code update}, and stamps it unless it has {@code observed_at_ms}. Blocks while the writer holds its
-     * maximum of pending updates.
+     * Queues {@code update}. Blocks while the writer holds its maximum of pending updates.
      *
      * @return the final result, which holds an error if the update was refused or the timeout expired. The future never
      *     completes exceptionally.
@@ -101,10 +119,7 @@ public final class UpdateWriter implements AutoCloseable {
                 throw new IllegalStateException("the writer is closed");
             }
             var pending = new PendingUpdate(
-                    stamper.stampUpdate(update),
-                    System.nanoTime() + options.timeout.toNanos(),
-                    retryListener,
-                    resultListener);
+                    update, numbers, System.nanoTime() + options.timeout.toNanos(), retryListener, resultListener);
             TruckQueue queue = queues.get(update.getTruckId());
             if (queue == null) {
                 queue = new TruckQueue(update.getTruckId());
@@ -138,9 +153,13 @@ public final class UpdateWriter implements AutoCloseable {
     public void close() {
         lock.lock();
         try {
+            boolean wasClosed = closed;
             closed = true;
             flush();
             senderSignal.signal();
+            if (!wasClosed) {
+                closeHandler.run();
+            }
         } finally {
             lock.unlock();
         }
@@ -151,7 +170,8 @@ public final class UpdateWriter implements AutoCloseable {
         try {
             while (!closed || !queues.isEmpty()) {
                 long nowNanos = System.nanoTime();
-                long delayNanos = Math.min(endExpiredBackoffs(nowNanos), computeBatchDelayNanos(nowNanos));
+                long delayNanos = Longs.min(
+                        endExpiredBackoffs(nowNanos), failExpiredUpdates(nowNanos), computeBatchDelayNanos(nowNanos));
                 if (delayNanos > 0) {
                     senderSignal.awaitNanos(delayNanos);
                 } else {
@@ -179,6 +199,37 @@ public final class UpdateWriter implements AutoCloseable {
         return Long.MAX_VALUE;
     }
 
+    /** Fails the updates that reach their timeout while they wait for a batch, and returns the time until the next check. */
+    private long failExpiredUpdates(long nowNanos) {
+        if (nowNanos - nextExpiryNanos >= 0) {
+            nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
+            List<BatchEntry> expired = new ArrayList<>();
+            for (int queueCount = readyQueues.size(); queueCount > 0; queueCount--) {
+                TruckQueue queue = readyQueues.remove();
+                if (queue.updates.element().isExpired(nowNanos)) {
+                    expired.add(queue.takeExpiredUpdates(nowNanos));
+                } else {
+                    readyQueues.add(queue);
+                }
+            }
+            if (!expired.isEmpty()) {
+                inFlightBatchCount++;
+                Thread.startVirtualThread(() -> completeExpiredBatch(expired, nowNanos));
+            }
+        }
+        return readyQueues.isEmpty() ? Long.MAX_VALUE : nextExpiryNanos - nowNanos;
+    }
+
+    private void completeExpiredBatch(List<BatchEntry> batch, long nowNanos) {
+        for (BatchEntry entry : batch) {
+            while (!entry.updates.isEmpty()) {
+                capacity.release();
+                entry.updates.remove().completeAtTimeout();
+            }
+        }
+        releaseBatch(batch, 0, false, nowNanos, nowNanos);
+    }
+
     private long computeBatchDelayNanos(long nowNanos) {
         if (readyQueues.isEmpty() || inFlightBatchCount == MAX_BATCHES_IN_FLIGHT || window.getFreeUpdateCount() <= 0) {
             return Long.MAX_VALUE;
@@ -195,7 +246,7 @@ public final class UpdateWriter implements AutoCloseable {
             var entry = new BatchEntry(readyQueues.element(), new ArrayDeque<>(1));
             ArrayDeque<PendingUpdate> unsent = entry.queue.updates;
             while (!unsent.isEmpty() && updateCount < maxUpdateCount) {
-                byteCount += unsent.element().update.getSerializedSize();
+                byteCount += unsent.element().prepareUpdate().getSerializedSize();
                 // An oversized update is sent alone, so that its refusal fails no other update.
                 if (byteCount > MAX_BATCH_BYTES && updateCount > 0) {
                     break;
@@ -214,12 +265,12 @@ public final class UpdateWriter implements AutoCloseable {
     }
 
     private void sendBatch(List<BatchEntry> batch) {
-        UpdateRequest.Builder request = UpdateRequest.newBuilder();
-        batch.forEach(entry -> entry.updates.forEach(pending -> request.addUpdates(pending.update)));
+        List<PendingUpdate> updates =
+                batch.stream().flatMap(entry -> entry.updates.stream()).toList();
         int timeoutCount =
                 batch.stream().mapToInt(entry -> entry.queue.timeoutCount).max().orElse(0);
         long sentNanos = System.nanoTime();
-        List<UpdateResult> results = callGateway(request.build(), timeoutCount);
+        List<UpdateResult> results = sendUpdates(updates, timeoutCount);
         boolean refused = results.getFirst().getError().getCode().equals(Status.Code.RESOURCE_EXHAUSTED.name());
         boolean timedOut = results.getFirst().getError().getCode().equals(Status.Code.DEADLINE_EXCEEDED.name());
         long nowNanos = System.nanoTime();
@@ -233,15 +284,45 @@ public final class UpdateWriter implements AutoCloseable {
         releaseBatch(batch, results.size(), refused, sentNanos, nowNanos);
     }
 
-    /** The attempt timeout doubles with each earlier timeout, so that a slow gateway can still answer. */
-    private List<UpdateResult> callGateway(UpdateRequest request, int timeoutCount) {
+    private List<UpdateResult> sendUpdates(List<PendingUpdate> updates, int timeoutCount) {
+        List<PendingUpdate> encodable = updates.stream()
+                .filter(pending -> pending.encodingError == null)
+                .toList();
+        Iterator<UpdateResult> results = encodable.isEmpty()
+                ? Collections.emptyIterator()
+                : callGateway(encodable, timeoutCount).iterator();
+        return updates.stream()
+                .map(pending ->
+                        pending.encodingError == null ? results.next() : pending.createFailure(pending.encodingError))
+                .toList();
+    }
+
+    /**
+     * The attempt timeout doubles with each earlier timeout, so that a slow gateway can still answer. It exceeds the
+     * earliest deadline by at most its initial value.
+     */
+    private long computeTimeoutNanos(List<PendingUpdate> updates, int timeoutCount) {
+        long nowNanos = System.nanoTime();
+        long remainingNanos = updates.stream()
+                .mapToLong(pending -> pending.deadlineNanos - nowNanos)
+                .min()
+                .orElseThrow();
+        long initialNanos = Math.min(options.attemptTimeout.toNanos(), options.timeout.toNanos());
+        return Math.clamp(
+                remainingNanos,
+                initialNanos,
+                LongMath.saturatedMultiply(initialNanos, 1L << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLING_COUNT)));
+    }
+
+    private List<UpdateResult> callGateway(List<PendingUpdate> updates, int timeoutCount) {
+        UpdateRequest request = numbers.createRequest()
+                .addAllUpdates(
+                        updates.stream().map(PendingUpdate::prepareUpdate).toList())
+                .build();
         Gateway gateway = gateways.selectForRequest();
         Error error;
         try {
-            long timeoutNanos = Math.min(
-                    LongMath.saturatedMultiply(
-                            options.attemptTimeout.toNanos(), 1L << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLING_COUNT)),
-                    options.timeout.toNanos());
+            long timeoutNanos = computeTimeoutNanos(updates, timeoutCount);
             UpdateResponse response = gateways.callGateway(gateway, timeoutNanos, stub -> stub.applyUpdates(request));
             if (response.getResultsCount() == request.getUpdatesCount()) {
                 return response.getResultsList();
@@ -254,11 +335,8 @@ public final class UpdateWriter implements AutoCloseable {
             error = Failures.toError(Failures.describeFailure(gateway.url, status));
         }
         List<UpdateResult> results = new ArrayList<>();
-        for (Update update : request.getUpdatesList()) {
-            results.add(UpdateResult.newBuilder()
-                    .setTruckId(update.getTruckId())
-                    .setError(error)
-                    .build());
+        for (PendingUpdate pending : updates) {
+            results.add(pending.createFailure(error));
         }
         return results;
     }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.api.Error;
@@ -12,16 +13,15 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -44,7 +44,7 @@ final class UpdateWriterTest {
     /** The model refuses an update whose predecessor is missing, as a partition refuses a partial update. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void keepsOrderAndTimesPerTruckThroughRandomFailures(long seed) {
+    void keepsOrderAndNumbersPerTruckThroughRandomFailures(long seed) {
         var random = new Random(seed);
         Map<String, List<Update>> appliedUpdates = new HashMap<>();
         Function<Update, String> model = update -> {
@@ -88,7 +88,7 @@ final class UpdateWriterTest {
         assertThat(appliedUpdates).hasSize(500);
         appliedUpdates
                 .values()
-                .forEach(applied -> assertThat(applied.stream().map(Update::getObservedAtMs))
+                .forEach(applied -> assertThat(applied.stream().map(Update::getUpdateNumber))
                         .hasSize(12)
                         .isSorted()
                         .doesNotHaveDuplicates());
@@ -128,14 +128,15 @@ final class UpdateWriterTest {
         }
     }
 
-    @Test
-    void reportsAnUnknownOutcomeIfAnyAttemptMayHaveApplied() {
+    @ParameterizedTest
+    @ValueSource(strings = {"PERMISSION_DENIED", "INVALID_ARGUMENT", "NOT_FOUND"})
+    void reportsAnUnknownOutcomeIfAnyAttemptMayHaveApplied(String refusalCode) {
         var attemptCount = new AtomicInteger();
         gateway.updateHandler = request ->
-                createResponse(request, _ -> attemptCount.getAndIncrement() == 0 ? "UNAVAILABLE" : "PERMISSION_DENIED");
+                createResponse(request, _ -> attemptCount.getAndIncrement() == 0 ? "UNAVAILABLE" : refusalCode);
         try (var client = new SkylineClient(options)) {
             assertThat(applyOne(client).getCode()).isEqualTo("UNAVAILABLE");
-            assertThat(applyOne(client).getCode()).isEqualTo("PERMISSION_DENIED");
+            assertThat(applyOne(client).getCode()).isEqualTo(refusalCode);
         }
     }
 
@@ -209,14 +210,78 @@ final class UpdateWriterTest {
     }
 
     @Test
-    void stampsRiseWhenTheClockStepsBackAndGivenTimesStay() {
-        var nowMs = new AtomicLong(5_000);
-        var stamper = new UpdateStamper(() -> Instant.ofEpochMilli(nowMs.getAndAdd(-1_000)));
-        Update stamped = createUpdate("A").toBuilder().setObservedAtMs(7).build();
+    void updateWithoutATimeGetsANumberAndGivenTimesStay() {
+        List<UpdateRequest> requests = recordRequests();
+        Update timed = createUpdate("A").toBuilder().setObservedAtMs(7).build();
+        try (var client = new SkylineClient(options)) {
+            applyOne(client);
+            client.applyUpdates(List.of(timed));
+            applyOne(client);
+        }
+        assertThat(requests)
+                .flatExtracting(UpdateRequest::getUpdatesList)
+                .containsExactly(
+                        createUpdate("A").toBuilder().setUpdateNumber(0).build(),
+                        timed,
+                        createUpdate("A").toBuilder().setUpdateNumber(1).build());
+        assertThat(requests).extracting(UpdateRequest::getFirstPendingNumber).containsExactly(0L, 1L, 1L);
+        assertThat(requests)
+                .extracting(UpdateRequest::getWriterId)
+                .containsOnly(requests.getFirst().getWriterId());
+    }
 
-        assertThat(stamper.stampUpdate(createUpdate("A")).getObservedAtMs()).isEqualTo(5_000);
-        assertThat(stamper.stampUpdate(createUpdate("A")).getObservedAtMs()).isEqualTo(5_001);
-        assertThat(stamper.stampUpdate(stamped)).isEqualTo(stamped);
+    @Test
+    void concurrentWritersHaveDistinctIds() {
+        List<UpdateRequest> requests = recordRequests();
+        try (var client = new SkylineClient(options);
+                UpdateWriter writer = client.openWriter()) {
+            writer.submit(createUpdate("A")).join();
+            applyOne(client);
+        }
+        assertThat(requests).extracting(UpdateRequest::getWriterId).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void unpairedSurrogateIsRefusedAndFailsNoOther() {
+        List<UpdateRequest> requests = recordRequests();
+        Update badEquipment =
+                createUpdate("B").toBuilder().setEquipment("\udc00").build();
+        try (var client = new SkylineClient(options)) {
+            assertThat(client.applyUpdates(List.of(createUpdate("A\ud83d"), badEquipment, createUpdate("B"))))
+                    .extracting(result -> result.getError().getCode())
+                    .containsExactly("INVALID_ARGUMENT", "INVALID_ARGUMENT", "");
+            assertThatThrownBy(() -> client.getTruck("A\ud83d"))
+                    .hasMessageContaining("truck_id has an unpaired surrogate");
+        }
+        assertThat(requests).flatExtracting(UpdateRequest::getUpdatesList).hasSize(1);
+    }
+
+    /** Only the first batch is ever due, as if the send window were full. */
+    @Test
+    void updateThatWaitsForABatchFailsAtItsTimeout() {
+        recordRequests();
+        try (var client =
+                new SkylineClient(options.setTimeout(Duration.ofMillis(300)).setBatchInterval(Duration.ofDays(1)))) {
+            UpdateWriter writer = client.openWriter();
+            writer.submit(createUpdate("A")).join();
+
+            assertThat(writer.submit(createUpdate("B"))
+                            .thenApply(result -> result.getError().getCode()))
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .isEqualTo("DEADLINE_EXCEEDED");
+            writer.close();
+        }
+    }
+
+    /** Lets every update succeed. A slow response causes no retry. */
+    private List<UpdateRequest> recordRequests() {
+        options.setAttemptTimeout(Duration.ofMinutes(2));
+        List<UpdateRequest> requests = new CopyOnWriteArrayList<>();
+        gateway.updateHandler = request -> {
+            requests.add(request);
+            return createResponse(request, _ -> "");
+        };
+        return requests;
     }
 
     private static Error applyOne(SkylineClient client) {

@@ -10,6 +10,7 @@ import java.util.Map;
 /** What became of the updates of one file, and of their rows. Thread-safe. */
 public final class ImportSummary {
     private long appliedCount;
+    private long partlyAppliedCount;
     private long unchangedCount;
     private long retriedCount;
     private long failedCount;
@@ -23,7 +24,9 @@ public final class ImportSummary {
     /** {@code wasRetried} says that an earlier attempt may have applied the update. */
     synchronized void addAcknowledgement(UpdateResult result, int updateRowCount, boolean wasRetried) {
         acknowledgedRowCount += updateRowCount;
-        if (result.getApplied()) {
+        if (result.getPartlySuperseded()) {
+            partlyAppliedCount++;
+        } else if (result.getApplied()) {
             appliedCount++;
         } else if (wasRetried) {
             retriedCount++;
@@ -47,7 +50,7 @@ public final class ImportSummary {
     }
 
     synchronized long countAcknowledged() {
-        return appliedCount + unchangedCount + retriedCount;
+        return appliedCount + partlyAppliedCount + unchangedCount + retriedCount;
     }
 
     public synchronized boolean hasFailures() {
@@ -58,7 +61,7 @@ public final class ImportSummary {
         return String.format(
                 Locale.ROOT,
                 "{\"applied\":%d,\"unchanged\":%d,\"retried\":%d,\"failed\":%d,\"rows\":%d,\"superseded_rows\":%d,"
-                        + "\"skipped_rows\":%d,\"incomplete_trucks\":%d,\"seconds\":%.1f}",
+                        + "\"skipped_rows\":%d,\"incomplete_trucks\":%d,\"partly_applied\":%d,\"seconds\":%.1f}",
                 appliedCount,
                 unchangedCount,
                 retriedCount,
@@ -67,6 +70,7 @@ public final class ImportSummary {
                 supersededRowCount,
                 rowCount - acknowledgedRowCount,
                 missingFieldsByTruck.size(),
+                partlyAppliedCount,
                 seconds);
     }
 
@@ -74,6 +78,10 @@ public final class ImportSummary {
         List<String> lines = new ArrayList<>();
         lines.add("%,d applied, %,d unchanged, %,d failed, in %.1f s."
                 .formatted(appliedCount, unchangedCount, failedCount, seconds));
+        if (partlyAppliedCount > 0) {
+            lines.add("Applied in part, because some field has a value with the same or a newer time: %,d."
+                    .formatted(partlyAppliedCount));
+        }
         if (retriedCount > 0) {
             lines.add("Also acknowledged on a retry, so either applied or unchanged: %,d.".formatted(retriedCount));
         }

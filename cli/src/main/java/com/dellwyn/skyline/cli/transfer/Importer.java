@@ -1,18 +1,16 @@
 package com.dellwyn.skyline.cli.transfer;
 
 import com.dellwyn.skyline.api.Error;
-import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.cli.output.ProgressBar;
-import com.dellwyn.skyline.client.SkylineClient;
 import com.dellwyn.skyline.client.UpdateWriter;
 import io.grpc.Status;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -20,19 +18,20 @@ import org.jspecify.annotations.Nullable;
 /** Sends the updates of one file. It reports each bad row and continues, and stops at a failure of the cluster. */
 public final class Importer {
 
-    private final SkylineClient client;
     private final UpdateWriter writer;
     private final ProgressBar progress;
     private final ImportSummary summary = new ImportSummary();
 
-    /** By truck, the removal without a time that lost to a newer update, unless a later row brought the truck back. */
-    private final Map<String, Submission> lostRemovals = new ConcurrentHashMap<>();
+    /** The removals with a time that the cluster refused. */
+    private final Queue<Submission> resubmissions = new ConcurrentLinkedQueue<>();
+
+    /** Whether some update has {@code field_times_ms}, as in a backup. */
+    private boolean isBackup;
 
     private volatile @Nullable Error clusterError;
     private long submittedCount;
 
-    public Importer(SkylineClient client, UpdateWriter writer, ProgressBar progress) {
-        this.client = client;
+    public Importer(UpdateWriter writer, ProgressBar progress) {
         this.writer = writer;
         this.progress = progress;
     }
@@ -49,25 +48,21 @@ public final class Importer {
                 .get();
         summary.setRowCount(reader.readUpdates(countedInput, new Sender()));
         writer.flush();
-        repeatLostRemovals();
+        resubmitUpdates();
         throwClusterError();
         return summary;
     }
 
-    /**
-     * The writer stamps a removal with this machine's clock, which may be behind the truck's. No full update is newer than
-     * the truck's fixes, and a removal wins a tie, so one with their time applies.
-     */
-    private void repeatLostRemovals() {
-        for (Submission lost : List.copyOf(lostRemovals.values())) {
-            long timeMs = client.getTruck(lost.update.getTruckId())
-                    .map(GetTruckResponse::getFixesObservedAtMs)
-                    .orElse(0L);
-            new Submission(
-                            lost.lineNumber,
-                            lost.rowCount,
-                            lost.update.toBuilder().setObservedAtMs(timeMs).build())
-                    .submitUpdate();
+    /** A backup's times may be ahead of the cluster's clock, but only {@code field_times_ms} shows a removal to be of one. */
+    private void resubmitUpdates() {
+        for (Submission first : resubmissions) {
+            Update.Builder update = first.update.toBuilder();
+            if (isBackup) {
+                update.setFieldTimesMs(FieldTimes.getDefaultInstance());
+            }
+            Submission second = new Submission(first.lineNumber, first.rowCount, update.build());
+            second.isResubmission = true;
+            second.submitUpdate();
         }
         writer.flush();
     }
@@ -103,6 +98,7 @@ public final class Importer {
         final int rowCount;
         final Update update;
         private volatile boolean wasRetried;
+        private boolean isResubmission;
 
         Submission(long lineNumber, int rowCount, Update update) {
             this.lineNumber = lineNumber;
@@ -119,25 +115,26 @@ public final class Importer {
                 recordError(result.getError());
                 return;
             }
-            Submission replaced = null;
-            if (update.getRemove() && !update.hasObservedAtMs() && !result.getRemoved()) {
-                replaced = lostRemovals.put(update.getTruckId(), this);
-            } else {
-                summary.addAcknowledgement(result, rowCount, wasRetried);
-                if (update.hasPricePerMile()
-                        && update.hasRating()
-                        && update.hasHoursLeft()
-                        && update.getFixesCount() > 0) {
-                    replaced = lostRemovals.remove(update.getTruckId());
-                }
-            }
-            if (replaced != null) {
-                summary.addAcknowledgement(result.toBuilder().setApplied(false).build(), replaced.rowCount, false);
-            }
+            summary.addAcknowledgement(result, rowCount, wasRetried);
+        }
+
+        private boolean isBareTimedRemoval() {
+            return update.equals(Update.newBuilder()
+                    .setTruckId(update.getTruckId())
+                    .setRemove(true)
+                    .setObservedAtMs(update.getObservedAtMs())
+                    .build());
         }
 
         private void recordError(Error error) {
-            if (error.getCode().equals("INVALID_ARGUMENT")) {
+            boolean isInvalid = error.getCode().equals("INVALID_ARGUMENT");
+            boolean isInvalidOnRetry =
+                    error.getMessage().startsWith(UpdateWriter.REFUSED_RETRY_PREFIX + "INVALID_ARGUMENT");
+            if ((isInvalid || isInvalidOnRetry) && !isResubmission && isBareTimedRemoval()) {
+                resubmissions.add(this);
+            } else if (isInvalidOnRetry) {
+                reportError(lineNumber, error.getMessage());
+            } else if (isInvalid) {
                 reportError(
                         lineNumber,
                         error.getMessage() + " (this update of truck "

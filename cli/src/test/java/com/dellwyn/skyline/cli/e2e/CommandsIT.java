@@ -153,8 +153,32 @@ final class CommandsIT {
                 .replace("TIME", Long.toString(System.currentTimeMillis() + 240_000)));
 
         assertThat(cluster.startCommand("import --json", file).awaitSuccess())
-                .contains("\"applied\":2,\"unchanged\":1", "\"rows\":3,\"superseded_rows\":1,\"skipped_rows\":0");
+                .contains("\"applied\":3,\"unchanged\":0", "\"rows\":3,\"superseded_rows\":0,\"skipped_rows\":0");
         assertThat(cluster.client.getTruck(truckId)).isEmpty();
+    }
+
+    @Test
+    void rowOfWhichOneFieldIsSupersededDoesNotCountAsApplied() throws IOException {
+        Path file = Files.writeString(directory.resolve("partial.jsonl"), """
+                {"id": "ID", "available": true, "observed_at_ms": 1700000000002}
+                {"id": "ID", "price": 3, "available": false, "observed_at_ms": 1700000000001}
+                """.replace("ID", cluster.createIdPrefix()));
+
+        assertThat(cluster.startCommand("import --json", file).awaitSuccess())
+                .contains("{\"applied\":1,", "\"partly_applied\":1");
+    }
+
+    @Test
+    void onlyABackupMayHaveTimesFarAheadOfTheClock() throws IOException {
+        String removal = "{\"truck_id\": \"%s\", \"remove\": true, \"observed_at_ms\": 4000000000000}\n"
+                .formatted(cluster.createIdPrefix());
+        Path file = Files.writeString(directory.resolve("future.jsonl"), removal);
+        assertThat(cluster.startCommand("import", file).awaitExit().stderr()).contains("at most 5 minutes ahead");
+
+        Files.writeString(file, removal + """
+                {"truck_id": "ID", "rating": 4, "observed_at_ms": 4000000000000, "field_times_ms": {}}
+                """.replace("ID", cluster.createIdPrefix()));
+        assertThat(cluster.startCommand("import", file).awaitSuccess()).startsWith("2 applied");
     }
 
     @Test

@@ -22,10 +22,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** The updates of one request. An update that cannot be decoded gets its error here, and does not fail the others. */
 final class UpdateBatch {
-    private final UpdateRequest.Builder decoded = UpdateRequest.newBuilder();
+    private final UpdateRequest.Builder decoded;
     private final SortedMap<Integer, UpdateResult> errorsByIndex = new TreeMap<>();
 
-    private UpdateBatch(int updateCount) {
+    private UpdateBatch(UpdateRequest.Builder header, int updateCount) {
+        decoded = header;
         UpdateRouter.checkUpdateCount(updateCount);
     }
 
@@ -35,8 +36,8 @@ final class UpdateBatch {
             ((ObjectNode) request).remove("updates");
         }
         // Reports every other field, and any other type of request or of updates.
-        JsonReader.mergeObject(request, UpdateRequest.newBuilder());
-        UpdateBatch batch = new UpdateBatch(updates.size());
+        UpdateRequest.Builder header = JsonReader.mergeObject(request, UpdateRequest.newBuilder());
+        UpdateBatch batch = new UpdateBatch(header, updates.size());
         for (int index = 0; index < updates.size(); index++) {
             JsonNode update = updates.get(index);
             try {
@@ -50,7 +51,7 @@ final class UpdateBatch {
 
     static UpdateBatch decodeProtobuf(UpdateRequest request) {
         UnknownFields.requireNoneAtTopLevel(request);
-        UpdateBatch batch = new UpdateBatch(request.getUpdatesCount());
+        UpdateBatch batch = new UpdateBatch(request.toBuilder().clearUpdates(), request.getUpdatesCount());
         for (int index = 0; index < request.getUpdatesCount(); index++) {
             Update update = request.getUpdates(index);
             try {

@@ -18,6 +18,9 @@ public final class Equipment {
 
     /** Returns the stored form of {@code name}, or throws INVALID_ARGUMENT. The empty string means no equipment. */
     public static String normalize(String name) {
+        if (name.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+            throw Statuses.createInvalidArgument("equipment has an unpaired surrogate, but must be valid UTF-8");
+        }
         String normalized = toStoredForm(name);
         int byteCount = normalized.getBytes(StandardCharsets.UTF_8).length;
         if (byteCount > MAX_BYTE_COUNT) {
@@ -32,12 +35,14 @@ public final class Equipment {
     }
 
     /** Returns a name of over {@link #MAX_INPUT_LENGTH} characters as it is, which {@link #normalize} refuses. */
-    private static String toStoredForm(String name) {
+    public static String toStoredForm(String name) {
         if (name.length() > MAX_INPUT_LENGTH) {
             return name;
         }
         // NFKC also turns a no-break space into a space.
         String composed = Normalizer.normalize(name, Normalizer.Form.NFKC);
-        return SEPARATORS.matcher(composed.strip().toLowerCase(Locale.ROOT)).replaceAll("_");
+        // Some letters compose with a mark only in lower case, such as j with a caron.
+        String lowerCase = Normalizer.normalize(composed.toLowerCase(Locale.ROOT), Normalizer.Form.NFKC);
+        return SEPARATORS.matcher(lowerCase.strip()).replaceAll("_");
     }
 }

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.partition.export.ExportCut;
 import com.dellwyn.skyline.server.partition.routing.Leaders;
 import com.dellwyn.skyline.server.partition.routing.Peers;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
 import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.Capture;
@@ -178,7 +179,9 @@ final class FleetExport implements Fleet.Export {
             if (Rows.isTruck(row)) {
                 page.addTrucks(RowMessages.toUpdate(row));
             } else {
-                page.addAbsentTrucks(RowMessages.toUpdate(row));
+                page.addAbsentTrucks(UpdateValidator.makeRestorable(
+                        RowMessages.toUpdate(row),
+                        peers.getRuntime().getWallTime().toEpochMilli()));
             }
         }
         return new PartitionPage(

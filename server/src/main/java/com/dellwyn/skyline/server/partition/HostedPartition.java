@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.handoff.LeaderTasks;
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
 import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
+import com.dellwyn.skyline.server.partition.routing.ClusterClock;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.Effects;
 import com.dellwyn.skyline.server.partition.state.Formats;
@@ -29,7 +30,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +42,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             RemotePartitions remotes,
             FeedMaintenance feeds,
             Supplier<ClusterView> views,
+            ClusterClock clock,
             Duration positionTtl,
             MeterRegistry registry,
             NodeRuntime runtime) {}
@@ -62,7 +63,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private final Counter entryCounter;
     private final Counter adoptedCounter;
     private final CompletableFuture<Replica<Effects>> replica = new CompletableFuture<>();
-    private final AtomicLong lastProposalMs = new AtomicLong();
+    private final AgeMeter ageMeter;
     private PartitionState state;
     private @Nullable LeaderTasks leaderTasks;
     private volatile long leaderTerm = NOT_LEADER;
@@ -73,6 +74,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     HostedPartition(int partition, ChangeFeed feed, Environment environment) {
         runtime = environment.runtime();
         lastUpdateMs = runtime.getMonotonicMs();
+        ageMeter = new AgeMeter(runtime::getMonotonicMs);
 
         this.partition = partition;
         this.feed = feed;
@@ -111,6 +113,10 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         return rowByteCount;
     }
 
+    void sampleAge() {
+        ageMeter.recordSample(getReplica().getLeaderNodeId().isPresent());
+    }
+
     /** Stamps and proposes a command that {@link Formats#checkCommand} accepts. */
     CompletableFuture<Effects> proposeCommand(Command.Builder command) {
         if (leaderTerm == NOT_LEADER) {
@@ -119,12 +125,13 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         if (appliedSequence == 0) {
             command.setSequenceBase(Sequences.drawBase(runtime.getRandom()));
         }
-        long nowMs = runtime.getMonotonicMs();
-        long elapsedMs = Math.max(0, nowMs - lastProposalMs.getAndAccumulate(nowMs, Math::max));
+        if (command.hasUpdates()) {
+            command.setPositionTtlMs(environment.positionTtl().toMillis());
+        }
         return getReplica()
                 .propose(command.setFormatVersion(Formats.VERSION)
-                        .setTimeMs(runtime.getWallTime().toEpochMilli())
-                        .setElapsedMs(elapsedMs)
+                        .setTimeMs(environment.clock().getTimeMs())
+                        .setElapsedMs(ageMeter.takeUnrecordedMs())
                         .build()
                         .toByteArray());
     }
@@ -229,7 +236,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     @Override
     public void onLeadershipAcquired(long term) {
-        lastProposalMs.set(runtime.getMonotonicMs());
+        ageMeter.onLeadershipAcquired();
         leaderTerm = term;
         startObserver(term);
         leaderTasks = new LeaderTasks(
@@ -238,6 +245,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                 environment.views(),
                 environment.positionTtl(),
                 () -> runtime.getMonotonicMs() - lastUpdateMs > IDLE_DURATION_MS,
+                ageMeter::getUnrecordedMs,
                 runtime);
         leaderTasks.startTasks();
     }
@@ -253,6 +261,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     }
 
     private void publishProgress() {
+        ageMeter.onEntryApplied();
         appliedSequence = state.getSequence();
         rowByteCount = state.getTrucks().getByteCount() + state.getPointers().getByteCount();
     }

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
+import com.dellwyn.skyline.server.partition.routing.ClusterClock;
 import com.dellwyn.skyline.server.partition.routing.Leaders;
 import com.dellwyn.skyline.server.partition.routing.Peers;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
@@ -60,11 +61,17 @@ public final class PartitionRole implements AutoCloseable {
         Peers peers = new Peers(channels, runtime);
         RemoteLeaders remotes = new RemoteLeaders(new Leaders(peers, views));
         feeds = new FeedMaintenance(nodeId, partitions.values(), peers, views);
-        environment = new HostedPartition.Environment(observer, remotes, feeds, views, positionTtl, registry, runtime);
         proposalExecutor = runtime.createScheduler("proposal-batcher");
+        ClusterClock clock = new ClusterClock(peers, views, proposalExecutor);
+        environment =
+                new HostedPartition.Environment(observer, remotes, feeds, views, clock, positionTtl, registry, runtime);
         ExportCaptures exports = new ExportCaptures(runtime);
         service = new PartitionService(partitions, exports, proposalExecutor, host.getExecutor(), runtime);
         TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeExpiredExports);
+        TaskGuard.repeatTask(
+                proposalExecutor,
+                AgeMeter.SAMPLE_INTERVAL,
+                () -> partitions.values().forEach(HostedPartition::sampleAge));
     }
 
     public List<BindableService> getServices() {

@@ -30,6 +30,8 @@ import com.dellwyn.skyline.server.proto.partition.RenewExportResponse;
 import com.dellwyn.skyline.server.proto.partition.StepRequest;
 import com.dellwyn.skyline.server.proto.partition.StepResponse;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.dellwyn.skyline.server.proto.partition.WallTime;
+import com.dellwyn.skyline.server.proto.partition.WallTimeRequest;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TickSchedule;
 import io.grpc.Status;
@@ -87,6 +89,14 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
             }
         });
         observer.onNext(response.build());
+        observer.onCompleted();
+    }
+
+    @Override
+    public void getWallTime(WallTimeRequest request, StreamObserver<WallTime> observer) {
+        observer.onNext(WallTime.newBuilder()
+                .setTimeMs(runtime.getWallTime().toEpochMilli())
+                .build());
         observer.onCompleted();
     }
 

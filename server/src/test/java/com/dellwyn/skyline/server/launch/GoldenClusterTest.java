@@ -154,7 +154,7 @@ final class GoldenClusterTest {
                 createUpdate(prefix + "0", 10).setRemove(true).build(),
                 createUpdate(prefix + "1", 10).setRating(1).build(),
                 createUpdate(prefix + "2", 9).setEquipment("reefer").build(),
-                // This one is older than the return, and drops only the time of the empty equipment.
+                // This one is older than the return. Version 0.1.0 gave the empty equipment a time, which it drops.
                 createUpdate(prefix + "2", 19).setRemove(true).build(),
                 createUpdate(prefix + "3", 29).setRating(1).build(),
                 createUpdate(prefix + "3", 1).setPricePerMile(1).build(),
@@ -162,7 +162,7 @@ final class GoldenClusterTest {
         assertThat(results)
                 .noneMatch(UpdateResult::hasError)
                 .extracting(UpdateResult::getApplied)
-                .containsExactly(isFirstRelease, false, false, isFirstRelease, false, true, true);
+                .containsExactly(isFirstRelease, false, false, false, false, true, true);
         assertThat(client.getTruck(prefix + "2")).isPresent();
         assertThat(client.getTruck(prefix + "0")).isEmpty();
         assertThat(client.getTruck(prefix + "6").orElseThrow().getVersion()).isEqualTo(3);

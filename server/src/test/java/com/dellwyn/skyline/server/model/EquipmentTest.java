@@ -3,6 +3,8 @@ package com.dellwyn.skyline.server.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +21,24 @@ final class EquipmentTest {
             })
     void spellingsOfANameHaveOneStoredForm(String name) {
         assertThat(Equipment.normalize(name)).isEqualTo("frigorífico_2");
+    }
+
+    @Test
+    void storedFormIsItsOwnStoredForm() {
+        Stream<String> names = IntStream.range(0, 0x20000)
+                .mapToObj(Character::toString)
+                .flatMap(letter -> Stream.of("", "\u030c", "\u0331", "\u0342", "\u0308\u0301")
+                        .map(letter::concat));
+
+        assertThat(names.map(Equipment::toStoredForm)
+                        .filter(stored -> !Equipment.toStoredForm(stored).equals(stored)))
+                .isEmpty();
+    }
+
+    @Test
+    void unpairedSurrogateIsRefused() {
+        assertThatThrownBy(() -> Equipment.normalize("van\ud83d"))
+                .hasMessageContaining("equipment has an unpaired surrogate");
     }
 
     /** Its normalization would take hours. */

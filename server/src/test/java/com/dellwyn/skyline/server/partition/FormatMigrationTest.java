@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.server.fuzz.Fuzz;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
-import com.dellwyn.skyline.server.partition.state.PositionExpiry;
+import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.partition.state.RowRange;
 import com.dellwyn.skyline.server.partition.state.Snapshots;
 import com.dellwyn.skyline.server.proto.partition.Command;
@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,14 @@ class FormatMigrationTest {
         assertThat(steps)
                 .extracting(step -> step.command().getStepCase())
                 .containsAll(EnumSet.range(StepCase.UPDATES, lastStep));
+    }
+
+    @Test
+    void storedEquipmentGetsTheFormThatQueriesHave() throws IOException {
+        assertThat(readSteps("0.2.0").stream()
+                        .flatMap(step -> streamRows(Snapshots.restoreState(0, step.snapshot())))
+                        .map(row -> RowMessages.toUpdate(row).getEquipment()))
+                .containsOnly("", "e", "ee", "\u01f0");
     }
 
     @Test
@@ -113,13 +122,14 @@ class FormatMigrationTest {
     }
 
     private static long countDueTrucks(PartitionState state, long ttlMs) {
-        RowRange rows = state.getTrucks().copyAll();
-        PositionExpiry expiry = state.createPositionExpiry(ttlMs);
-        return IntStream.range(0, rows.getSlotCount())
-                .mapToObj(rows::getRow)
-                .filter(Objects::nonNull)
-                .filter(expiry::isDue)
+        return streamRows(state)
+                .filter(state.createPositionExpiry(ttlMs)::isDue)
                 .count();
+    }
+
+    private static Stream<byte[]> streamRows(PartitionState state) {
+        RowRange rows = state.getTrucks().copyAll();
+        return IntStream.range(0, rows.getSlotCount()).mapToObj(rows::getRow).filter(Objects::nonNull);
     }
 
     private static List<ByteString> captureChunks(PartitionState state) {

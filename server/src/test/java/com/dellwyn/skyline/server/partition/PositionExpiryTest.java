@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
 import com.dellwyn.skyline.server.partition.handoff.RowCollector;
+import com.dellwyn.skyline.server.partition.state.Formats;
+import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.ExpirePositions;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
@@ -16,6 +18,8 @@ import org.junit.jupiter.api.Test;
 class PositionExpiryTest {
     private static final ByteString ID = ByteString.copyFromUtf8("T1");
     private static final Duration TTL = Duration.ofHours(10);
+    private static final FieldUpdate CRITERIA =
+            TestUpdates.createStoredTruck(0).toBuilder().clearFixes().build();
 
     private final SimulatedFleet fleet = new SimulatedFleet(2);
     private final SimulatedPartition source = fleet.partitions.get(0);
@@ -69,6 +73,33 @@ class PositionExpiryTest {
         source.commitCommand(expiry);
 
         assertThat(source.expiredIds).isEmpty();
+    }
+
+    @Test
+    void ttlCountsWhileTheTruckIsIncompleteAlsoAcrossAHandoff() {
+        storeOnlyAPosition();
+        source.advanceAge(Duration.ofHours(6));
+        new HandoffProtocol(source, fleet).moveTrucks(1, source.listRows());
+        target.executeOperation(Operation.newBuilder().setTruckId(ID).addUpdates(CRITERIA));
+
+        assertThat(isActiveAfter(target, 3)).isTrue();
+        assertThat(isActiveAfter(target, 1)).isFalse();
+    }
+
+    @Test
+    void truckThatIsCompletedPastItsTtlIsNeverActive() {
+        storeOnlyAPosition();
+        source.advanceAge(TTL);
+        source.commitCommand(
+                TestUpdates.createCommand(Formats.VERSION, 2, ID, CRITERIA).setPositionTtlMs(TTL.toMillis()));
+
+        assertThat(Rows.getFlags(source.state.getTrucks().getRow(0))).isEqualTo(Rows.EXPIRED_FLAG);
+        assertThat(source.frames).allMatch(frame -> frame.trucks().isEmpty());
+    }
+
+    private void storeOnlyAPosition() {
+        source.commitCommand(TestUpdates.createCommand(
+                Formats.VERSION, 1, ID, createPosition().build()));
     }
 
     private boolean isActiveAfter(SimulatedPartition partition, int hourCount) {

@@ -31,7 +31,7 @@ public final class SimulatedProcess implements NodeRuntime {
     private final int nodeId;
     private final SimulatedCpu cpu;
     private final long monotonicOffsetNs;
-    private final long clockSkewNs;
+    private long clockSkewNs;
     private final Queue<Runnable> deferredActions = new ArrayDeque<>();
     private final ThreadFactory virtualThreads;
     private final Deadline.Ticker ticker = new Deadline.Ticker() {
@@ -61,6 +61,10 @@ public final class SimulatedProcess implements NodeRuntime {
 
     public Simulation getSimulation() {
         return simulation;
+    }
+
+    public void shiftWallClock(Duration offset) {
+        clockSkewNs += offset.toNanos();
     }
 
     public int getNodeId() {

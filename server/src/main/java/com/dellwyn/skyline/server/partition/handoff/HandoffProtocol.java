@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.proto.partition.Release;
 import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.Settle;
+import com.dellwyn.skyline.server.proto.partition.WriterState;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,25 +52,28 @@ public final class HandoffProtocol {
 
     /** Runs the remaining steps of the latest handoff to {@code target}. */
     public void finishHandoff(int target) {
-        record Progress(Handoff handoff, RowList frozenRows, long ageMs) {}
+        record Progress(Handoff handoff, RowList frozenRows, List<WriterState> writers, long ageMs) {}
         while (true) {
             Progress progress = source.readState(state -> new Progress(
                     state.getHandoffs().getOutgoing(target),
                     state.getHandoffs().copyFrozenRows(target),
+                    state.getWriters()
+                            .copyForTrucks(
+                                    state.getHandoffs().getOutgoing(target).getTruckIdsList(), state.getAgeMs()),
                     state.getAgeMs()));
             Handoff handoff = progress.handoff();
             if (handoff.getFreezeSequence() == getSettledFreezeSequence(target)) {
                 return;
             }
             if (handoff.getReleaseSequence() == 0) {
-                adoptAndRelease(handoff, progress.frozenRows(), progress.ageMs());
+                adoptAndRelease(handoff, progress.frozenRows(), progress.writers(), progress.ageMs());
             } else {
                 settleHandoff(handoff);
             }
         }
     }
 
-    private void adoptAndRelease(Handoff handoff, RowList frozenRows, long ageMs) {
+    private void adoptAndRelease(Handoff handoff, RowList frozenRows, List<WriterState> writers, long ageMs) {
         long adoptSequence = remotes.commitStep(
                 handoff.getPeer(),
                 Command.newBuilder()
@@ -77,6 +81,7 @@ public final class HandoffProtocol {
                                 .setSource(source.getPartition())
                                 .setFreezeSequence(handoff.getFreezeSequence())
                                 .setSourceAgeMs(ageMs)
+                                .addAllWriters(writers)
                                 .setTrucks(frozenRows)));
         source.commitCommand(Command.newBuilder()
                 .setRelease(Release.newBuilder()

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ public final class LeaderTasks {
     private final Supplier<ClusterView> views;
     private final Duration positionTtl;
     private final BooleanSupplier isIdle;
+    private final LongSupplier unrecordedAgeMs;
     private final HandoffProtocol protocol;
     private final HandoffPlanner planner;
     private final RowCollector collector;
@@ -46,12 +48,14 @@ public final class LeaderTasks {
             Supplier<ClusterView> views,
             Duration positionTtl,
             BooleanSupplier isIdle,
+            LongSupplier unrecordedAgeMs,
             NodeRuntime runtime) {
         this.runtime = runtime;
         executor = Executors.newThreadPerTaskExecutor(runtime.getVirtualThreadFactory());
 
         this.positionTtl = positionTtl;
         this.isIdle = isIdle;
+        this.unrecordedAgeMs = unrecordedAgeMs;
         this.local = local;
         this.views = views;
         this.protocol = new HandoffProtocol(local, remotes);
@@ -66,13 +70,24 @@ public final class LeaderTasks {
                     () -> planner.hasBacklog() && isIdle.getAsBoolean() ? IDLE_HANDOFF_INTERVAL : HANDOFF_INTERVAL,
                     this::startHandoffs);
         });
-        executor.execute(() -> repeatUntilStopped(() -> COLLECTION_INTERVAL, this::collectRows));
+        startScans(COLLECTION_INTERVAL, this::collectRows);
         if (positionTtl.isPositive()) {
-            Duration interval = Comparators.min(
+            Duration maxDelay = Comparators.min(
                     COLLECTION_INTERVAL, Comparators.max(MIN_EXPIRY_INTERVAL, positionTtl.dividedBy(10)));
-            executor.execute(() -> repeatUntilStopped(
-                    () -> interval, () -> collector.expirePositions(positionTtl, isIdle.getAsBoolean())));
+            // With its jitter, the interval leaves a quarter of maxDelay for the lag of the age and for the commits.
+            startScans(
+                    maxDelay.multipliedBy(6).dividedBy(10),
+                    () -> collector.expirePositions(
+                            positionTtl, unrecordedAgeMs.getAsLong() > maxDelay.toMillis() / 10));
         }
+    }
+
+    /** The first scan runs at once, because every leadership may be shorter than {@code meanInterval}. */
+    private void startScans(Duration meanInterval, Runnable scan) {
+        executor.execute(() -> {
+            runAttempt(scan);
+            repeatUntilStopped(() -> meanInterval, scan);
+        });
     }
 
     /** Interrupts the tasks without waiting for them. */

@@ -7,18 +7,20 @@ import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.state.Field;
 import com.dellwyn.skyline.server.proto.partition.Absence;
+import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** The results of one client request so far. After construction, only the router's thread uses it. */
 final class PendingRequest {
@@ -48,6 +50,11 @@ final class PendingRequest {
             try {
                 ByteString id = UpdateValidator.validateId(update.getTruckId());
                 FieldUpdate stored = UpdateValidator.validateUpdate(update, nowMs);
+                if (update.hasUpdateNumber()) {
+                    stored = stored.toBuilder()
+                            .setId(UpdateValidator.validateUpdateId(request, update))
+                            .build();
+                }
                 PendingTruck truck = trucksById.get(update.getTruckId());
                 if (truck == null) {
                     truck = new PendingTruck(this, id);
@@ -69,11 +76,22 @@ final class PendingRequest {
         trucks.forEach(truck -> truck.failRemaining(status));
     }
 
-    void setAcknowledged(int index, int partition, long sequence, boolean applied, @Nullable Absence absence) {
+    void setOutcome(int index, int partition, BatchResult batch, int outcomeIndex) {
+        if (batch.getOutcomes(outcomeIndex) == Outcome.FORGOTTEN) {
+            setError(
+                    index,
+                    Status.UNKNOWN.withDescription(
+                            "update_number is too old to tell whether an earlier attempt was applied"));
+            return;
+        }
         UpdateResult.Builder result = UpdateResult.newBuilder()
                 .setPartition(partition)
-                .setSequence(sequence)
-                .setApplied(applied);
+                .setSequence(batch.getSequence())
+                .setApplied(batch.getOutcomes(outcomeIndex) == Outcome.APPLIED);
+        if (Collections.binarySearch(batch.getPartlySupersededIndicesList(), outcomeIndex) >= 0) {
+            result.setPartlySuperseded(true);
+        }
+        Absence absence = batch.getAbsencesCount() == 0 ? null : batch.getAbsencesOrDefault(outcomeIndex, null);
         if (absence != null) {
             result.addAllMissingFields(Field.listNames(absence.getMissingFieldMask()));
             if (absence.getRemoved()) {

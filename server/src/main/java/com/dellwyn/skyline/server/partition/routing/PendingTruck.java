@@ -2,7 +2,7 @@ package com.dellwyn.skyline.server.partition.routing;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
-import com.dellwyn.skyline.server.proto.partition.Absence;
+import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
@@ -73,10 +73,10 @@ final class PendingTruck {
         return operation.build();
     }
 
-    /** Acknowledges the next update, unless the request has timed out. {@code absence} is null if the truck exists. */
-    void finishNext(int partition, long sequence, boolean isApplied, @Nullable Absence absence) {
+    /** Gives the next update the outcome at {@code outcomeIndex}, unless the request has timed out. */
+    void finishNext(int partition, BatchResult result, int outcomeIndex) {
         if (!isFinished()) {
-            request.setAcknowledged(requestIndices.getInt(finishedCount++), partition, sequence, isApplied, absence);
+            request.setOutcome(requestIndices.getInt(finishedCount++), partition, result, outcomeIndex);
         }
     }
 

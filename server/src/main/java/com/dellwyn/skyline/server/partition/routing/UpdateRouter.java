@@ -63,6 +63,7 @@ public final class UpdateRouter implements AutoCloseable {
     private final long sessionId;
     private final ScheduledExecutorService executor;
     private final Pacer pacer;
+    private final ClusterClock clock;
     private final Queue<PendingRequest> arrivals = new ConcurrentLinkedQueue<>();
     private final UpdateAdmission admission;
     private final Deque<PendingRequest> requests = new ArrayDeque<>();
@@ -83,6 +84,7 @@ public final class UpdateRouter implements AutoCloseable {
         runtime = peers.getRuntime();
         sessionId = runtime.createUniqueId();
         executor = runtime.createScheduler("update-router");
+        clock = new ClusterClock(peers, views, executor);
         pacer = new Pacer(executor, TickSchedule::send, this::flushOutboxes, runtime);
         admission =
                 new UpdateAdmission(runtime::getMonotonicNs, () -> views.get().getNodeCount());
@@ -120,8 +122,7 @@ public final class UpdateRouter implements AutoCloseable {
             return CompletableFuture.completedFuture(UpdateResponse.getDefaultInstance());
         }
         admission.admitUpdates(updateCount);
-        PendingRequest pending =
-                new PendingRequest(request, runtime.getWallTime().toEpochMilli(), runtime);
+        PendingRequest pending = new PendingRequest(request, clock.getTimeMs(), runtime);
         synchronized (arrivals) {
             if (isClosed) {
                 throw CLOSED.asRuntimeException();
@@ -306,14 +307,10 @@ public final class UpdateRouter implements AutoCloseable {
             Outcome outcome = result.getOutcomes(outcomeIndex);
             if (truck == null) {
                 outcomeIndex++;
-            } else if (outcome == Outcome.APPLIED || outcome == Outcome.SUPERSEDED) {
+            } else if (outcome == Outcome.APPLIED || outcome == Outcome.SUPERSEDED || outcome == Outcome.FORGOTTEN) {
                 int endIndex = outcomeIndex + batch.message.getOperations(index).getUpdatesCount();
                 for (; outcomeIndex < endIndex; outcomeIndex++) {
-                    truck.finishNext(
-                            partition,
-                            result.getSequence(),
-                            result.getOutcomes(outcomeIndex) == Outcome.APPLIED,
-                            result.getAbsencesCount() == 0 ? null : result.getAbsencesOrDefault(outcomeIndex, null));
+                    truck.finishNext(partition, result, outcomeIndex);
                 }
                 owners.putOwner(truck.hash, partition);
                 if (!truck.isFinished()) {

@@ -1,7 +1,10 @@
 package com.dellwyn.skyline.server.partition.routing;
 
+import static com.dellwyn.skyline.server.partition.state.FutureTimes.MAX_CLOCK_LEAD_MS;
+
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.server.model.Equipment;
 import com.dellwyn.skyline.server.model.Quantity;
@@ -11,19 +14,23 @@ import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.UpdateId;
 import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 
 /** Checks the updates of clients and converts them to stored units. Every failure is INVALID_ARGUMENT. */
 public final class UpdateValidator {
-    private static final long MAX_CLOCK_LEAD_MS = Duration.ofMinutes(5).toMillis();
+    /** The years 2001 to 2286 in seconds, and some weeks of 1970 in milliseconds. */
+    private static final Range<Long> EPOCH_SECONDS = Range.closedOpen(1_000_000_000L, 10_000_000_000L);
+
+    private static final long MAX_UPDATE_NUMBER = 1L << 53;
 
     private static final Map<Field, FieldDescriptor> TIME_DESCRIPTORS =
             Maps.toMap(Field.ALL, field -> FieldTimes.getDescriptor().findFieldByName(field.apiName));
@@ -65,7 +72,11 @@ public final class UpdateValidator {
 
         FieldUpdate.Builder stored = FieldUpdate.newBuilder().setRemove(update.getRemove());
         if (update.hasObservedAtMs()) {
-            stored.setTimeMs(validateTime("observed_at_ms", update.getObservedAtMs(), nowMs));
+            // An export restores whatever the clocks say. FutureTimes keeps its times from blocking the truck.
+            stored.setTimeMs(
+                    update.hasFieldTimesMs()
+                            ? validateExportedTime("observed_at_ms", update.getObservedAtMs())
+                            : validateTime("observed_at_ms", update.getObservedAtMs(), nowMs));
         }
         if (update.hasPricePerMile()) {
             stored.setPrice(Quantity.PRICE.toStored("price_per_mile", update.getPricePerMile()));
@@ -87,9 +98,28 @@ public final class UpdateValidator {
             stored.setAvailable(update.getAvailable());
         }
         if (update.hasFieldTimesMs()) {
-            stored.setTimes(validateFieldTimes(update, UpdateRules.getFieldMask(stored.build()), nowMs));
+            stored.setTimes(validateFieldTimes(update, UpdateRules.getFieldMask(stored.build())));
         }
         return stored.build();
+    }
+
+    /** Returns the id of {@code update}, which has an {@code update_number}. */
+    static UpdateId validateUpdateId(UpdateRequest request, Update update) {
+        if (!request.hasWriterId()) {
+            throw Statuses.createInvalidArgument(
+                    "writer_id is missing from the request, but update_number requires it");
+        }
+        if (update.hasObservedAtMs()) {
+            throw Statuses.createInvalidArgument("observed_at_ms is set, so update_number must be absent");
+        }
+        long firstPendingNumber =
+                validateRange("first_pending_number", request.getFirstPendingNumber(), 0, MAX_UPDATE_NUMBER);
+        return UpdateId.newBuilder()
+                .setWriterId(request.getWriterId())
+                .setNumber(
+                        validateRange("update_number", update.getUpdateNumber(), firstPendingNumber, MAX_UPDATE_NUMBER))
+                .setFirstPendingNumber(firstPendingNumber)
+                .build();
     }
 
     /** Returns the position of the first fix of {@code update}, which decides a truck's region. */
@@ -98,7 +128,21 @@ public final class UpdateValidator {
         return FacePoint.fromE7(fixes.getInt(), fixes.getInt());
     }
 
+    /** Gives an exported removal the empty {@code field_times_ms} without which its time would be refused. */
+    public static Update makeRestorable(Update exported, long nowMs) {
+        long timeMs = exported.getObservedAtMs();
+        return EPOCH_SECONDS.contains(timeMs) || timeMs > nowMs + MAX_CLOCK_LEAD_MS
+                ? exported.toBuilder()
+                        .setFieldTimesMs(exported.getFieldTimesMs())
+                        .build()
+                : exported;
+    }
+
     private static long validateTime(String name, long timeMs, long nowMs) {
+        if (EPOCH_SECONDS.contains(timeMs)) {
+            throw Statuses.createInvalidArgument(
+                    "%s is %d, which looks like epoch seconds; multiply it by 1000".formatted(name, timeMs));
+        }
         if (timeMs < 0 || timeMs > nowMs + MAX_CLOCK_LEAD_MS) {
             throw Statuses.createInvalidArgument(
                     "%s is %d, but must be in [0, %d], at most 5 minutes ahead of the server"
@@ -107,7 +151,19 @@ public final class UpdateValidator {
         return timeMs;
     }
 
-    private static UpdateTimes validateFieldTimes(Update update, int fieldMask, long nowMs) {
+    private static long validateExportedTime(String name, long timeMs) {
+        return validateRange(name, timeMs, 0, Rows.MAX_TIME_MS);
+    }
+
+    private static long validateRange(String name, long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw Statuses.createInvalidArgument(
+                    "%s is %d, but must be in [%d, %d]".formatted(name, value, minimum, maximum));
+        }
+        return value;
+    }
+
+    private static UpdateTimes validateFieldTimes(Update update, int fieldMask) {
         FieldTimes times = update.getFieldTimesMs();
         if (!update.hasObservedAtMs()) {
             throw Statuses.createInvalidArgument("observed_at_ms is missing, but field_times_ms requires it");
@@ -116,13 +172,13 @@ public final class UpdateValidator {
             throw Statuses.createInvalidArgument("remove is true, so field_times_ms.removal must be absent");
         }
         long fullUpdateMs = times.hasFullUpdate()
-                ? validateTime("field_times_ms.full_update", times.getFullUpdate(), nowMs)
+                ? validateExportedTime("field_times_ms.full_update", times.getFullUpdate())
                 : Rows.NEVER_MS;
         UpdateTimes.Builder stored = UpdateTimes.newBuilder()
                 .setFullUpdateMs(fullUpdateMs)
                 .setRemovalMs(
                         times.hasRemoval()
-                                ? validateTime("field_times_ms.removal", times.getRemoval(), nowMs)
+                                ? validateExportedTime("field_times_ms.removal", times.getRemoval())
                                 : Rows.NEVER_MS);
         for (Field field : Field.ALL) {
             FieldDescriptor descriptor = Objects.requireNonNull(TIME_DESCRIPTORS.get(field));
@@ -132,7 +188,7 @@ public final class UpdateValidator {
                 if (!field.isIn(fieldMask)) {
                     throw Statuses.createInvalidArgument(name + " is set, so the update must have " + field.apiName);
                 }
-                timeMs = validateTime(name, (Long) times.getField(descriptor), nowMs);
+                timeMs = validateExportedTime(name, (Long) times.getField(descriptor));
             }
             if (times.hasFullUpdate()
                     && field.isIn(Field.REQUIRED_MASK)

@@ -61,7 +61,7 @@ final class FormatOne {
         if (!exists && !UpdateRules.isComplete(update)) {
             return null;
         }
-        byte[] next = UpdateRules.applyUpdate(row, update, nowMs, ageMs);
+        byte[] next = UpdateRules.mergeUpdate(row, update, nowMs, ageMs);
         if (Rows.getVersion(next) == Rows.getVersion(row)) {
             return row;
         }
@@ -75,7 +75,7 @@ final class FormatOne {
         byte[] row = Rows.createEmptyRow(id, version);
         Rows.setRemovalTimeMs(row, removalTimeMs);
         Rows.setStoredAgeMs(row, ageMs);
-        return row;
+        return FormatTwo.completeRow(row);
     }
 
     /** Sets what format 1 did not record of a truck. Its newest full update was no later than its oldest required field. */
@@ -88,6 +88,6 @@ final class FormatOne {
         Rows.setRemovalTimeMs(row, NEVER_MS);
         Rows.setStoredAgeMs(row, Rows.UNKNOWN_AGE_MS);
         Rows.setFlags(row, 0);
-        return row;
+        return FormatTwo.completeRow(row);
     }
 }

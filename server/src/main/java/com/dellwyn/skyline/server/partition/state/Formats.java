@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import org.jspecify.annotations.Nullable;
 
 /** Parses and checks log entries and rows. Every method throws IllegalArgumentException for malformed input. */
 public final class Formats {
@@ -85,12 +86,29 @@ public final class Formats {
 
     /** Returns the size of the trailer of a truck's row in the format {@code version}. */
     static int getTrailerBytes(int version) {
-        return version == FormatOne.VERSION ? FormatOne.TRAILER_BYTES : Rows.TRAILER_BYTES;
+        return switch (version) {
+            case FormatOne.VERSION -> FormatOne.TRAILER_BYTES;
+            case FormatTwo.VERSION -> FormatTwo.TRAILER_BYTES;
+            default -> Rows.TRAILER_BYTES;
+        };
     }
 
     /** Converts a truck's row in the format {@code version} to the current one. */
     static byte[] readRow(ByteString stored, int version) {
-        return version == FormatOne.VERSION ? FormatOne.migrateRow(stored.toByteArray()) : stored.toByteArray();
+        return switch (version) {
+            case FormatOne.VERSION -> FormatOne.migrateRow(stored.toByteArray());
+            case FormatTwo.VERSION -> FormatTwo.migrateRow(stored.toByteArray());
+            default -> stored.toByteArray();
+        };
+    }
+
+    /** Applies {@code update} under the rules of its entry's format. Only format 1 returns null, for NOT_FOUND. */
+    static byte @Nullable [] applyUpdate(byte[] row, FieldUpdate update, Command command, long ageMs) {
+        return switch (command.getFormatVersion()) {
+            case FormatOne.VERSION -> FormatOne.applyUpdate(row, update, command.getTimeMs(), ageMs);
+            case FormatTwo.VERSION -> FormatTwo.applyUpdate(row, update, command.getTimeMs(), ageMs);
+            default -> UpdateRules.applyUpdate(row, update, command.getTimeMs(), ageMs);
+        };
     }
 
     static void checkRows(RowList rows, int trailerBytes) {

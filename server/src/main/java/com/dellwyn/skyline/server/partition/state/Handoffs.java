@@ -105,13 +105,7 @@ public final class Handoffs {
         for (int index = 0; index < adopt.getTrucks().getRowsCount(); index++) {
             byte[] row = Formats.readRow(adopt.getTrucks().getRows(index), formatVersion);
             ByteString id = Rows.getId(row);
-            if (!Rows.isTruck(row)) {
-                // The retention starts again.
-                Rows.setStoredAgeMs(row, effects.ageMs);
-            } else if (Rows.getStoredAgeMs(row) != Rows.UNKNOWN_AGE_MS) {
-                // The time since the last position update carries over.
-                Rows.setStoredAgeMs(row, Rows.getStoredAgeMs(row) - adopt.getSourceAgeMs() + effects.ageMs);
-            }
+            Rows.convertAges(row, adopt.getSourceAgeMs(), effects.ageMs, formatVersion);
             pointers.removeRow(id);
             int slot = trucks.putRow(id, row, adopt.getTrucks().getEpochs(index));
             lockedSlots.set(slot);
@@ -135,6 +129,7 @@ public final class Handoffs {
             byte[] stored = trucks.getRow(slot);
             byte[] offered = Formats.readRow(rows.getRows(index), formatVersion);
             Rows.setStoredAgeMs(offered, Rows.getStoredAgeMs(stored));
+            Rows.setPositionAgeMs(offered, Rows.getPositionAgeMs(stored));
             return trucks.getEpoch(slot) == rows.getEpochs(index) && Arrays.equals(stored, offered);
         });
     }

@@ -29,6 +29,7 @@ public final class PartitionState {
     private final RowTable trucks = new RowTable();
     private final RowTable pointers = new RowTable();
     private final Sessions sessions = new Sessions();
+    private final Writers writers = new Writers();
     private final Handoffs handoffs = new Handoffs(trucks, pointers);
     private final Directory directory;
     private final Map<Integer, Long> dependencies = new TreeMap<>();
@@ -44,7 +45,9 @@ public final class PartitionState {
     /** Applies a command that {@link Formats#checkCommand} accepts. */
     public Effects apply(long index, Command command) {
         sequence = index;
+        writers.pruneIfDue(ageMs, ageMs + command.getElapsedMs());
         ageMs += command.getElapsedMs();
+        writers.mergeStates(command.getAdopt().getWritersList(), ageMs);
         upgradeAgeMs = command.getFormatVersion() == FormatOne.VERSION ? ageMs : upgradeAgeMs;
         Effects effects = new Effects(sequence, ageMs);
         switch (command.getStepCase()) {
@@ -149,6 +152,10 @@ public final class PartitionState {
         return pointers;
     }
 
+    public Writers getWriters() {
+        return writers;
+    }
+
     public Handoffs getHandoffs() {
         return handoffs;
     }
@@ -170,6 +177,7 @@ public final class PartitionState {
         directory.saveTo(header);
         handoffs.saveTo(header);
         sessions.saveTo(header);
+        header.addAllWriters(writers.copyStates(_ -> true, ageMs));
         return header.build();
     }
 
@@ -181,6 +189,7 @@ public final class PartitionState {
         directory.restoreFrom(header);
         handoffs.restoreFrom(header);
         sessions.restoreFrom(header);
+        writers.mergeStates(header.getWritersList(), ageMs);
     }
 
     private BatchResult executeBatch(UpdateBatch batch, Command command, Effects effects) {
@@ -233,10 +242,14 @@ public final class PartitionState {
             return;
         }
         byte[] row = slot == RowTable.NO_SLOT ? Rows.createEmptyRow(id, grant.getVersionFloor()) : trucks.getRow(slot);
+        boolean hasAppeared = false;
         for (FieldUpdate update : operation.getUpdatesList()) {
-            byte[] next = command.getFormatVersion() == FormatOne.VERSION
-                    ? FormatOne.applyUpdate(row, update, command.getTimeMs(), ageMs)
-                    : UpdateRules.applyUpdate(row, update, command.getTimeMs(), ageMs);
+            Outcome admission = update.hasId() ? writers.admitUpdate(id, update.getId(), ageMs) : Outcome.APPLIED;
+            if (admission == Outcome.FORGOTTEN) {
+                result.addOutcomes(admission);
+                continue;
+            }
+            byte[] next = admission == Outcome.APPLIED ? Formats.applyUpdate(row, update, command, ageMs) : row;
             if (next == null) {
                 result.addOutcomes(Outcome.NOT_FOUND);
                 continue;
@@ -252,12 +265,25 @@ public final class PartitionState {
             boolean isApplied = Rows.getVersion(next) != Rows.getVersion(row);
             if (isApplied) {
                 effects.addUpdate(slot, row, next);
+            } else if (Rows.getTimeMs(next, Field.FIXES) != Rows.getTimeMs(row, Field.FIXES)) {
+                // FutureTimes has lowered a time that answers show.
+                effects.addSlotChange(slot, row, next);
             }
             if (!Rows.isTruck(next) && command.getFormatVersion() != FormatOne.VERSION) {
                 result.putAbsences(result.getOutcomesCount(), UpdateRules.describeAbsence(next, update));
             }
+            if (isApplied
+                    && command.getFormatVersion() > FormatTwo.VERSION
+                    && UpdateRules.hasSupersededField(row, next, update)) {
+                result.addPartlySupersededIndices(result.getOutcomesCount());
+            }
             result.addOutcomes(isApplied ? Outcome.APPLIED : Outcome.SUPERSEDED);
+            hasAppeared |= !Rows.isTruck(row) && Rows.isTruck(next);
             row = next;
+        }
+        if (hasAppeared && command.getPositionTtlMs() > 0) {
+            // Scans skip an absent truck, so its position can be far past the TTL.
+            expireIfDue(slot, createPositionExpiry(command.getPositionTtlMs()), effects);
         }
     }
 
@@ -266,12 +292,18 @@ public final class PartitionState {
         PositionExpiry expiry = createPositionExpiry(command.getTtlMs());
         for (Ownership truck : command.getTrucksList()) {
             int slot = trucks.findSlotAtEpoch(truck);
-            byte[] row = slot == RowTable.NO_SLOT || handoffs.isLocked(slot) ? null : trucks.getRow(slot);
-            if (row != null && expiry.isDue(row)) {
-                byte[] marked = PositionExpiry.markExpired(row);
-                trucks.replaceRow(slot, marked);
-                effects.addUpdate(slot, row, marked);
+            if (slot != RowTable.NO_SLOT && !handoffs.isLocked(slot)) {
+                expireIfDue(slot, expiry, effects);
             }
+        }
+    }
+
+    private void expireIfDue(int slot, PositionExpiry expiry, Effects effects) {
+        byte[] row = trucks.getRow(slot);
+        if (expiry.isDue(row)) {
+            byte[] marked = PositionExpiry.markExpired(row);
+            trucks.replaceRow(slot, marked);
+            effects.addUpdate(slot, row, marked);
         }
     }
 

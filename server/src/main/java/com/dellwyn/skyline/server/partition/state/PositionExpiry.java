@@ -9,7 +9,7 @@ package com.dellwyn.skyline.server.partition.state;
 public record PositionExpiry(long ageMs, long upgradeAgeMs, long ttlMs) {
     /** Returns whether {@code row} is a truck that is past the TTL and not yet marked. */
     public boolean isDue(byte[] row) {
-        long storedAgeMs = Rows.getStoredAgeMs(row);
+        long storedAgeMs = Rows.getPositionAgeMs(row);
         return Rows.isTruck(row)
                 && (Rows.getFlags(row) & Rows.EXPIRED_FLAG) == 0
                 && ageMs - (storedAgeMs == Rows.UNKNOWN_AGE_MS ? upgradeAgeMs : storedAgeMs) >= ttlMs;

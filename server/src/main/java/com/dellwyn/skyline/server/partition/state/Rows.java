@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * The rows of a partition, as arrays that are never modified once they are shared. Each starts with a
@@ -15,8 +16,8 @@ import java.util.Arrays;
  * <ul>
  *   <li>A truck, or an absent one, which is removed or incomplete: the record, then a little-endian trailer. That has
  *       the version (8 bytes), the time of each {@link Field} but the fixes (6 each), the time of the newest full update
- *       (6) and of the newest removal (6), the stored age (6) and the flags (1). A field without a value has the time
- *       {@link #NEVER_MS}, and is zero or empty.
+ *       (6) and of the newest removal (6), the stored age (6), the position's age (6), the verified time (6) and the
+ *       flags (1). A field without a value has the time {@link #NEVER_MS}, and is zero or empty.
  *   <li>A pointer: only a record without fixes. The criteria hold the age, and the time of the fixes holds the owner.
  * </ul>
  */
@@ -27,7 +28,7 @@ public final class Rows {
     public static final long NEVER_MS = -1;
 
     /** The bound on the magnitude of a time or an age in the trailer. */
-    static final long MAX_TIME_MS = 1L << 46;
+    public static final long MAX_TIME_MS = 1L << 46;
 
     /** The stored age of a truck whose position was written in format 1, which did not record it. */
     static final long UNKNOWN_AGE_MS = -2 * MAX_TIME_MS;
@@ -36,14 +37,22 @@ public final class Rows {
     public static final int UNAVAILABLE_FLAG = 2;
     public static final int EXPIRED_FLAG = 4;
 
+    /**
+     * The equipment is empty and from an earlier format. No update may have set it, because format 1 stored a removal's
+     * time there. {@link #getFlags} omits this flag.
+     */
+    static final int MIGRATED_EMPTY_EQUIPMENT_FLAG = 8;
+
     static final int MAX_EQUIPMENT_BYTES = 32;
-    static final int TRAILER_BYTES = 57;
+    static final int TRAILER_BYTES = 69;
     static final byte[] NO_EQUIPMENT = {};
 
     private static final int TIME_BYTES = 6;
     private static final int FULL_UPDATE_TIME_INDEX = 5;
     private static final int REMOVAL_TIME_INDEX = 6;
     private static final int STORED_AGE_INDEX = 7;
+    private static final int POSITION_AGE_INDEX = 8;
+    private static final int VERIFIED_TIME_INDEX = 9;
 
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -118,7 +127,11 @@ public final class Rows {
     }
 
     public static int getFlags(byte[] row) {
-        return row[row.length - 1];
+        return row[row.length - 1] & ~MIGRATED_EMPTY_EQUIPMENT_FLAG;
+    }
+
+    static boolean hasFlag(byte[] row, int flag) {
+        return (row[row.length - 1] & flag) != 0;
     }
 
     static void setFlags(byte[] row, int flags) {
@@ -126,7 +139,8 @@ public final class Rows {
     }
 
     static void setFlag(byte[] row, int flag, boolean isSet) {
-        setFlags(row, isSet ? getFlags(row) | flag : getFlags(row) & ~flag);
+        int flags = row[row.length - 1];
+        setFlags(row, isSet ? flags | flag : flags & ~flag);
     }
 
     public static long getVersion(byte[] row) {
@@ -184,7 +198,53 @@ public final class Rows {
         return newestMs;
     }
 
-    /** Returns the partition's age at the last position update of a truck, or at the last update of an absent one. */
+    /** Returns the time of each field, then that of the newest full update, and that of the newest removal. */
+    static long[] getAllTimesMs(byte[] row) {
+        return LongStream.concat(
+                        Field.ALL.stream().mapToLong(field -> getTimeMs(row, field)),
+                        LongStream.of(getFullUpdateTimeMs(row), getRemovalTimeMs(row)))
+                .toArray();
+    }
+
+    static void setAllTimesMs(byte[] row, long[] timesMs) {
+        Field.ALL.forEach(field -> setTimeMs(row, field, timesMs[field.index]));
+        setFullUpdateTimeMs(row, timesMs[Field.ALL.size()]);
+        setRemovalTimeMs(row, timesMs[Field.ALL.size() + 1]);
+    }
+
+    /** Returns the newest time that a client has given the truck. {@link FutureTimes} lowers no time up to it. */
+    static long getVerifiedTimeMs(byte[] row) {
+        return readTime(row, VERIFIED_TIME_INDEX);
+    }
+
+    static void setVerifiedTimeMs(byte[] row, long timeMs) {
+        writeTime(row, VERIFIED_TIME_INDEX, timeMs);
+    }
+
+    /** Returns the partition's age at the arrival of the fixes. */
+    static long getPositionAgeMs(byte[] row) {
+        return readTime(row, POSITION_AGE_INDEX);
+    }
+
+    static void setPositionAgeMs(byte[] row, long ageMs) {
+        writeTime(row, POSITION_AGE_INDEX, ageMs);
+    }
+
+    /**
+     * Converts the ages of an adopted row from its source's age to {@code ageMs}. The time since the last position
+     * carries over, and the retention of a tombstone starts again.
+     */
+    static void convertAges(byte[] row, long sourceAgeMs, long ageMs, int formatVersion) {
+        for (int index = STORED_AGE_INDEX; index <= POSITION_AGE_INDEX; index++) {
+            if (!isTruck(row) && (index == STORED_AGE_INDEX || formatVersion <= FormatTwo.VERSION)) {
+                writeTime(row, index, ageMs);
+            } else if (readTime(row, index) != UNKNOWN_AGE_MS) {
+                writeTime(row, index, readTime(row, index) - sourceAgeMs + ageMs);
+            }
+        }
+    }
+
+    /** Returns the partition's age at the last applied update. */
     static long getStoredAgeMs(byte[] row) {
         return readTime(row, STORED_AGE_INDEX);
     }

@@ -37,6 +37,23 @@ public final class UpdateRules {
      * what later arrivals do.
      */
     static byte[] applyUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
+        byte[] next;
+        if (update.hasTimes()) {
+            next = mergeUpdate(row, FutureTimes.correctBackup(update, row, nowMs), nowMs, ageMs);
+        } else if (update.hasTimeMs()) {
+            next = mergeUpdate(FutureTimes.correctRow(row, update.getTimeMs(), nowMs, ageMs), update, nowMs, ageMs);
+        } else {
+            return mergeUpdate(row, update, nowMs, ageMs);
+        }
+        if (next != row) {
+            Rows.setVerifiedTimeMs(
+                    next, Math.max(Rows.getVerifiedTimeMs(row), FutureTimes.findVerifiedTimeMs(update, nowMs)));
+        }
+        return next;
+    }
+
+    /** The part of {@link #applyUpdate} that takes every time as it is. */
+    static byte[] mergeUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
         long timeMs = resolveTimeMs(row, update, nowMs);
         long previousRemovalMs = Rows.getRemovalTimeMs(row);
         long removalMs = Math.max(previousRemovalMs, getRemovalTimeMs(update, timeMs));
@@ -53,13 +70,29 @@ public final class UpdateRules {
         boolean exists = fullUpdateMs != NEVER_MS || (removalMs == NEVER_MS && findMissingFields(next) == 0);
         Rows.setFlag(next, Rows.ABSENT_FLAG, !exists);
         boolean existsThroughout = exists && Rows.isTruck(row);
-        if (!existsThroughout || Field.FIXES.isIn(newerMask)) {
-            Rows.setStoredAgeMs(next, ageMs);
+        if (Field.FIXES.isIn(newerMask)) {
+            Rows.setPositionAgeMs(next, ageMs);
         }
-        if (!existsThroughout || (newerMask | droppedMask) != 0) {
+        int unsetMask = Rows.hasFlag(row, Rows.MIGRATED_EMPTY_EQUIPMENT_FLAG) ? Field.EQUIPMENT.bit : 0;
+        if (Field.EQUIPMENT.isIn(newerMask | droppedMask)) {
+            Rows.setFlag(next, Rows.MIGRATED_EMPTY_EQUIPMENT_FLAG, false);
+        }
+        if (!existsThroughout || (newerMask | (droppedMask & ~unsetMask)) != 0) {
+            Rows.setStoredAgeMs(next, ageMs);
             Rows.setVersion(next, Rows.getVersion(row) + 1);
         }
         return next;
+    }
+
+    /** Returns whether {@code next}, the row after {@code update}, keeps a field of {@code row} that the update has. */
+    static boolean hasSupersededField(byte[] row, byte[] next, FieldUpdate update) {
+        for (int rest = getFieldMask(update); rest != 0; rest &= rest - 1) {
+            Field field = Field.ALL.get(Integer.numberOfTrailingZeros(rest));
+            if (Rows.getTimeMs(next, field) == Rows.getTimeMs(row, field)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns why {@code row}, the row after {@code update}, is no truck. */
@@ -77,6 +110,18 @@ public final class UpdateRules {
 
     static long resolveTimeMs(byte[] row, FieldUpdate update, long nowMs) {
         return update.hasTimeMs() ? update.getTimeMs() : Math.max(nowMs, Rows.getNewestTimeMs(row) + 1);
+    }
+
+    /** Returns the times of an update that has one, in the order of {@link Rows#getAllTimesMs}. */
+    static long[] getAllTimesMs(FieldUpdate update) {
+        long[] timesMs = new long[Field.ALL.size() + 2];
+        int fieldMask = getFieldMask(update);
+        for (Field field : Field.ALL) {
+            timesMs[field.index] = field.isIn(fieldMask) ? getFieldTimeMs(update, field, update.getTimeMs()) : NEVER_MS;
+        }
+        timesMs[Field.ALL.size()] = getFullUpdateTimeMs(update, update.getTimeMs());
+        timesMs[Field.ALL.size() + 1] = getRemovalTimeMs(update, update.getTimeMs());
+        return timesMs;
     }
 
     private static long getRemovalTimeMs(FieldUpdate update, long timeMs) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpdateValidatorTest {
     private static final long NOW_MS = 1_000_000;
@@ -62,6 +63,10 @@ class UpdateValidatorTest {
                                 .addAllFixes(Collections.nCopies(
                                         5, fix.clone().setAccuracyMeters(9).build())),
                         "fixes has 36 entries with 7 for each that has accuracy_meters"),
+                Arguments.of(
+                        createTruck().setObservedAtMs(1_700_000_000),
+                        "observed_at_ms is 1700000000, which looks like epoch seconds"),
+                Arguments.of(createTruck().setUpdateNumber(1), "writer_id is missing"),
                 Arguments.of(createTruck().clearFixes().setExpired(true), "expired is true"),
                 Arguments.of(createTruck().setFieldTimesMs(FieldTimes.newBuilder()), "observed_at_ms is missing"),
                 Arguments.of(createRestoredTruck(FieldTimes.newBuilder().setRating(-1)), "field_times_ms.rating is -1"),
@@ -87,6 +92,20 @@ class UpdateValidatorTest {
         UpdateResult result = request.response.resultNow().getResults(0);
         assertThat(result.getError().getCode()).isEqualTo("INVALID_ARGUMENT");
         assertThat(result.getError().getMessage()).startsWith(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_700_000_000, NOW_MS, NOW_MS + 86_400_000})
+    void exportIsAcceptedWithAnyStoredTime(long timeMs) {
+        Update removal =
+                Update.newBuilder().setRemove(true).setObservedAtMs(timeMs).build();
+        Update truck = createRestoredTruck(FieldTimes.newBuilder().setFullUpdate(timeMs))
+                .setObservedAtMs(timeMs)
+                .build();
+
+        assertThat(List.of(UpdateValidator.makeRestorable(removal, NOW_MS), truck))
+                .map(update -> UpdateValidator.validateUpdate(update, NOW_MS).getTimeMs())
+                .containsOnly(timeMs);
     }
 
     @Test

@@ -1,0 +1,113 @@
+package com.dellwyn.skyline.bench.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.server.partition.TestUpdates;
+import com.dellwyn.skyline.server.simulation.SeedRunner;
+import com.dellwyn.skyline.server.simulation.SimulatedProcess;
+import com.dellwyn.skyline.server.simulation.Simulation;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Wrong wall clocks and the expiry of positions, on three nodes. */
+final class ClusterTimeTest {
+    private static final int TTL_SECONDS = 60;
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, 86_400, -86_400})
+    void oneWrongClockMakesNoTruckIgnoreAnUpdate(int offsetSeconds) {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation);
+            for (int nodeId = 1; nodeId <= 3; nodeId++) {
+                ClusterNode node = cluster.getNode(nodeId);
+                node.process.shiftWallClock(Duration.ofSeconds(offsetSeconds));
+                for (int round = 0; round < 2; round++) {
+                    applyUpdate(simulation, node, TestUpdates.createTruck("T", 0));
+                    simulation.runFor(Duration.ofSeconds(6));
+                    long nowMs = cluster.getNode(nodeId % 3 + 1)
+                            .process
+                            .getWallTime()
+                            .toEpochMilli();
+                    applyUpdate(
+                            simulation, node, TestUpdates.createPrice("T", 3).setObservedAtMs(nowMs));
+                }
+                node.process.shiftWallClock(Duration.ofSeconds(-offsetSeconds));
+                simulation.runFor(Duration.ofSeconds(6));
+            }
+        });
+    }
+
+    @Test
+    void expiryIsLateByAtMostATenthOfTheTtl() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation);
+            for (int index = 1; index <= 150; index++) {
+                applyUpdate(simulation, cluster.getNode(1), TestUpdates.createTruck("T" + index, 0));
+                int truckCount = index;
+                simulation.schedule(
+                        Duration.ofSeconds(TTL_SECONDS - 1),
+                        () -> simulation.check(
+                                countExpiries(cluster) < truckCount, "truck %d expired early", truckCount));
+                simulation.schedule(
+                        Duration.ofSeconds(TTL_SECONDS + TTL_SECONDS / 10),
+                        () -> simulation.check(
+                                countExpiries(cluster) >= truckCount, "truck %d is not expired", truckCount));
+                simulation.runFor(Duration.ofMillis(200));
+            }
+            simulation.runFor(Duration.ofSeconds(TTL_SECONDS + 10));
+        });
+    }
+
+    @Test
+    void frequentElectionsDoNotPreventExpiry() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation);
+            applyUpdate(simulation, cluster.getNode(1), TestUpdates.createTruck("T", 0));
+            // Every node loses its leaderships in each round. There is a leader at least between the pauses.
+            for (int round = 0; round < 22; round++) {
+                for (int nodeId = 1; nodeId <= 3; nodeId++) {
+                    SimulatedProcess process = cluster.getNode(nodeId).process;
+                    process.setPaused(true);
+                    simulation.runFor(Duration.ofSeconds(2));
+                    process.setPaused(false);
+                    simulation.runFor(Duration.ofSeconds(1));
+                }
+            }
+            GetTruckResponse read =
+                    awaitResult(simulation, cluster.getNode(1).getFleet().getTruck("T"));
+            assertThat(read.getTruck().getExpired()).isTrue();
+        });
+    }
+
+    private static SimulatedCluster startCluster(Simulation simulation) {
+        SimulatedCluster cluster = new SimulatedCluster(simulation, ClusterSettings.createSmall(3));
+        cluster.editSettings(settings -> settings.getPolicyBuilder().setPositionTtlSeconds(TTL_SECONDS));
+        cluster.start();
+        return cluster;
+    }
+
+    private static double countExpiries(SimulatedCluster cluster) {
+        return IntStream.rangeClosed(1, 3)
+                .mapToDouble(nodeId -> cluster.getNode(nodeId).getCount("skyline.positions.expired"))
+                .sum();
+    }
+
+    private static void applyUpdate(Simulation simulation, ClusterNode gateway, Update.Builder update) {
+        UpdateRequest request = UpdateRequest.newBuilder().addUpdates(update).build();
+        assertThat(awaitResult(simulation, gateway.getFleet().applyUpdates(request))
+                        .getResults(0))
+                .matches(result -> result.getApplied());
+    }
+
+    private static <T> T awaitResult(Simulation simulation, CompletableFuture<T> future) {
+        assertThat(simulation.runUntil(future::isDone, Duration.ofSeconds(30))).isTrue();
+        return future.join();
+    }
+}

@@ -1,0 +1,51 @@
+// Run by bin/test-clients.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { createClient, createTruck } from "./support.js";
+
+const client = createClient({ attemptTimeoutMs: 60_000 });
+const otherClient = createClient();
+after(() => [client, otherClient].forEach((resource) => resource.close()));
+
+test("an update without a time applies, whatever the clocks of the truck and the client say", async (context) => {
+  const nowMs = Date.now();
+  await client.submitUpdate(createTruck("js-ahead", "a", { observed_at_ms: nowMs + 240_000 }));
+  for (const [rating, clockMs] of [nowMs, nowMs + 3_600_000, nowMs].entries()) {
+    const clock = context.mock.method(Date, "now", () => clockMs);
+    const result = client.submitUpdate({ truck_id: "js-ahead/a", rating });
+    clock.mock.restore();
+    await result;
+    assert.equal((await client.getTruck("js-ahead/a"))?.truck.rating, rating);
+  }
+});
+
+test("a retry undoes no later update, and precedes its truck's next one", async (context) => {
+  await client.submitUpdate(createTruck("js-undo", "a"));
+  const truck_id = "js-undo/a";
+  let next;
+  const lossyFetch = context.mock.method(globalThis, "fetch", async (/** @type {[string]} */ ...request) => {
+    lossyFetch.mock.restore();
+    while ((await (await fetch(...request)).text()).includes('"error"'));
+    await otherClient.submitUpdate({ truck_id, rating: 2, hours_left: 2 });
+    next = client.submitUpdate({ truck_id, hours_left: 3 });
+    throw new Error("the response is lost");
+  });
+
+  assert.equal((await client.submitUpdate({ truck_id, rating: 1, hours_left: 1 })).applied, false);
+
+  await next;
+  const response = await client.getTruck(truck_id);
+  assert.deepEqual([response?.truck.rating, response?.truck.hours_left], [2, 3]);
+});
+
+test("an item that cannot be encoded or parsed fails alone", async () => {
+  const valid = createTruck("js-bad-item", "a");
+  const nested = { ...valid, raw: JSON.parse("[".repeat(40) + "]".repeat(40)) };
+  /** @type {any[]} */
+  const updates = [valid, { ...valid, observed_at_ms: 1n }, valid, nested, null, valid];
+
+  assert.deepEqual(
+    (await client.applyUpdates(updates)).map(({ error }) => error?.code),
+    updates.map((update) => (update === valid ? undefined : "INVALID_ARGUMENT")),
+  );
+});

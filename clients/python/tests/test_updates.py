@@ -1,0 +1,52 @@
+"""Run by bin/test-clients."""
+
+import asyncio
+import json
+import time
+import unittest
+from typing import Any
+from unittest import mock
+
+from skyline_client import SkylineError
+from support import create_client, create_truck
+
+
+class UpdatesTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        # Lets closed TLS connections end before the event loop does.
+        self.addAsyncCleanup(asyncio.sleep, 0.1)
+        self.client = await self.enterAsyncContext(create_client(attempt_timeout_seconds=60))
+
+    async def test_update_without_a_time_applies_whatever_the_clocks_say(self) -> None:
+        now_ms = time.time_ns() // 1_000_000
+        await self.client.submit_update(create_truck("py-ahead", "a", observed_at_ms=now_ms + 240_000))
+        for rating, clock_ms in enumerate([now_ms, now_ms + 3_600_000, now_ms]):
+            with mock.patch("time.time_ns", return_value=clock_ms * 1_000_000):
+                result = self.client.submit_update({"truck_id": "py-ahead/a", "rating": rating})
+            await result
+            response = await self.client.get_truck("py-ahead/a")
+            self.assertEqual(response and response["truck"]["rating"], rating)
+
+    async def test_retry_precedes_the_next_update_of_its_truck(self) -> None:
+        await self.client.submit_update(create_truck("py-retry-order", "a"))
+        failure = SkylineError("UNAVAILABLE", "the request is lost")
+        with mock.patch.object(self.client._gateways, "fetch_body", side_effect=failure) as fetch_body:
+            first = self.client.submit_update({"truck_id": "py-retry-order/a", "rating": 1, "hours_left": 1})
+            while not fetch_body.called:
+                await asyncio.sleep(0)
+
+        await asyncio.gather(first, self.client.submit_update({"truck_id": "py-retry-order/a", "hours_left": 2}))
+
+        response = await self.client.get_truck("py-retry-order/a")
+        self.assertEqual(response and (response["truck"]["rating"], response["truck"]["hours_left"]), (1, 2))
+
+    async def test_item_that_cannot_be_encoded_or_parsed_fails_alone(self) -> None:
+        valid = create_truck("py-bad-item", "a")
+        circular: dict[str, object] = {}
+        circular["raw"] = circular
+        updates: list[Any] = [valid, circular, valid, {**valid, "raw": json.loads("[" * 40 + "]" * 40)}, None, valid]
+
+        self.assertEqual(
+            ["error" in result and result["error"]["code"] for result in await self.client.apply_updates(updates)],
+            [update is not valid and "INVALID_ARGUMENT" for update in updates],
+        )

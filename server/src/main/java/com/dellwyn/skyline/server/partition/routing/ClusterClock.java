@@ -1,0 +1,87 @@
+package com.dellwyn.skyline.server.partition.routing;
+
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.proto.partition.WallTimeRequest;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.runtime.TaskGuard;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+
+/**
+ * The wall clock that assigns and checks the times of updates: the local one, unless it differs from the median of the
+ * replicas of partition 0, which placement spreads over machines. With three, one wrong clock has no effect. Thread-safe.
+ */
+public final class ClusterClock {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final long SAMPLE_INTERVAL_MS = 5_000;
+    private static final long TOLERANCE_MS = 1_000;
+
+    private final Peers peers;
+    private final NodeRuntime runtime;
+    private final Supplier<ClusterView> views;
+
+    /** By node, its wall clock minus the local monotonic clock. The sample of a node that is down stays valid. */
+    private final Map<Integer, Long> offsetsMs = new HashMap<>();
+
+    private long nextSampleMs = Long.MIN_VALUE;
+    private long sampledLocalOffsetMs;
+
+    public ClusterClock(Peers peers, Supplier<ClusterView> views, ScheduledExecutorService executor) {
+        this.peers = peers;
+        this.views = views;
+        runtime = peers.getRuntime();
+        TaskGuard.repeatTask(executor, CHECK_INTERVAL, () -> selectDueNodeIds().forEach(this::requestSample));
+    }
+
+    public synchronized long getTimeMs() {
+        long localMs = runtime.getWallTime().toEpochMilli();
+        List<Long> sortedMs = offsetsMs.values().stream().sorted().toList();
+        if (sortedMs.size() < 2) {
+            return localMs;
+        }
+        long monotonicMs = runtime.getMonotonicMs();
+        long medianMs = Math.clamp(
+                localMs,
+                monotonicMs + sortedMs.get((sortedMs.size() - 1) / 2),
+                monotonicMs + sortedMs.get(sortedMs.size() / 2));
+        return Math.abs(localMs - medianMs) <= TOLERANCE_MS ? localMs : medianMs;
+    }
+
+    /** A step of the local clock makes all samples due, because the other clocks may have stepped with it. */
+    private synchronized List<Integer> selectDueNodeIds() {
+        ClusterView view = views.get();
+        List<Integer> nodeIds = view.getPartitionCount() == 0 ? List.of() : view.getReplicaNodeIds(0);
+        offsetsMs.keySet().retainAll(nodeIds);
+        long nowMs = runtime.getMonotonicMs();
+        long localOffsetMs = runtime.getWallTime().toEpochMilli() - nowMs;
+        if (nowMs < nextSampleMs && Math.abs(localOffsetMs - sampledLocalOffsetMs) <= TOLERANCE_MS) {
+            return nodeIds.stream()
+                    .filter(nodeId -> !offsetsMs.containsKey(nodeId))
+                    .toList();
+        }
+        nextSampleMs = nowMs + SAMPLE_INTERVAL_MS;
+        sampledLocalOffsetMs = localOffsetMs;
+        return nodeIds;
+    }
+
+    private void requestSample(int nodeId) {
+        long sentMs = runtime.getMonotonicMs();
+        peers.startCall(
+                nodeId,
+                Duration.ofMillis(TOLERANCE_MS),
+                stub -> stub.getWallTime(WallTimeRequest.getDefaultInstance()),
+                response -> response.ifPresent(time -> recordSample(nodeId, sentMs, time.getTimeMs())));
+    }
+
+    private synchronized void recordSample(int nodeId, long sentMs, long wallTimeMs) {
+        long roundTripMs = runtime.getMonotonicMs() - sentMs;
+        // After a pause of this node, a response can overtake its deadline.
+        if (roundTripMs <= TOLERANCE_MS) {
+            offsetsMs.put(nodeId, wallTimeMs - sentMs - roundTripMs / 2);
+        }
+    }
+}
