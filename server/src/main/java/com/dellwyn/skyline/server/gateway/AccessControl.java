@@ -135,7 +135,7 @@ final class AccessControl implements ServerInterceptor {
                 || NetUtil.isValidIpV6Address(host);
     }
 
-    private static Optional<String> findToken(RequestHeaders headers) {
+    static Optional<String> findToken(RequestHeaders headers) {
         String authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "");
         if (authorization.toLowerCase(Locale.ROOT).startsWith(BEARER_PREFIX)) {
             return Optional.of(authorization.substring(BEARER_PREFIX.length()).strip());

@@ -6,6 +6,7 @@ import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.ContentTooLargeException;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
@@ -57,6 +58,20 @@ final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
 
     static AggregatedHttpResponse createResponse(Status status) {
         return createResponse(convertToHttpStatus(status.getCode()), status);
+    }
+
+    /** Returns {@code status}, whose description must be plain ASCII, in the protocol of {@code request}. */
+    static HttpResponse createRefusal(HttpRequest request, Status status) {
+        MediaType type = request.contentType();
+        if (type == null || !type.subtype().startsWith("grpc")) {
+            return createResponse(status).toHttpResponse();
+        }
+        return HttpResponse.of(ResponseHeaders.builder(HttpStatus.OK)
+                .contentType(type)
+                .addInt("grpc-status", status.getCode().value())
+                .add("grpc-message", Objects.requireNonNullElse(status.getDescription(), ""))
+                .endOfStream(true)
+                .build());
     }
 
     /** Armeria would report an oversized gRPC request as UNKNOWN. */

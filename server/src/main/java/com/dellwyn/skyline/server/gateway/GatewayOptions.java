@@ -2,8 +2,7 @@ package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.TlsFiles;
-import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import com.dellwyn.skyline.server.transport.FileDescriptors;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
@@ -43,10 +42,7 @@ public record GatewayOptions(
 
     /** {@code maxUnsentBytes} is the sum over all watch streams past which those that do not read lose their share. */
     public record Limits(int maxRequestBytes, int maxQueriesPerStream, int maxConnections, long maxUnsentBytes) {
-        public static final Limits DEFAULT = createDefault(
-                ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                        ? system.getMaxFileDescriptorCount()
-                        : Long.MAX_VALUE);
+        public static final Limits DEFAULT = createDefault(FileDescriptors.getMaxCount());
 
         /** Clients leave a quarter of the file descriptors to the log, the snapshots and the peers. */
         static Limits createDefault(long maxFileDescriptorCount) {

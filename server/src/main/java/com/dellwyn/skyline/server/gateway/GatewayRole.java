@@ -25,7 +25,6 @@ import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.ResourceLeakDetector;
 import java.net.InetSocketAddress;
@@ -122,6 +121,7 @@ public final class GatewayRole implements AutoCloseable {
             OperatorRoutes.addReachability(builder, queries::checkReachability);
             OperatorRoutes.addMetrics(builder, access, registry, workers);
             ConsoleRoute.addConsole(builder);
+            new PublicPortGuard(options, runtime::getMonotonicNs, registry).addTo(builder);
             server = builder.build();
             server.start().join();
         } catch (RuntimeException e) {
@@ -160,7 +160,6 @@ public final class GatewayRole implements AutoCloseable {
         ServerBuilder builder = Server.builder()
                 .port(address, tls == null ? SessionProtocol.HTTP : SessionProtocol.HTTPS)
                 .workerGroup(eventLoops, false)
-                .childChannelOption(ChannelOption.RECVBUF_ALLOCATOR, new SlicedReads(runtime::getMonotonicNs))
                 .maxRequestLength(options.limits().maxRequestBytes())
                 .maxNumConnections(options.limits().maxConnections())
                 .requestTimeout(REQUEST_TIMEOUT)
@@ -171,8 +170,8 @@ public final class GatewayRole implements AutoCloseable {
                 .unloggedExceptionsReportInterval(Duration.ZERO)
                 .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
 
-                // No limit on cancellations: timeouts in an outage would exceed it, and gRPC clients then report every
-                // call in flight as RESOURCE_EXHAUSTED, which promises that an update was not applied.
+                // StreamResets replaces this limit, after whose GOAWAY gRPC clients report every call in flight as
+                // RESOURCE_EXHAUSTED, which promises that an update was not applied.
                 .http2MaxResetFramesPerWindow(0, 0)
                 .disableServerHeader()
                 .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")

@@ -14,8 +14,11 @@ import java.util.List;
 
 /** Adds the gRPC services to a server, each kind of call with its own limits. */
 final class GrpcRoutes {
-    /** The limit on each message, after decompression, of the calls that the {@link RequestBudget} does not cover. */
+    /** The limit on each message, after decompression, of the watch calls, which the {@link RequestBudget} does not cover. */
     static final int MAX_SMALL_MESSAGE_BYTES = 64 << 10;
+
+    /** A health or reflection message has one name, which its call retains. */
+    private static final int MAX_NAME_MESSAGE_BYTES = 1 << 10;
 
     private final ServerBuilder server;
     private final int maxRequestBytes;
@@ -45,13 +48,15 @@ final class GrpcRoutes {
 
     /** These calls need no token, so they get no share of the budget. */
     void addHealthAndReflection(BindableService health) {
+        addPublicService(health, 2 * MAX_NAME_MESSAGE_BYTES);
+        addPublicService(ProtoReflectionServiceV1.newInstance(), MAX_SMALL_MESSAGE_BYTES);
+    }
+
+    private void addPublicService(BindableService definition, int maxBodyBytes) {
         server.service(
-                createBuilder(MAX_SMALL_MESSAGE_BYTES)
-                        .addService(health)
-                        .addService(ProtoReflectionServiceV1.newInstance())
-                        .build(),
-                service -> service.decorate((delegate, context, request) -> {
-                    context.setMaxRequestLength(MAX_SMALL_MESSAGE_BYTES);
+                createBuilder(MAX_NAME_MESSAGE_BYTES).addService(definition).build(),
+                service -> new MeteredGrpcService(service, (delegate, context, request) -> {
+                    context.setMaxRequestLength(maxBodyBytes);
                     return delegate.serve(context, request);
                 }));
     }

@@ -5,18 +5,19 @@ import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.stream.ClosedStreamException;
+import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 import io.grpc.StatusRuntimeException;
 
-/** Applies the {@link RequestBudget} to the gRPC calls. */
+/** Applies a limit on bodies, such as the {@link RequestBudget}, to gRPC calls. */
 final class MeteredGrpcService extends SimpleDecoratingHttpService {
     private final HttpService delegate;
-    private final RequestBudget budget;
+    private final DecoratingHttpServiceFunction budget;
 
-    MeteredGrpcService(HttpService delegate, RequestBudget budget) {
+    MeteredGrpcService(HttpService delegate, DecoratingHttpServiceFunction budget) {
         super(delegate);
         this.delegate = delegate;
         this.budget = budget;

@@ -2,6 +2,8 @@ package com.dellwyn.skyline.server.node;
 
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.gateway.GatewayOptions;
+import com.dellwyn.skyline.server.gateway.PublicPortGuard;
+import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
@@ -15,11 +17,18 @@ import java.util.concurrent.CompletableFuture;
 
 /** The public port of a node without the gateway role: only the probes and the metrics. */
 final class ProbeServer implements AutoCloseable {
+    private static final int MAX_STREAMS_PER_CONNECTION = 100;
+
     private final Server server;
 
     ProbeServer(GatewayOptions options, ClusterAdmin admin, PrometheusMeterRegistry registry) {
         InetSocketAddress address = new InetSocketAddress(options.host(), options.port());
-        ServerBuilder builder = Server.builder().workerGroup(1).disableServerHeader();
+        ServerBuilder builder = Server.builder()
+                .workerGroup(1)
+                .maxNumConnections(options.limits().maxConnections())
+                .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
+                .disableServerHeader();
+        new PublicPortGuard(options, SystemRuntime.INSTANCE::getMonotonicNs, registry).addTo(builder);
         TlsFiles tls = options.tls();
         if (tls == null) {
             builder.http(address);

@@ -76,7 +76,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
         NettyServerBuilder builder = NettyServerBuilder.forAddress(bindAddress, createServerCredentials(tls))
                 .bossEventLoopGroup(eventLoops.getClientGroup(Lane.CONSENSUS))
                 .workerEventLoopGroup(eventLoops.getServerGroup())
-                .channelType(EventLoops.getServerChannelType())
+                .channelFactory(() -> PeerPortGuard.createServerChannel(tls != null))
                 .withOption(ChannelOption.SO_REUSEADDR, true)
                 .directExecutor()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)

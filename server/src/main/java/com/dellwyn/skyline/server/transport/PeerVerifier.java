@@ -142,7 +142,7 @@ final class PeerVerifier implements ServerInterceptor {
         return "node " + nodeId + " of cluster " + clusterName;
     }
 
-    private static boolean isNodeSession(@Nullable SSLSession session) {
+    static boolean isNodeSession(@Nullable SSLSession session) {
         try {
             return session != null && TlsFiles.isNodeSubject(session.getPeerPrincipal());
         } catch (SSLPeerUnverifiedException e) {

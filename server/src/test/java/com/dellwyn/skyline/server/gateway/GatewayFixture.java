@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
@@ -7,6 +9,7 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.transport.Liveness;
 import com.dellwyn.skyline.server.transport.PeerChannels;
@@ -118,13 +121,17 @@ final class GatewayFixture implements AutoCloseable {
     }
 
     GatewayFixture(GatewayOptions options) {
+        this(options, SystemRuntime.INSTANCE);
+    }
+
+    GatewayFixture(GatewayOptions options, NodeRuntime runtime) {
         for (FakeCoordinator coordinator : coordinators) {
             servers.add(startServer(coordinator));
             openChannel(servers.getLast().getPort());
             var _ = publisher.scheduleWithFixedDelay(coordinator::publishFrames, 0, 10, TimeUnit.MILLISECONDS);
         }
         gateway = new GatewayRole(
-                SystemRuntime.INSTANCE,
+                runtime,
                 options,
                 fleet,
                 new PeerChannels() {
@@ -152,6 +159,18 @@ final class GatewayFixture implements AutoCloseable {
 
     static boolean containsPickup(ZoneKey zone, QuerySpec spec) {
         return Messages.toTile(zone.getTile()).contains(FacePoint.fromE7(spec.getLatE7(), spec.getLonE7()));
+    }
+
+    /** {@code name} omits the prefix of the gateway's metrics. */
+    double readGauge(String name) {
+        return registry.get("skyline.gateway." + name).gauge().value();
+    }
+
+    void waitUntilBudgetsAreEmpty() {
+        for (String name : List.of(
+                "anonymous.connections", "anonymous.bytes", "open.requests", "streams", "queries", "unsent.bytes")) {
+            waitUntilAsserted(() -> assertThat(readGauge(name)).as(name).isZero());
+        }
     }
 
     SkylineGrpc.SkylineStub createAsyncStub() {

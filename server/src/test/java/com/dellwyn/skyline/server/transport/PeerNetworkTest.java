@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.proto.IdentityRequest;
 import com.dellwyn.skyline.server.security.AccessLevel;
 import com.dellwyn.skyline.server.security.Credentials;
 import com.dellwyn.skyline.server.security.TlsFiles;
+import com.google.common.io.Closer;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -20,6 +21,8 @@ import io.grpc.health.v1.HealthGrpc;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -144,6 +147,24 @@ final class PeerNetworkTest {
                 .hasMessageContaining("UNAVAILABLE");
         assertThatThrownBy(() -> callNode(createNetwork("test", null), SERVER_ID))
                 .hasMessageContaining("UNAVAILABLE");
+    }
+
+    @Test
+    void newConnectionsReplaceIdleOnesAndAPeerStillConnects() throws IOException {
+        startServer(null);
+        List<Socket> idleSockets = new ArrayList<>();
+        try (Closer closer = Closer.create()) {
+            for (int index = 0; index <= PeerPortGuard.MAX_ANONYMOUS_COUNT; index++) {
+                idleSockets.add(closer.register(new Socket()));
+                idleSockets.getLast().connect(HostPort.parse(address).toSocketAddress());
+            }
+
+            // A keepalive or handshake timeout would end the connection without a reset.
+            idleSockets.getFirst().setSoTimeout(90_000);
+            assertThatThrownBy(() -> idleSockets.getFirst().getInputStream().readAllBytes())
+                    .isInstanceOf(SocketException.class);
+            assertThat(callNode(createNetwork("test", null), SERVER_ID)).isEqualTo(ServingStatus.SERVING);
+        }
     }
 
     @Test

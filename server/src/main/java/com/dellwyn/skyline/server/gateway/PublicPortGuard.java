@@ -1,0 +1,105 @@
+package com.dellwyn.skyline.server.gateway;
+
+import com.dellwyn.skyline.server.gateway.GatewayOptions.TokenVerifier;
+import com.dellwyn.skyline.server.transport.AnonymousBudget;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.stream.ClosedStreamException;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Status;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.util.AttributeKey;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds what the connections of a public port cost in sum, whichever routes they call. Thread-safe. */
+public final class PublicPortGuard {
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    static final long MAX_ANONYMOUS_BYTES = Math.min(64 << 20, HEAP_BYTES / 16);
+
+    /** An idle TLS connection takes tens of KiB, mostly outside the heap. */
+    private static final int MAX_ANONYMOUS_COUNT = Math.clamp(HEAP_BYTES / (512 << 10), 256, 4_096);
+
+    /** A request takes about 8 KiB apart from its body, so these take a quarter of the heap. */
+    private static final long MAX_REQUEST_COUNT = HEAP_BYTES / 4 / (8 << 10);
+
+    /** A connection with at most this many requests is served also above {@link #MAX_REQUEST_COUNT}. */
+    private static final int LIGHT_REQUEST_COUNT = 16;
+
+    private static final AttributeKey<ConnectionGuard> GUARD = AttributeKey.valueOf(PublicPortGuard.class, "guard");
+
+    private final @Nullable TokenVerifier verifier;
+    private final LongSupplier nanoClock;
+    private final AnonymousBudget budget;
+    private final AtomicInteger requestCount = new AtomicInteger();
+
+    public PublicPortGuard(GatewayOptions options, LongSupplier nanoClock, MeterRegistry registry) {
+        this.verifier = options.tokenVerifier();
+        this.nanoClock = nanoClock;
+        budget = new AnonymousBudget(
+                MAX_ANONYMOUS_COUNT, options.limits().maxConnections(), MAX_ANONYMOUS_BYTES, nanoClock);
+        registry.gauge("skyline.gateway.anonymous.connections", budget, AnonymousBudget::getConnectionCount);
+        registry.gauge("skyline.gateway.anonymous.bytes", budget, AnonymousBudget::getHeldByteCount);
+        registry.gauge("skyline.gateway.open.requests", requestCount);
+    }
+
+    /** Must follow the server's other decorators, so that it sees the requests that they refuse. */
+    public void addTo(ServerBuilder server) {
+        server.childChannelOption(ChannelOption.RECVBUF_ALLOCATOR, new SlicedReads(nanoClock))
+                .childChannelPipelineCustomizer(this::guardConnection)
+                .decorator(this::serveRequest);
+    }
+
+    private void guardConnection(ChannelPipeline pipeline) {
+        ConnectionGuard guard = new ConnectionGuard(pipeline.channel(), budget, nanoClock);
+        pipeline.channel().attr(GUARD).set(guard);
+        if (verifier == null) {
+            guard.onAuthenticated();
+        } else {
+            Channel acceptor = pipeline.channel().parent();
+            acceptor.eventLoop()
+                    .execute(() -> budget.limitConnections(acceptor.eventLoop(), acceptor.config()::setAutoRead));
+        }
+        pipeline.addFirst(guard);
+    }
+
+    private HttpResponse serveRequest(HttpService delegate, ServiceRequestContext context, HttpRequest request)
+            throws Exception {
+        Channel channel = Objects.requireNonNull(context.log().partial().channel());
+        if (!channel.isOpen()) {
+            return HttpResponse.ofFailure(ClosedStreamException.get());
+        }
+        ConnectionGuard guard = channel.attr(GUARD).get();
+        if (guard.isAnonymous()
+                && verifier != null
+                && AccessControl.findToken(request.headers())
+                        .flatMap(verifier::findAccessLevel)
+                        .isPresent()) {
+            guard.onAuthenticated();
+        }
+        int totalCount = requestCount.incrementAndGet();
+        guard.onRequestStart(request.method());
+        var _ = context.log().whenComplete().thenRun(() -> {
+            requestCount.decrementAndGet();
+            guard.onRequestEnd();
+        });
+        if (totalCount <= MAX_REQUEST_COUNT || guard.getRequestCount() <= LIGHT_REQUEST_COUNT) {
+            return delegate.serve(context, request);
+        }
+        if (totalCount > 2 * MAX_REQUEST_COUNT) {
+            // The refusals are not being read.
+            guard.closeConnection();
+        }
+        return Errors.createRefusal(
+                request,
+                Status.RESOURCE_EXHAUSTED.withDescription(
+                        "the gateway already has the maximum of %d requests in progress".formatted(MAX_REQUEST_COUNT)));
+    }
+}

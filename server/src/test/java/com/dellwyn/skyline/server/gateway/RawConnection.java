@@ -1,0 +1,150 @@
+package com.dellwyn.skyline.server.gateway;
+
+import com.google.protobuf.MessageLite;
+import io.grpc.MethodDescriptor;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+
+/** A client that sends single HTTP/1 bytes or HTTP/2 frames, and reads only when it is told to. */
+final class RawConnection implements AutoCloseable {
+    static final int DATA = 0;
+    static final int HEADERS = 1;
+    static final int RST_STREAM = 3;
+    static final int SETTINGS = 4;
+    static final int PING = 6;
+    static final int GOAWAY = 7;
+    static final int WINDOW_UPDATE = 8;
+    static final int DEFAULT_WINDOW_BYTES = 65_535;
+
+    private static final int END_STREAM = 1;
+    private static final int END_HEADERS = 4;
+    private static final short INITIAL_WINDOW_SIZE = 4;
+    private static final int CANCEL = 8;
+
+    record Frame(int type, ByteBuffer payload) {}
+
+    final Socket socket = new Socket();
+    private int nextStreamId = 1;
+
+    RawConnection(GatewayFixture fixture) throws IOException {
+        socket.setReceiveBufferSize(16 << 10);
+        socket.setTcpNoDelay(true);
+        socket.setSoTimeout(90_000);
+        socket.setSoLinger(true, 0);
+        socket.connect(new InetSocketAddress(InetAddress.ofLiteral(GatewayFixture.HOST), fixture.gateway.getPort()));
+    }
+
+    /** Grants {@code windowBytes} to the connection and to each stream, and never more. */
+    static RawConnection openHttp2(GatewayFixture fixture, int windowBytes) throws IOException {
+        RawConnection connection = new RawConnection(fixture);
+        connection.sendText("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
+        connection.sendFrame(
+                SETTINGS,
+                0,
+                0,
+                ByteBuffer.allocate(6)
+                        .putShort(INITIAL_WINDOW_SIZE)
+                        .putInt(windowBytes)
+                        .array());
+        if (windowBytes > DEFAULT_WINDOW_BYTES) {
+            connection.sendFrame(
+                    WINDOW_UPDATE,
+                    0,
+                    0,
+                    ByteBuffer.allocate(4)
+                            .putInt(windowBytes - DEFAULT_WINDOW_BYTES)
+                            .array());
+        }
+        return connection;
+    }
+
+    void sendText(String text) throws IOException {
+        socket.getOutputStream().write(text.getBytes(StandardCharsets.US_ASCII));
+    }
+
+    /** Returns the stream id. {@code headers} alternates names and values. */
+    int startCall(MethodDescriptor<?, ?> method, String... headers) throws IOException {
+        String[] fields = Stream.concat(
+                        Stream.of(
+                                ":method POST :scheme http :authority localhost :path /%s content-type application/grpc"
+                                        .formatted(method.getFullMethodName())
+                                        .split(" ")),
+                        Stream.of(headers))
+                .toArray(String[]::new);
+        ByteArrayOutputStream block = new ByteArrayOutputStream();
+        for (int index = 0; index < fields.length; index++) {
+            if (index % 2 == 0) {
+                block.write(0);
+            }
+            block.write(fields[index].length());
+            block.writeBytes(fields[index].getBytes(StandardCharsets.US_ASCII));
+        }
+        int streamId = nextStreamId;
+        nextStreamId += 2;
+        sendFrame(HEADERS, END_HEADERS, streamId, block.toByteArray());
+        return streamId;
+    }
+
+    void sendMessage(int streamId, MessageLite message, boolean isLast) throws IOException {
+        byte[] bytes = message.toByteArray();
+        sendFrame(
+                DATA,
+                isLast ? END_STREAM : 0,
+                streamId,
+                ByteBuffer.allocate(5 + bytes.length)
+                        .put((byte) 0)
+                        .putInt(bytes.length)
+                        .put(bytes)
+                        .array());
+    }
+
+    void cancelCall(int streamId) throws IOException {
+        sendFrame(RST_STREAM, 0, streamId, ByteBuffer.allocate(4).putInt(CANCEL).array());
+    }
+
+    /** Returns once the gateway has handled all earlier frames. */
+    void exchangePing() throws IOException {
+        sendFrame(PING, 0, 0, new byte[8]);
+        var _ = readUntilFrame(PING);
+    }
+
+    /** Fails at a GOAWAY. */
+    Frame readUntilFrame(int expectedType) throws IOException {
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        while (true) {
+            int lengthAndType = input.readInt();
+            input.skipNBytes(5);
+            Frame frame = new Frame(lengthAndType & 0xFF, ByteBuffer.wrap(input.readNBytes(lengthAndType >>> 8)));
+            if (frame.type() == expectedType) {
+                return frame;
+            }
+            if (frame.type() == GOAWAY) {
+                throw new AssertionError(
+                        "GOAWAY has error code " + frame.payload().getInt(4));
+            }
+        }
+    }
+
+    /** Sends a TCP reset. */
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+
+    private void sendFrame(int type, int flags, int streamId, byte[] payload) throws IOException {
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(9 + payload.length)
+                        .putInt(payload.length << 8 | type)
+                        .put((byte) flags)
+                        .putInt(streamId)
+                        .put(payload)
+                        .array());
+    }
+}
