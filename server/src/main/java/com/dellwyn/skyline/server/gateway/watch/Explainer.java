@@ -56,7 +56,7 @@ final class Explainer {
             }
             latest = fleet.getTruck(request.getTruckId()).join();
             if (latest.getVersion() == read.getVersion()) {
-                return completeResponse(response.toBuilder(), definition, request.hasThreshold());
+                return completeResponse(response.toBuilder(), definition, request.hasThreshold(), confirmed);
             }
         }
         throw Status.ABORTED
@@ -66,7 +66,7 @@ final class Explainer {
     }
 
     private ExplainResponse completeResponse(
-            ExplainResponse.Builder response, QueryDefinition definition, boolean hasThreshold) {
+            ExplainResponse.Builder response, QueryDefinition definition, boolean hasThreshold, Cut confirmed) {
         if (!hasEquipment(response.getTruck(), definition.equipment())) {
             response.setProbability(0).addExclusions("equipment");
         }
@@ -80,7 +80,8 @@ final class Explainer {
             response.setInAnswer(response.getExclusionsCount() == 0);
         }
         Cut cut = Cut.create(response.getCutCount(), response::getCut);
-        return response.setStale(services.freshness().isStale(cut)).build();
+        return response.setStale(services.freshness().isStaleForCall(cut, confirmed))
+                .build();
     }
 
     private ExplainResponse explainRecord(QueryDefinition definition, Truck truck, Cut minCut) {

@@ -159,6 +159,11 @@ final class FreshnessMonitor {
         return minimum == null || !cut.covers(minimum);
     }
 
+    /** Returns whether {@code cut} may lack an update from before the call whose {@link #confirmCut} gave {@code confirmed}. */
+    boolean isStaleForCall(Cut cut, Cut confirmed) {
+        return !confirmed.isFullyConfirmed() || !cut.covers(confirmed) || isStale(cut);
+    }
+
     boolean isEveryPartitionConfirmed() {
         return findMinimumFreshCut() != null;
     }

@@ -76,9 +76,7 @@ final class OneShotQuery implements FrameSink {
                 .addAllTrucks(PlainEncoder.expandAnswer(frame.answers().getFirst()).getUpsertsList().stream()
                         .sorted(MOST_PROBABLE_FIRST)
                         .toList())
-                .setStale(!confirmed.isFullyConfirmed()
-                        || !cut.covers(confirmed)
-                        || services.freshness().isStale(cut))
+                .setStale(services.freshness().isStaleForCall(cut, confirmed))
                 .build();
     }
 }
