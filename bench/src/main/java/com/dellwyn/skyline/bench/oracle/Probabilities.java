@@ -61,10 +61,12 @@ final class Probabilities {
     }
 
     private int countFixesWithinLimits(TruckClass target) {
-        if ((query.hasMaxPricePerMile() && target.price > Units.round(query.getMaxPricePerMile(), Units.PRICE_DECIMALS))
-                || (query.hasMinRating() && target.rating < Units.round(query.getMinRating(), Units.RATING_DECIMALS))
+        if ((query.hasMaxPricePerMile()
+                        && Units.toDecimal(target.price, Units.PRICE_DECIMALS) > query.getMaxPricePerMile())
+                || (query.hasMinRating()
+                        && Units.toDecimal(target.rating, Units.RATING_DECIMALS) < query.getMinRating())
                 || (query.hasMinHoursLeft()
-                        && target.hours < Units.round(query.getMinHoursLeft(), Units.HOURS_DECIMALS))) {
+                        && Units.toDecimal(target.hours, Units.HOURS_DECIMALS) < query.getMinHoursLeft())) {
             return 0;
         }
         return (int) Arrays.stream(target.squaredDistances)

@@ -29,6 +29,10 @@ public final class Units {
                 .intValueExact();
     }
 
+    static double toDecimal(int unitCount, int decimalCount) {
+        return unitCount / POWERS_OF_TEN[decimalCount];
+    }
+
     /** Writes x, y and z in centimetres to {@code coordinates}, starting at {@code offset}. */
     static void writeCoordinates(double latDegrees, double lonDegrees, int[] coordinates, int offset) {
         double lat = Math.toRadians(round(latDegrees, DEGREE_DECIMALS) / 1e7);
