@@ -53,6 +53,11 @@ public final class Standby {
     private volatile int truckCount;
     private volatile long tableBytes;
     private volatile long lastCutNs;
+
+    /** Ages in the tail count from this, because without updates its records have only specs. */
+    private volatile long lastRecordNs;
+
+    private volatile long endNs;
     private volatile boolean hasClients;
     private volatile boolean hasEnded;
 
@@ -64,6 +69,7 @@ public final class Standby {
         table = new ZoneTable(truckCount);
         tableBytes = truckCount * BYTES_PER_TRUCK;
         lastCutNs = nowNs;
+        lastRecordNs = nowNs;
     }
 
     public boolean hasCheckpoint() {
@@ -84,6 +90,7 @@ public final class Standby {
         tailBytes.addAndGet(record.getSerializedSize());
         tail.add(new TailRecord(receivedCount++, nowNs, record));
         hasClients = record.getHasClients();
+        lastRecordNs = nowNs;
         if (record.getCutCount() > 0) {
             lastCutNs = nowNs;
         }
@@ -103,7 +110,8 @@ public final class Standby {
                 .mapToLong(record -> record.number() + 1)
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
-        applyRecords(record -> record.number() < endNumber && lastCutNs - record.timeNs() > MIN_REPLAY_NS);
+        applyRecords(record -> (record.number() < endNumber || record.content().getCutCount() == 0)
+                && lastRecordNs - record.timeNs() > MIN_REPLAY_NS);
         Reader reader = new Reader(listener);
         readers.add(reader);
         return reader;
@@ -137,14 +145,20 @@ public final class Standby {
         return tableBytes + tailBytes.get();
     }
 
-    void onStreamEnded() {
+    /** Valid once the stream has ended. */
+    long getEndNs() {
+        return endNs;
+    }
+
+    void onStreamEnded(long nowNs) {
+        endNs = nowNs;
         hasEnded = true;
         readers.forEach(reader -> reader.listener.run());
     }
 
     /** Moves the records that no client or reader needs from the tail to the table. */
     synchronized void trimTail() {
-        applyRecords(record -> lastCutNs - record.timeNs() > TAIL_DURATION_NS);
+        applyRecords(record -> lastRecordNs - record.timeNs() > TAIL_DURATION_NS);
     }
 
     /** Applies the checkpoint, what exceeds the size of the tail, and the expired records that all readers have read. */

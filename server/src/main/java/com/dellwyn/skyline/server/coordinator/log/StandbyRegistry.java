@@ -92,16 +92,14 @@ public final class StandbyRegistry extends ZoneLogGrpc.ZoneLogImplBase {
     public void trimTails() {
         long nowNs = runtime.getMonotonicNs();
         standbys.removeIf(standby -> standby.hasEnded()
-                && (!standby.hasCheckpoint()
-                        || nowNs - standby.getLastCutNs() > RETENTION_NS
-                        || isSuperseded(standby)));
+                && (!standby.hasCheckpoint() || nowNs - standby.getEndNs() > RETENTION_NS || isSuperseded(standby)));
         for (Standby standby : List.copyOf(standbys)) {
             try {
                 standby.trimTail();
             } catch (RuntimeException e) {
                 LOG.error("The standby of zone {} failed", ZoneKeys.formatName(standby.getKey()), e);
                 standbys.remove(standby);
-                standby.onStreamEnded();
+                standby.onStreamEnded(nowNs);
             }
         }
         evictLargestIfOversized();
@@ -116,7 +114,7 @@ public final class StandbyRegistry extends ZoneLogGrpc.ZoneLogImplBase {
                 .filter(largest -> !admission.admitsStandby(largest.getKey(), (long) (byteCount / MAX_GROWTH_FACTOR)))
                 .ifPresent(largest -> {
                     standbys.remove(largest);
-                    largest.onStreamEnded();
+                    largest.onStreamEnded(runtime.getMonotonicNs());
                 });
     }
 
@@ -186,7 +184,7 @@ public final class StandbyRegistry extends ZoneLogGrpc.ZoneLogImplBase {
 
         private void endStandby() {
             if (standby != null) {
-                standby.onStreamEnded();
+                standby.onStreamEnded(runtime.getMonotonicNs());
             }
         }
     }

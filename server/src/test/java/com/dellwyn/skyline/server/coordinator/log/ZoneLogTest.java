@@ -123,6 +123,35 @@ final class ZoneLogTest implements Upstream {
     }
 
     @Test
+    void pastMovesLeaveTheStandbyWithoutCuts() {
+        runTicks(20);
+        writer.onSpecChanged(createSpec(0), true);
+        for (int revision = 1; revision <= 100; revision++) {
+            writer.onSpecChanged(createSpec(revision - 1), false);
+            writer.onSpecChanged(createSpec(revision), true);
+            runIdleTick(Duration.ofMillis(100));
+        }
+
+        assertThat(standbys.findSource(KEY).orElseThrow().getTailBytes()).isLessThan(1_000);
+        assertThat(openReader(Set.of(List.of(sequence))).listSpecs())
+                .contains(createSpec(100))
+                .hasSizeLessThan(10);
+    }
+
+    @Test
+    void retentionCountsFromTheEndOfTheStream() {
+        runTicks(20);
+        runIdleTick(Duration.ofMinutes(1));
+
+        writer.closeStreams(true);
+
+        runIdleTick(Duration.ofSeconds(29));
+        assertThat(standbys.findSource(KEY)).isPresent();
+        runIdleTick(Duration.ofSeconds(2));
+        assertThat(standbys.findSource(KEY)).isEmpty();
+    }
+
+    @Test
     void slowReaderKeepsItsEntriesUpToTheSizeOfTheTail() {
         runTicks(20);
         Standby.Reader reader = openReader(Set.of());
@@ -177,6 +206,16 @@ final class ZoneLogTest implements Upstream {
                                 .build()))
                 .as("the standby has the owner's cut, trucks and origins")
                 .isTrue();
+    }
+
+    private static QuerySpec createSpec(int latE7) {
+        return QuerySpec.newBuilder().setLatE7(latE7).build();
+    }
+
+    private void runIdleTick(Duration duration) {
+        writer.appendRecord(null, true);
+        simulation.runFor(duration);
+        standbys.trimTails();
     }
 
     private void runTicks(int count) {
