@@ -180,6 +180,7 @@ public final class CandidateSource<S> {
     public void sealBatches() {
         if (hasUnsealedProgress) {
             pruners.values().forEach(LocalPruner::recertify);
+            pruners.replaceAll((_, pruner) -> pruner.rebuildIfSparse(trucks));
         }
         for (Subscription subscription : subscriptions.values()) {
             if (subscription.nextKind == Kind.SNAPSHOT || subscription.nextKind == Kind.DELTA) {

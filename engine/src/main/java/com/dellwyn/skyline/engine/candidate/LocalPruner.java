@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Ships each truck of one equipment type to the zones for which it has no witness in its own partition. A
  * <em>scattered</em> cloud has none for most zones and is a witness for few, so it stays out of the fleet and reaches all.
+ * Streams and scattered clouds use the slots of the partition. All other slots here are rows of a {@link RowMap}.
  */
 final class LocalPruner {
     /** What makes two zones able to share a pruner. An empty equipment stands for all trucks. */
@@ -46,11 +47,13 @@ final class LocalPruner {
     private static final Ball WHOLE_SPHERE = new Ball(1, 0, 0, 4);
 
     final CertifiedFleet fleet;
-    final StreamSet streams = new StreamSet();
+    final StreamSet streams;
     private final Key key;
     private final Parallelism parallelism;
     private final IntArrayList streamIndices = new IntArrayList();
     private final TruckTable table;
+    private final RowMap rows;
+    private final IntArrayList removedRows = new IntArrayList();
     private final Certificate certificate = new Certificate();
     private final Prefetcher prefetcher = new Prefetcher();
     private final List<ReachLog> logs = Stream.generate(ReachLog::new)
@@ -74,7 +77,13 @@ final class LocalPruner {
     private double sweepCredit;
 
     LocalPruner(Key key, TruckStore trucks, Parallelism parallelism) {
+        this(key, trucks, parallelism, new StreamSet());
+    }
+
+    private LocalPruner(Key key, TruckStore trucks, Parallelism parallelism, StreamSet streams) {
         this.key = key;
+        this.streams = streams;
+        rows = new RowMap(!key.equipment().isEmpty());
         this.parallelism = parallelism;
         fleet = new CertifiedFleet(new Scope.Everywhere(key.includesAntipode()), parallelism);
         table = fleet.getTrucks();
@@ -93,7 +102,8 @@ final class LocalPruner {
     }
 
     void putTruck(int slot, byte @Nullable [] truck) {
-        boolean wasPresent = table.contains(slot);
+        int row = rows.findRow(slot);
+        boolean wasPresent = row != RowMap.NONE && table.contains(row);
         boolean isIncluded =
                 truck != null && (key.equipment().isEmpty() || key.equipment().equals(TruckRecord.getEquipment(truck)));
         boolean isNowScattered =
@@ -105,18 +115,20 @@ final class LocalPruner {
         if (truck != null && isIncluded && !isNowScattered) {
             long criteria = TruckRecord.getCriteria(truck);
             Ball cloud = Candidate.getBall(truck);
-            if (!wasPresent || !cloud.equals(table.getBall(slot))) {
-                fleet.put(slot, criteria, cloud, RowKind.TRUCK);
-            } else if (criteria != table.getCriteria(slot)) {
-                fleet.setCriteria(slot, criteria);
+            row = rows.obtainRow(slot);
+            if (!wasPresent || !cloud.equals(table.getBall(row))) {
+                fleet.put(row, criteria, cloud, RowKind.TRUCK);
+            } else if (criteria != table.getCriteria(row)) {
+                fleet.setCriteria(row, criteria);
             } else {
-                unmovedSlots.add(slot);
+                unmovedSlots.add(row);
             }
-            isUnreported.set(slot);
+            isUnreported.set(row);
             sweepCredit += wasPresent ? SWEEP_PER_CHANGE : SWEEP_PER_INSERTION;
         } else if (wasPresent) {
-            fleet.remove(slot);
-            isUnreported.clear(slot);
+            fleet.remove(row);
+            isUnreported.clear(row);
+            removedRows.add(row);
         }
     }
 
@@ -139,6 +151,21 @@ final class LocalPruner {
             }
         }
         reportLogs();
+        removedRows.forEach(this::releaseIfAbsent);
+        removedRows.clear();
+        removedRows.trim(Prefetcher.GROUP_SIZE);
+    }
+
+    /** Returns this pruner or, once most of its trucks have left, a smaller one with its streams. Call it between batches. */
+    LocalPruner rebuildIfSparse(TruckStore trucks) {
+        if (!rows.isSparse()) {
+            return this;
+        }
+        LocalPruner rebuilt = new LocalPruner(key, trucks, parallelism, streams);
+        for (int row = 0; row < rebuilt.table.getTruckCount(); row++) {
+            rebuilt.reportReach(row, WHOLE_SPHERE);
+        }
+        return rebuilt;
     }
 
     /** Adds streams, and writes the snapshot of each for its inventory. The fleet must be between batches. */
@@ -151,7 +178,7 @@ final class LocalPruner {
                 Math.ceilDiv(table.getSlotLimit(), SLOTS_PER_TASK),
                 task -> markReachingSlots(task * SLOTS_PER_TASK, newSet, reachingSlots));
         parallelism.runAll(newStreams.size(), index -> {
-            BitSet slots = BitSet.valueOf(reachingSlots[index]);
+            BitSet slots = rows.mapToSlots(BitSet.valueOf(reachingSlots[index]));
             slots.or(isScattered);
             newStreams.get(index).writeSnapshot(slots, inventories.get(index), digests);
         });
@@ -161,7 +188,7 @@ final class LocalPruner {
         for (ReachLog log : logs) {
             for (int position = 0; position < log.slots.size(); position++) {
                 fleet.getCertificates().prefetch(prefetcher, log.slots, position);
-                if (!scatteredChanges.contains(log.slots.getInt(position))) {
+                if (!scatteredChanges.contains(rows.getSlot(log.slots.getInt(position)))) {
                     reportReach(log.slots.getInt(position), log.extents.get(position));
                 }
             }
@@ -170,8 +197,17 @@ final class LocalPruner {
     }
 
     private void reportScatteredChange(int slot) {
-        isUnreported.set(slot);
-        reportReach(slot, WHOLE_SPHERE);
+        // A scattered cloud has a row only during its report.
+        int row = rows.obtainRow(slot);
+        isUnreported.set(row);
+        reportReach(row, WHOLE_SPHERE);
+        releaseIfAbsent(row);
+    }
+
+    private void releaseIfAbsent(int row) {
+        if (!table.contains(row)) {
+            rows.releaseRow(row);
+        }
     }
 
     /** Tells the streams near {@code extent} whether the truck reaches their zones. */
@@ -183,14 +219,15 @@ final class LocalPruner {
             reachRadii[slot] = measureReachRadius(slot, certificate);
         }
         streams.selectStreams(extent, streamIndices);
+        int partitionSlot = rows.getSlot(slot);
         int zoneCount = 0;
         for (int position = 0; position < streamIndices.size(); position++) {
             CandidateStream stream = streams.getStream(streamIndices.getInt(position));
-            if (isPresent ? mayReach(certificate, table.getBall(slot), stream.area) : isScattered.get(slot)) {
-                stream.updateSlot(slot, isUnreported.get(slot));
+            if (isPresent ? mayReach(certificate, table.getBall(slot), stream.area) : isScattered.get(partitionSlot)) {
+                stream.updateSlot(partitionSlot, isUnreported.get(slot));
                 zoneCount++;
             } else {
-                stream.dropSlot(slot);
+                stream.dropSlot(partitionSlot);
             }
         }
         isUnreported.clear(slot);
@@ -237,12 +274,12 @@ final class LocalPruner {
     }
 
     private void reportUnmovedChange(int slot) {
-        if (isUnreported.get(slot) && !scatteredChanges.contains(slot)) {
+        if (isUnreported.get(slot) && !scatteredChanges.contains(rows.getSlot(slot))) {
             isUnreported.clear(slot);
             fleet.getCertificates().load(slot, certificate);
             streams.selectStreams(ReachLog.encloseReaches(null, certificate), streamIndices);
             for (int position = 0; position < streamIndices.size(); position++) {
-                streams.getStream(streamIndices.getInt(position)).updateIfReaching(slot);
+                streams.getStream(streamIndices.getInt(position)).updateIfReaching(rows.getSlot(slot));
             }
         }
     }

@@ -8,8 +8,10 @@ import com.dellwyn.skyline.server.proto.ZoneLoad;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 
 /** The zones of one coordinator. A zone starts at its first use, and stays warm while it is assigned. Thread-safe. */
 final class ZoneRegistry {
@@ -17,6 +19,9 @@ final class ZoneRegistry {
 
     /** Equipment names are free text, so their zones cannot stay warm for ever. */
     private static final long EQUIPMENT_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(10);
+
+    /** Nor can any number of them: each name also costs memory in every partition, which no coordinator counts. */
+    private static final int MAX_WARM_EQUIPMENT_COUNT = 64;
 
     private final ZoneServices services;
     private final ZoneLifecycle.Shared shared;
@@ -72,8 +77,11 @@ final class ZoneRegistry {
         view.getWarmingZones(services.nodeId()).forEach(key -> releaseZone(acquireZone(key)));
         boolean isShortOfMemory = shared.admission().isFull()
                 && entries.values().stream().anyMatch(entry -> entry.actor.getState() == ZoneState.WAITING);
+        Set<String> warmEquipment = listRecentEquipment();
         for (Entry entry : List.copyOf(entries.values())) {
-            if (entry.actor.hasFailed() || isSuperseded(entry, view) || isExpired(entry, view, isShortOfMemory)) {
+            String equipment = entry.actor.getKey().getEquipment();
+            boolean isEvictable = isShortOfMemory || !(equipment.isEmpty() || warmEquipment.contains(equipment));
+            if (entry.actor.hasFailed() || isSuperseded(entry, view) || isExpired(entry, view, isEvictable)) {
                 entries.remove(entry.actor.getKey());
                 entry.actor.stop();
             }
@@ -92,10 +100,22 @@ final class ZoneRegistry {
                 && shared.standbys().isServedElsewhere(key);
     }
 
-    private boolean isExpired(Entry entry, ClusterView view, boolean isShortOfMemory) {
+    /** Returns the most recently used names of the idle zones that have trucks. */
+    private Set<String> listRecentEquipment() {
+        return entries.values().stream()
+                .filter(entry -> entry.userCount == 0 && entry.actor.getLoad().getCandidateCount() > 0)
+                .sorted((left, right) -> Long.signum(right.lastUseNs - left.lastUseNs))
+                .map(entry -> entry.actor.getKey().getEquipment())
+                .filter(equipment -> !equipment.isEmpty())
+                .distinct()
+                .limit(MAX_WARM_EQUIPMENT_COUNT)
+                .collect(Collectors.toSet());
+    }
+
+    private boolean isExpired(Entry entry, ClusterView view, boolean isEvictable) {
         ZoneKey key = entry.actor.getKey();
         long idleNs = entry.userCount > 0 ? 0 : services.runtime().getMonotonicNs() - entry.lastUseNs;
-        boolean staysWarm = !isShortOfMemory
+        boolean staysWarm = !isEvictable
                 && view.isZoneAssigned(key, services.nodeId())
                 && (key.getEquipment().isEmpty()
                         || (idleNs <= EQUIPMENT_TIMEOUT_NS
