@@ -57,7 +57,7 @@ class PlantedFaultTest {
         unwatched member ; zone/ProofEvaluator ; isMember ? liveSquaredChords[rank] ; false ? liveSquaredChords[rank]
         block that takes ties for dominance ; zone/BlockProbability ; == criteria ? 1 : 0 ; == criteria ? 0 : 0
         lane with the higher of two cutoffs ; zone/PickupBlock ; query.cutoff < last.cutoff ; query.cutoff > last.cutoff
-        block that counts each part of a rival ; zone/BlockEvaluator ; keys[position] >> Integer.SIZE == rival ; keys[position] >> Integer.SIZE == rival && undecidedLanes == 0
+        block that counts each part of a rival ; zone/BlockEvaluator ; rivals.getRival(position) == rival ; rivals.getRival(position) == rival && undecidedLanes == 0
         bound of a part taken for its share ; zone/ProofEvaluator ; boundLanes(openLanes, 0) ; boundLanes(openLanes, 1)
         rival listed since the block ; zone/PartProver ; int index = appliedCount ; int index = copy.getRivalCount()
         split rival of a block applied again ; zone/PartProver ; index < appliedCount && rows.hasParts() ; index < 0
@@ -111,6 +111,16 @@ class PlantedFaultTest {
     void denseRoundingTestFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
             throws Exception {
         assertFaultIsFound(DenseRoundingTest.class, "runSeeds", fault, className, correctCode, faultyCode);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = ';', textBlock = """
+        borderline truck that a move skips ; zone/PickupScanner ; || origin.isBorderline(value) ; || false
+        dense entry that a new threshold skips ; dense/DenseEvaluator ; request.cutoff() != query.request.cutoff() ; false
+        """)
+    void relocationSimulationFindsWrongAnswer(String fault, String className, String correctCode, String faultyCode)
+            throws Exception {
+        assertFaultIsFound(EvaluatorSimulation.class, "runRelocationSeeds", fault, className, correctCode, faultyCode);
     }
 
     private void assertFaultIsFound(

@@ -13,8 +13,12 @@ import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.zone.ZoneEvaluator;
 import com.dellwyn.skyline.server.model.Messages;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a client holds must not depend on the zones and methods that have served its query. */
@@ -43,6 +47,47 @@ final class RoundingHistoryTest {
             putOverlappingTrucks(step + 1);
 
             query.verifyAnswer(oracle);
+        }
+    }
+
+    @Test
+    void probabilityBitsDoNotDependOnSlots() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<List<Fix>> clouds = Stream.generate(() -> Stream.generate(() -> createFix(
+                                random.nextDouble(-1e-3, 1e-3),
+                                random.nextDouble(-1e-3, 1e-3),
+                                random.nextDouble(0.1, 1)))
+                        .limit(8)
+                        .toList())
+                .limit(6)
+                .toList();
+        Set<List<Double>> answers = new HashSet<>();
+
+        for (int rotation = 0; rotation < clouds.size(); rotation++) {
+            evaluator = createEvaluator();
+            for (int slot = 0; slot < clouds.size(); slot++) {
+                putTruck(slot, clouds.get((slot + rotation) % clouds.size()));
+            }
+            evaluator.updateAnswers();
+            answers.add(
+                    openQuery(0).getProbabilities().values().stream().sorted().toList());
+        }
+
+        assertThat(answers).hasSize(1).allMatch(probabilities -> probabilities.size() > 3);
+    }
+
+    @Test
+    void unbeatenSplitCloudHasAProbabilityOfExactlyOne() {
+        for (int fixCount = 2; fixCount <= 32; fixCount++) {
+            evaluator = createEvaluator();
+            putTruck(
+                    0,
+                    IntStream.range(0, fixCount)
+                            .mapToObj(index -> createFix(index % 3 * 2, Math.floorDiv(index, 3) * 2, 1))
+                            .toList());
+            evaluator.updateAnswers();
+
+            assertThat(openQuery(0).getProbabilities()).as("%d fixes", fixCount).containsEntry("T0", 1.0);
         }
     }
 

@@ -54,13 +54,23 @@ public final class Candidate {
 
     /** Returns whether two trucks have the same fixes in the same order, and the same weights unless they have one fix. */
     public static boolean hasSameFixes(byte[] left, byte[] right) {
-        return Arrays.equals(
+        return compareFixes(left, right) == 0;
+    }
+
+    private static int compareFixes(byte[] left, byte[] right) {
+        return Arrays.compare(
                 left,
                 TruckRecord.getFixOffset(left, 0),
                 getComparedEnd(left),
                 right,
                 TruckRecord.getFixOffset(right, 0),
                 getComparedEnd(right));
+    }
+
+    /** Orders trucks by what {@link #hashCriteriaAndFixes} covers. */
+    public static int compareCriteriaAndFixes(byte[] left, byte[] right) {
+        int order = Long.compare(TruckRecord.getCriteria(left), TruckRecord.getCriteria(right));
+        return order != 0 ? order : compareFixes(left, right);
     }
 
     /** Returns a hash of the criteria and of what {@link #hasSameFixes} compares. */

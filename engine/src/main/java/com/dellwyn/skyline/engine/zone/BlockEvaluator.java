@@ -3,8 +3,6 @@ package com.dellwyn.skyline.engine.zone;
 import com.dellwyn.skyline.engine.certificate.Certificate;
 import com.dellwyn.skyline.engine.certificate.TileBlock;
 import com.dellwyn.skyline.engine.model.Candidate;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 
 /** Applies the rivals that a certificate lists to all pickups of a block, and reads each of them once. Mutable and reused. */
 final class BlockEvaluator {
@@ -16,12 +14,12 @@ final class BlockEvaluator {
     private final TileBlock tiles = new TileBlock();
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
 
-    /** Each has a rival's owner above the lanes in which it is undecided. */
-    private final LongArrayList rivals = new LongArrayList();
+    private final FactorList rivals;
 
     BlockEvaluator(TruckOwners owners, PartTable parts) {
         this.owners = owners;
         this.parts = parts;
+        rivals = new FactorList(owners);
     }
 
     /**
@@ -41,14 +39,14 @@ final class BlockEvaluator {
         int openLanes = unprunedLanes == 0
                 ? 0
                 : probability.reset(owners.readTruck(owner, isPrevious, buffer), fixMask, unprunedLanes, cutoffShare);
-        // The order of the factors is that of Evaluator.
-        long[] keys = rivals.elements();
-        Arrays.sort(keys, 0, openLanes == 0 ? 0 : rivals.size());
+        if (openLanes != 0) {
+            rivals.sortRivals(isPrevious);
+        }
         for (int position = 0; position < rivals.size() && openLanes != 0; ) {
-            int rival = (int) (keys[position] >> Integer.SIZE);
+            int rival = rivals.getRival(position);
             int undecidedLanes = 0;
-            for (; position < rivals.size() && keys[position] >> Integer.SIZE == rival; position++) {
-                undecidedLanes |= (int) keys[position] & openLanes;
+            for (; position < rivals.size() && rivals.getRival(position) == rival; position++) {
+                undecidedLanes |= rivals.getLanes(position) & openLanes;
             }
             int count = undecidedLanes == 0 ? 0 : owners.getTruckCount(rival, isPrevious) - (rival == owner ? 1 : 0);
             if (count > 0) {
@@ -66,14 +64,14 @@ final class BlockEvaluator {
         int unprunedLanes = lanes & certificate.projectTiles(tiles, pickups.tiles, 0);
         rivals.clear();
         if (TruckOwners.isGroup(owner)) {
-            rivals.add((long) owner << Integer.SIZE | lanes);
+            rivals.addRival(owner, lanes);
         }
         for (int index = 0; index < certificate.getRivalCount() && unprunedLanes != 0; index++) {
             int verdicts = certificate.classifyRival(tiles, index);
             unprunedLanes &= ~verdicts;
             int undecidedLanes = unprunedLanes & ~verdicts >>> TileBlock.WIDTH;
             if (undecidedLanes != 0) {
-                rivals.add((long) parts.getOwner(certificate.getRivalSlot(index)) << Integer.SIZE | undecidedLanes);
+                rivals.addRival(parts.getOwner(certificate.getRivalSlot(index)), undecidedLanes);
             }
         }
         return unprunedLanes;

@@ -6,7 +6,6 @@ import com.dellwyn.skyline.engine.certificate.Verdict;
 import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.Criteria;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +26,12 @@ final class Evaluator {
     private final byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
     private final Probability probability = new Probability();
     private final IntArrayList rivals = new IntArrayList();
+    private final FactorList factors;
 
     Evaluator(TruckOwners owners, PartTable parts, WorkMeter meter) {
         blockEvaluator = new BlockEvaluator(owners, parts);
         pickups = blockEvaluator.pickups;
+        factors = new FactorList(owners);
         this.meter = meter;
         this.owners = owners;
         this.parts = parts;
@@ -53,21 +54,21 @@ final class Evaluator {
             return 1;
         }
         rivals.clear();
+        factors.clear();
         if (verdict == Verdict.UNDECIDED) {
             if (certificate.classify(parameters.pickup().toDirection(), rivals) == Verdict.PRUNED) {
                 return 0;
             }
             for (int position = 0; position < rivals.size(); position++) {
-                rivals.set(position, parts.getOwner(rivals.getInt(position)));
+                factors.addRival(parts.getOwner(rivals.getInt(position)), 1);
             }
-            // A fixed order of the factors makes the rounding independent of the certificate's history.
-            Arrays.sort(rivals.elements(), 0, rivals.size());
+            factors.sortRivals(isPrevious);
         }
         probability.reset(readTruck(owner, isPrevious), parameters.pickup(), parameters.maxSquaredChord());
         double value = probability.getValue();
-        for (int position = 0; position < rivals.size() && value >= parameters.getCutoff(); position++) {
-            int rival = rivals.getInt(position);
-            if (position == 0 || rival != rivals.getInt(position - 1)) {
+        for (int position = 0; position < factors.size() && value >= parameters.getCutoff(); position++) {
+            int rival = factors.getRival(position);
+            if (position == 0 || rival != factors.getRival(position - 1)) {
                 int count = owners.getTruckCount(rival, isPrevious) - (rival == owner ? 1 : 0);
                 probability.addRivals(readTruck(rival, isPrevious), count);
                 value = probability.getValue();

@@ -20,6 +20,9 @@ final class ProofEvaluator {
     /** What a proof costs besides its products, in the units of {@link Probability#takeWork}. */
     private static final int WORK_PER_PROOF = 400;
 
+    /** The shares of an unbeaten truck's parts are each rounded, so their sum may miss 1 in either direction. */
+    private static final double MIN_CERTAIN_TOTAL = 1 - TruckRecord.MAX_FIX_COUNT * Math.ulp(1.0);
+
     private record Extension(int part, IntList rivals) {}
 
     private static final int NO_LANE = -1;
@@ -174,7 +177,7 @@ final class ProofEvaluator {
                 endWatch(part, query);
             }
         }
-        return isMember ? total : 0;
+        return !isMember ? 0 : total > MIN_CERTAIN_TOTAL ? 1 : total;
     }
 
     /** Call it when no worker runs. */

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.model.Candidate;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
@@ -29,10 +30,12 @@ final class TruckOwners {
         final byte[] truck;
 
         final IntOpenHashSet slots = new IntOpenHashSet();
+        final int hash;
         int publishedCount;
 
         Group(byte[] truck) {
             this.truck = truck;
+            hash = Candidate.hashCriteriaAndFixes(truck);
         }
     }
 
@@ -54,6 +57,9 @@ final class TruckOwners {
 
     /** After a collision the newer owner has the entry, and an equal of the older one merely starts another group. */
     private final Int2IntOpenHashMap ownersByHash = new Int2IntOpenHashMap();
+
+    /** By slot, the current and then the published hash. */
+    private int[] hashes = {};
 
     private final BitSet hasArrived = new BitSet();
     private final BitSet hasOnlyNewCriteria = new BitSet();
@@ -113,6 +119,11 @@ final class TruckOwners {
         return isGroup(owner) ? getGroup(owner).truck : trucks.readTruck(owner, isPublished, target);
     }
 
+    /** Returns {@link Candidate#hashCriteriaAndFixes} of the result of {@link #readTruck}. */
+    int getHash(int owner, boolean isPublished) {
+        return isGroup(owner) ? getGroup(owner).hash : hashes[2 * owner + (isPublished ? 1 : 0)];
+    }
+
     /** Returns the trucks of a group. With {@code isPublished}, only those that were in it at the published cut too. */
     int[] listSlots(int groupOwner, boolean isPublished) {
         return getGroup(groupOwner)
@@ -137,6 +148,7 @@ final class TruckOwners {
 
     /** Assigns the changed trucks to owners. */
     void regroupTrucks() {
+        hashes = IntArrays.ensureCapacity(hashes, 2 * trucks.current.getSlotLimit());
         // All leave before any joins, so that each owner in ownersByHash is up to date.
         IntArrayList unassignedSlots = new IntArrayList();
         for (int position = 0; position < trucks.changedSlots.size(); position++) {
@@ -162,11 +174,12 @@ final class TruckOwners {
             Group group = getGroup(owner);
             group.publishedCount = group.slots.size();
             if (group.slots.isEmpty()) {
-                ownersByHash.remove(Candidate.hashCriteriaAndFixes(group.truck), owner);
+                ownersByHash.remove(group.hash, owner);
                 groups.set(~owner, null);
                 freeGroupOwners.add(owner);
             }
         });
+        trucks.changedSlots.forEach(slot -> hashes[2 * slot + 1] = hashes[2 * slot]);
         changedGroupOwners.clear();
         changedOwners.clear();
         changedOwners.trim(ZoneTrucks.MAX_RETAINED_COUNT);
@@ -197,7 +210,7 @@ final class TruckOwners {
             changedGroupOwners.add(owner);
             departures.add(new Member(slot, owner));
         } else {
-            ownersByHash.remove(Candidate.hashCriteriaAndFixes(before), slot);
+            ownersByHash.remove(getHash(slot, true), slot);
             hasOnlyNewCriteria.set(slot, after != null && Candidate.hasSameFixes(before, after));
             if (after == null) {
                 changedOwners.add(slot);
@@ -209,6 +222,7 @@ final class TruckOwners {
     private void assignOwner(int slot) {
         byte[] truck = trucks.readTruck(slot, false, buffer);
         int hash = Candidate.hashCriteriaAndFixes(truck);
+        hashes[2 * slot] = hash;
         int owner = ownersByHash.put(hash, slot);
         changedOwners.add(slot);
         if (owner == NONE || !isEqual(readTruck(owner, false, otherBuffer), truck)) {

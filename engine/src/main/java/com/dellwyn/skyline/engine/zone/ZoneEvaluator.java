@@ -28,7 +28,7 @@ public final class ZoneEvaluator {
     private static final int OPENINGS_PER_ROUND = 64;
 
     /** The columns and hash tables of owners, parts and verdicts. MemoryUsageTest compares it with their arrays. */
-    private static final int BYTES_PER_SLOT = 100;
+    private static final int BYTES_PER_SLOT = 108;
 
     final ZoneTrucks trucks = new ZoneTrucks();
 

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.engine.zone;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.FLOAT_COUNT;
 import static com.dellwyn.skyline.engine.certificate.TileBlock.WIDTH;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.engine.geometry.Point;
 import com.dellwyn.skyline.engine.model.Criteria;
@@ -45,6 +46,35 @@ final class QuerySetTest {
             verifyTiles(tree);
         }
         assertThat(keptCount).isBetween(100, 290);
+    }
+
+    @Test
+    void queryThatReturnsAfterANewTreeIsInTheNextTree() {
+        while (queries.size() < 10) {
+            openQuery();
+        }
+        for (Query query : queries) {
+            set.getTree();
+            set.removeQuery(query);
+            set.getTree();
+
+            set.addQuery(query);
+
+            assertThat(set.getTree().queries).containsExactlyInAnyOrderElementsOf(queries);
+            verifyTiles(set.getTree());
+        }
+    }
+
+    @Test
+    void rejectsASecondRegistrationAndASecondRemoval() {
+        openQuery();
+        openQuery();
+        Query query = queries.getFirst();
+
+        assertThatThrownBy(() -> set.addQuery(query)).hasMessageContaining("already registered");
+        set.removeQuery(query);
+        assertThatThrownBy(() -> set.removeQuery(query)).hasMessageContaining("not registered");
+        assertThat(set.getTree().queries).containsExactly(queries.getLast());
     }
 
     private void openQuery() {
