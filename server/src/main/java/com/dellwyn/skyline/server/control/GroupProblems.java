@@ -45,7 +45,7 @@ final class GroupProblems {
         if (replica.getDamagedNodeIdsCount() > 0) {
             addProblem(
                     replica.getGroupId(),
-                    "The disk is corrupt on %s. Restore the data directory, or restart node %d with --force-recovery-without=, which can lose acknowledged updates."
+                    "The disk is corrupt or empty on %s. Restore the data directory, or restart node %d with --force-recovery-without=, which can lose acknowledged updates."
                             .formatted(formatNodes(new TreeSet<>(replica.getDamagedNodeIdsList())), nodeId));
         } else if (!awaitedIds.isEmpty()) {
             addProblem(

@@ -62,6 +62,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         raftHost = new RaftHost(nodeId, config.getDataDirectory(), channels, registry, environment.storage(), runtime);
         raftHost.setPlacementHint(
                 groupId -> StateView.getPossibleVoterNodeIds(views.get().getPlacement(groupId)));
+        raftHost.setExistenceHint(groupId -> views.get().getPlacement(groupId).getGeneration() > 0);
         raftHost.setSeedNodeIds(List.copyOf(config.getSettings().getSeedsMap().keySet()));
         partitionRole = resources.addResource(new PartitionRole(
                 nodeId,

@@ -56,7 +56,7 @@ final class BatchReceiver implements StreamObserver<UpdateBatches> {
 
     private void screenAndSubmit(UpdateBatch batch) {
         HostedPartition hosted = partitions.get(batch.getPartition());
-        if (hosted == null || hosted.getLeaderTerm() == HostedPartition.NOT_LEADER) {
+        if (hosted == null || !hosted.isServing()) {
             replies.addReply(ReplyStream.createFailure(
                     batch, HostedPartition.createNotLeader(batch.getPartition()).getStatus()));
             return;

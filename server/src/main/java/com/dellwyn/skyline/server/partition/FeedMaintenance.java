@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.proto.partition.FeedRequest;
+import com.dellwyn.skyline.server.proto.partition.SequenceGap;
 import com.dellwyn.skyline.server.replication.HistoryStatus;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
@@ -151,6 +152,11 @@ final class FeedMaintenance implements AutoCloseable {
         boolean isResolved = repair.fillGaps(
                         hosted.getFeed(), 0, limit, createSources(hosted, sourceIds, failedIds, unansweredIds::add))
                 == limit;
+        // A snapshot can take a replica past entries that its log has lost and its feed has kept. fillGaps has indexed
+        // them.
+        for (SequenceGap gap : hosted.getRestarts().listGaps()) {
+            hosted.getFeed().deleteLostSegments(gap.getAfter(), gap.getBefore());
+        }
         hosted.getFeed().syncEntries();
         List<Integer> unreachableIds = isResolved ? List.of() : List.copyOf(unansweredIds);
         long nowMs = runtime.getMonotonicMs();

@@ -3,20 +3,26 @@ package com.dellwyn.skyline.server.partition;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
+import com.dellwyn.skyline.server.partition.handoff.ClaimReader;
 import com.dellwyn.skyline.server.partition.handoff.LeaderTasks;
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
-import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
+import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
 import com.dellwyn.skyline.server.partition.routing.ClusterClock;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.Effects;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
+import com.dellwyn.skyline.server.partition.state.Restarts;
 import com.dellwyn.skyline.server.partition.state.RowRange;
 import com.dellwyn.skyline.server.partition.state.Snapshots;
+import com.dellwyn.skyline.server.proto.partition.Claims;
+import com.dellwyn.skyline.server.proto.partition.ClaimsRequest;
 import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.Restart;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.replication.HistoryStatus;
+import com.dellwyn.skyline.server.replication.Incarnations;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.StateMachine;
@@ -29,17 +35,20 @@ import java.io.IOError;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The local replica of one partition. It connects the state to Raft, the change feed and the observer. */
 final class HostedPartition implements StateMachine<Effects>, LedPartition {
     /** What all partitions of a node share. */
     record Environment(
             PartitionObserver observer,
-            RemotePartitions remotes,
+            RemoteLeaders remotes,
             FeedMaintenance feeds,
             Supplier<ClusterView> views,
             ClusterClock clock,
@@ -47,7 +56,19 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             MeterRegistry registry,
             NodeRuntime runtime) {}
 
+    /** The phases of a leadership, in order. */
+    private enum Phase {
+        FOLLOWING,
+        /** The entry that skips the sequences of a lost continuation of the log is not applied yet. */
+        RESTARTING,
+        /** Takes part only in repairs of ownership. */
+        REPAIRING,
+        SERVING
+    }
+
     static final long NOT_LEADER = -1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HostedPartition.class);
 
     /** A replica completes its futures sooner, unless it is closed. */
     private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(10);
@@ -64,7 +85,9 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private final Counter adoptedCounter;
     private final CompletableFuture<Replica<Effects>> replica = new CompletableFuture<>();
     private final AgeMeter ageMeter;
-    private PartitionState state;
+    private volatile PartitionState state;
+    private volatile Phase phase = Phase.FOLLOWING;
+    private boolean hasServed;
     private @Nullable LeaderTasks leaderTasks;
     private volatile long leaderTerm = NOT_LEADER;
     private volatile long appliedSequence;
@@ -109,6 +132,22 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         return appliedSequence;
     }
 
+    boolean isServing() {
+        return phase == Phase.SERVING;
+    }
+
+    /** Throws FAILED_PRECONDITION unless this replica leads, and knows whether its own ownership needs a repair. */
+    void requireRestarted() {
+        if (phase != Phase.REPAIRING && phase != Phase.SERVING) {
+            throw createNotLeader(partition);
+        }
+    }
+
+    /** Other threads than the group's may call only the thread-safe methods of the result. */
+    Restarts getRestarts() {
+        return state.getRestarts();
+    }
+
     long getRowByteCount() {
         return rowByteCount;
     }
@@ -119,7 +158,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     /** Stamps and proposes a command that {@link Formats#checkCommand} accepts. */
     CompletableFuture<Effects> proposeCommand(Command.Builder command) {
-        if (leaderTerm == NOT_LEADER) {
+        if (leaderTerm == NOT_LEADER || (command.hasUpdates() && !isServing())) {
             return CompletableFuture.failedFuture(createNotLeader(partition));
         }
         if (appliedSequence == 0) {
@@ -137,9 +176,18 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     }
 
     <T> CompletableFuture<T> readLinearizable(Function<PartitionState, T> reader) {
-        return leaderTerm == NOT_LEADER
-                ? CompletableFuture.failedFuture(createNotLeader(partition))
-                : getReplica().readLinearizable(() -> reader.apply(state));
+        return isServing()
+                ? getReplica().readLinearizable(() -> reader.apply(state))
+                : CompletableFuture.failedFuture(createNotLeader(partition));
+    }
+
+    /** Blocks. */
+    Claims readClaims(ClaimsRequest request) {
+        requireRestarted();
+        int partitionCount = environment.views().get().getPartitionCount();
+        return awaitReplica(
+                        getReplica().readLinearizable(() -> ClaimReader.captureClaims(state, request, partitionCount)))
+                .get();
     }
 
     /** Runs {@code reader} on the group's thread, without confirming that the state is current. */
@@ -182,11 +230,11 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     public Effects apply(long index, byte[] entry) {
         Command command = parseOrStop(entry);
         long previousSequence = state.getSequence();
-        long sequence = Sequences.computeNext(previousSequence, command.getSequenceBase(), index);
+        long sequence = getRestarts().assignSequence(previousSequence, index, command);
         Effects effects = state.apply(sequence, command);
         feed.addEntry(new ChangeFeed.Entry(previousSequence, sequence, effects.getUpdatedRows()));
         publishProgress();
-        if (leaderTerm != NOT_LEADER) {
+        if (isServing()) {
             int[] slots = effects.copySlots();
             if (!effects.getUpdatedRows().isEmpty()) {
                 lastUpdateMs = runtime.getMonotonicMs();
@@ -238,7 +286,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     public void onLeadershipAcquired(long term) {
         ageMeter.onLeadershipAcquired();
         leaderTerm = term;
-        startObserver(term);
+        phase = Phase.RESTARTING;
         leaderTasks = new LeaderTasks(
                 this,
                 environment.remotes(),
@@ -247,12 +295,55 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                 () -> runtime.getMonotonicMs() - lastUpdateMs > IDLE_DURATION_MS,
                 ageMeter::getUnrecordedMs,
                 runtime);
-        leaderTasks.startTasks();
+        Optional<Restart> restart = getRestarts()
+                .planRestart(
+                        state.getSequence(),
+                        Incarnations.getIncarnation(term),
+                        hasServed,
+                        environment.clock().getTimeMs());
+        if (restart.isPresent()) {
+            leaderTasks.startPreparation(() -> {
+                commitCommand(Command.newBuilder().setRestart(restart.get()));
+                getReplica().getExecutor().execute(() -> advancePhase(term));
+            });
+        } else {
+            advancePhase(term);
+        }
+    }
+
+    /** Starts the repair if one is due, and otherwise serves, unless the leadership of {@code term} has ended. */
+    private void advancePhase(long term) {
+        if (leaderTerm != term || leaderTasks == null) {
+            return;
+        }
+        if (getRestarts().isRepairing()) {
+            LOG.warn(
+                    "Partition {} may have lost entries, and serves after it has compared its trucks with all other partitions",
+                    partition);
+            phase = Phase.REPAIRING;
+            RemoteLeaders remotes = environment.remotes();
+            leaderTasks.startPreparation(() -> {
+                new OwnershipRepair(
+                                this,
+                                remotes,
+                                remotes::readClaims,
+                                environment.views().get().getPartitionCount())
+                        .repairOwnership();
+                LOG.info("Partition {} has repaired the ownership of its trucks", partition);
+                getReplica().getExecutor().execute(() -> advancePhase(term));
+            });
+        } else {
+            phase = Phase.SERVING;
+            hasServed = true;
+            startObserver(term);
+            leaderTasks.startTasks();
+        }
     }
 
     @Override
     public void onLeadershipLost() {
         leaderTerm = NOT_LEADER;
+        phase = Phase.FOLLOWING;
         if (leaderTasks != null) {
             leaderTasks.stopTasks();
             leaderTasks = null;
@@ -277,9 +368,13 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             records[slot] = rows.getActiveTruck(slot);
         }
         Runnable restart = () -> getReplica().getExecutor().execute(() -> startObserver(term));
+        // A zone ignores a stream of a lower term. Raft's terms repeat after a restore, but fewer than sequences are
+        // skipped.
+        long streamTerm = term + getRestarts().getSkippedCount();
         environment
                 .observer()
-                .onLeadershipAcquired(partition, term, state.getSequence(), records, state.copyDependencies(), restart);
+                .onLeadershipAcquired(
+                        partition, streamTerm, state.getSequence(), records, state.copyDependencies(), restart);
     }
 
     /**

@@ -2,12 +2,15 @@ package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
+import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.proto.partition.BatchReplies;
 import com.dellwyn.skyline.server.proto.partition.Capture;
 import com.dellwyn.skyline.server.proto.partition.CaptureRequest;
+import com.dellwyn.skyline.server.proto.partition.Claims;
+import com.dellwyn.skyline.server.proto.partition.ClaimsRequest;
 import com.dellwyn.skyline.server.proto.partition.CloseExportRequest;
 import com.dellwyn.skyline.server.proto.partition.CloseExportResponse;
 import com.dellwyn.skyline.server.proto.partition.Command;
@@ -27,6 +30,7 @@ import com.dellwyn.skyline.server.proto.partition.ReadTruckRequest;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckResponse;
 import com.dellwyn.skyline.server.proto.partition.RenewExportRequest;
 import com.dellwyn.skyline.server.proto.partition.RenewExportResponse;
+import com.dellwyn.skyline.server.proto.partition.SequenceGap;
 import com.dellwyn.skyline.server.proto.partition.StepRequest;
 import com.dellwyn.skyline.server.proto.partition.StepResponse;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
@@ -42,6 +46,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
@@ -143,14 +148,17 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
         respondBlocking(observer, () -> {
             HostedPartition hosted = getPartition(request.getPartition());
             Command command = request.getCommand();
+            hosted.requireRestarted();
+            if (!hosted.isServing() && !OwnershipRepair.isRepairStep(command)) {
+                throw HostedPartition.createNotLeader(request.getPartition());
+            }
             try {
                 Formats.checkCommand(command);
             } catch (IllegalArgumentException exception) {
                 throw toInvalidArgument(exception);
             }
-            // Each new leader of a source repeats its last settlement with every target, which needs no entry.
-            boolean isDone = command.hasSettle()
-                    && hosted.readState(state -> state.getHandoffs().isSettled(command.getSettle()));
+            // Each new leader of a source repeats its last settlement with every target, and a slow step is retried.
+            boolean isDone = hosted.readState(state -> state.getHandoffs().isApplied(command));
             return StepResponse.newBuilder()
                     .setSequence(isDone ? hosted.getAppliedSequence() : hosted.commitCommand(command.toBuilder()))
                     .build();
@@ -158,16 +166,30 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     }
 
     @Override
+    public void readClaims(ClaimsRequest request, StreamObserver<Claims> observer) {
+        respondBlocking(observer, () -> getPartition(request.getPartition()).readClaims(request));
+    }
+
+    @Override
     public void readFeed(FeedRequest request, StreamObserver<FeedPage> observer) {
         respondBlocking(observer, () -> {
             HostedPartition hosted = getPartition(request.getPartition());
             if (request.getRepair()) {
-                return hosted.getFeed().readPage(request.getAfter(), Long.MAX_VALUE);
+                return hosted.getFeed().readPage(request.getAfter(), Long.MAX_VALUE).toBuilder()
+                        .setSkippedSequenceCount(hosted.getRestarts().getSkippedCount())
+                        .build();
             }
             long sequence = hosted.getAppliedSequence();
             if (sequence <= request.getAfter()) {
                 // An empty page says that the reader has every change, which only a confirmed leader knows.
                 sequence = readLinearizable(request.getPartition(), PartitionState::getSequence);
+            }
+            Optional<SequenceGap> gap = hosted.getRestarts().findGap(request.getAfter());
+            if (gap.isPresent()) {
+                return FeedPage.newBuilder()
+                        .setCoverage(FeedPage.Coverage.SKIPPED)
+                        .setThrough(gap.get().getBefore())
+                        .build();
             }
             if (sequence > request.getAfter()) {
                 return hosted.getFeed().readPage(request.getAfter(), sequence);

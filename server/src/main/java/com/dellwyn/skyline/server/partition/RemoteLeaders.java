@@ -3,6 +3,8 @@ package com.dellwyn.skyline.server.partition;
 import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
 import com.dellwyn.skyline.server.partition.routing.Leaders;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.proto.partition.Claims;
+import com.dellwyn.skyline.server.proto.partition.ClaimsRequest;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.ConfirmRequest;
 import com.dellwyn.skyline.server.proto.partition.ConfirmResponse;
@@ -38,5 +40,10 @@ final class RemoteLeaders implements RemotePartitions {
         return leaders.callLeader(partition, stub -> stub.commitStep(request))
                 .response()
                 .getSequence();
+    }
+
+    Claims readClaims(ClaimsRequest request) {
+        return leaders.callLeader(request.getPartition(), stub -> stub.readClaims(request))
+                .response();
     }
 }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public final class RejoinGate {
      * @param ledTerm the last term in which its process led the group and committed an entry, or 0
      * @param unverified whether it is fenced and has not caught up since its log was empty. It may then have deleted
      *     what it knew of the membership.
+     * @param blank whether its disk had no record of the group, and it has not caught up since
      */
     public record Report(
             int term,
@@ -48,7 +50,9 @@ public final class RejoinGate {
             boolean damaged,
             KnownVoters members,
             int ledTerm,
-            boolean unverified) {
+            boolean unverified,
+            boolean blank,
+            boolean fenced) {
         /** Creates the report of a follower that knows of no committed membership entry. */
         Report(int term, RaftPosition last, long commitIndex, List<Integer> voterNodeIds, boolean damaged) {
             this(
@@ -59,7 +63,13 @@ public final class RejoinGate {
                     damaged,
                     KnownVoters.of(0, voterNodeIds, voterNodeIds),
                     0,
+                    false,
+                    false,
                     false);
+        }
+
+        boolean mayHaveLostEntries() {
+            return damaged || blank;
         }
     }
 
@@ -71,6 +81,7 @@ public final class RejoinGate {
     /** The nodes that host the group, according to the view of each node that has answered. */
     private final Map<Integer, List<Integer>> placements = new HashMap<>();
 
+    private final AbandonedHistory history;
     private final Set<Integer> absentNodeIds = new HashSet<>();
 
     private final Set<Integer> expiredNodeIds = new HashSet<>();
@@ -79,21 +90,29 @@ public final class RejoinGate {
     private Set<Integer> lostNodeIds = Set.of();
     private List<Integer> seedNodeIds = List.of();
     private boolean lossAccepted;
+    private boolean isReconstructible;
+    private boolean hasExisted;
     private int termFloor;
     private RaftPosition logFloor = Positions.ZERO;
     private long commitFloor;
 
     public RejoinGate(int localNodeId) {
         this.localNodeId = localNodeId;
+        history = new AbandonedHistory(localNodeId, reports);
     }
 
     public Phase getPhase() {
         return phase;
     }
 
-    /** Records a report, which may be the local one. */
+    /** Records a report, which may be the local one. A fenced replica that no other names may be of an abandoned history. */
     public void addReport(int nodeId, Report report) {
-        if (!lostNodeIds.contains(nodeId)) {
+        boolean isTrusted = !report.fenced()
+                || nodeId == localNodeId
+                || reports.containsKey(nodeId)
+                || findRequiredNodeIds().contains(nodeId)
+                || history.findWitnessNodeIds().contains(nodeId);
+        if (isTrusted && !lostNodeIds.contains(nodeId)) {
             reports.put(nodeId, report);
             absentNodeIds.remove(nodeId);
             expiredNodeIds.remove(nodeId);
@@ -115,6 +134,20 @@ public final class RejoinGate {
     /** Sets the nodes that this node's configuration names. Unlike its view, they do not come from its disk. */
     public void setSeedNodeIds(List<Integer> nodeIds) {
         seedNodeIds = nodeIds;
+    }
+
+    /** Declares that the group's state is rebuilt from elsewhere, so that a majority of empty disks needs no operator. */
+    public void markReconstructible() {
+        isReconstructible = true;
+    }
+
+    /** Sets whether the group is known to have had a leader, so that empty disks on all voters are a loss. */
+    public void setExisted(boolean hasExisted) {
+        this.hasExisted = hasExisted;
+    }
+
+    public AbandonedHistory getHistory() {
+        return history;
     }
 
     /** Stops waiting for {@code nodeIds}, and for what only they or a corrupt disk held. */
@@ -164,6 +197,9 @@ public final class RejoinGate {
         Set<Integer> awaited = findRequiredNodeIds();
         awaited.removeIf(
                 nodeId -> (reports.containsKey(nodeId) || hasLeft(nodeId)) && !expiredNodeIds.contains(nodeId));
+        history.findWitnessNodeIds().stream()
+                .filter(nodeId -> !reports.containsKey(nodeId) && !absentNodeIds.contains(nodeId))
+                .forEach(awaited::add);
         if (wasSoleVoter()) {
             seedNodeIds.stream()
                     .filter(nodeId -> nodeId != localNodeId && !placements.containsKey(nodeId))
@@ -173,15 +209,23 @@ public final class RejoinGate {
         return List.copyOf(awaited);
     }
 
-    /** Returns the voters that found corruption if they are a majority and no operator has accepted that. */
+    /** Returns the voters whose disks are corrupt or empty if they are a majority and no operator has accepted that. */
     public List<Integer> getDamagedMajority() {
+        return lossAccepted ? List.of() : findDamagedMajority();
+    }
+
+    private List<Integer> findDamagedMajority() {
         Report best = findBestVoterReport();
-        if (best == null || lossAccepted) {
+        if (best == null) {
             return List.of();
         }
+        boolean countsBlankDisks =
+                !isReconstructible && (hasExisted || best.last().getIndex() > 0);
         List<Integer> damagedNodeIds = best.voterNodeIds().stream()
-                .filter(nodeId ->
-                        reports.containsKey(nodeId) && reports.get(nodeId).damaged())
+                .filter(nodeId -> reports.containsKey(nodeId)
+                        && (countsBlankDisks
+                                ? reports.get(nodeId).mayHaveLostEntries()
+                                : reports.get(nodeId).damaged()))
                 .toList();
         return isMajority(damagedNodeIds, best.voterNodeIds()) ? damagedNodeIds : List.of();
     }
@@ -192,6 +236,9 @@ public final class RejoinGate {
         List<Integer> awaitedNodeIds = getAwaitedNodeIds();
         if (!awaitedNodeIds.isEmpty()) {
             return "waiting to hear from nodes " + awaitedNodeIds;
+        }
+        if (history.isAbandoned()) {
+            return "the group's other nodes have never had this node as a voter, so its log is from a history that a restore of their disks has abandoned";
         }
         return lossAccepted ? null : findDataLoss();
     }
@@ -205,6 +252,12 @@ public final class RejoinGate {
         termFloor = Math.max(
                 termFloor,
                 reports.values().stream().mapToInt(Report::term).max().orElse(0));
+        if (lossAccepted
+                && (findDataLoss() != null || streamConfirmedLeaders().findAny().isEmpty())) {
+            termFloor = Math.max(
+                    termFloor,
+                    Incarnations.computeNextFirstTerm(computeLogFloor().getTerm()));
+        }
         setLogFloor(computeLogFloor());
         return true;
     }
@@ -273,10 +326,15 @@ public final class RejoinGate {
      * term. Nothing then relies on this replica, and it can join while the member that it replaces is down.
      */
     private boolean isConfirmedNonVoter() {
+        return streamConfirmedLeaders()
+                .anyMatch(leader -> !leader.voterNodeIds().contains(localNodeId));
+    }
+
+    /** Returns the leaders of which a majority of voters knows no later term. */
+    private Stream<Report> streamConfirmedLeaders() {
         return reports.values().stream()
                 .filter(leader -> leader.ledTerm() != 0 && leader.ledTerm() == leader.term())
-                .filter(leader -> !leader.voterNodeIds().contains(localNodeId))
-                .anyMatch(leader -> isMajority(
+                .filter(leader -> isMajority(
                         leader.voterNodeIds().stream()
                                 .map(reports::get)
                                 .filter(voter -> voter != null && !voter.unverified() && voter.term() <= leader.term())
@@ -288,7 +346,7 @@ public final class RejoinGate {
         List<Integer> damagedNodeIds = getDamagedMajority();
         if (!damagedNodeIds.isEmpty()) {
             return "nodes " + damagedNodeIds
-                    + " found corruption on disk, so acknowledged writes may be lost; restore their data or force recovery";
+                    + " have an empty disk or found corruption on it, so acknowledged writes may be lost; restore their data or force recovery";
         }
         Report local = reports.get(localNodeId);
         boolean hasLostOnlyLog = local != null

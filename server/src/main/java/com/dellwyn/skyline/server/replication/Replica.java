@@ -36,8 +36,13 @@ public interface Replica<R> {
     /** Returns the nodes that this replica must hear from before it takes part in its group. Usually empty. */
     List<Integer> getAwaitedNodeIds();
 
-    /** Returns the voters whose corrupt disks keep this replica from taking part in its group. Usually empty. */
+    /** Returns the voters whose corrupt or empty disks keep this replica from taking part in its group. Usually empty. */
     List<Integer> getDamagedNodeIds();
+
+    /** Returns whether this replica stays out of its group because of an {@link AbandonedHistory}. */
+    default boolean isAbandoned() {
+        return false;
+    }
 
     /** On the leader, returns the voters that have not answered within the leader timeout. Otherwise empty. */
     List<Integer> getSilentNodeIds();

@@ -94,8 +94,80 @@ class RejoinGateTest {
 
         gate.acceptLoss(Set.of(3));
         assertThat(gate.tryUnfence()).isTrue();
-        assertThat(gate.mayVoteFor(2, Positions.of(1, 20))).isTrue();
-        assertThat(gate.mayVoteFor(2, Positions.of(1, 19))).isFalse();
+        int nextTerm = gate.getTermFloor() + 1;
+        assertThat(Incarnations.getIncarnation(nextTerm)).isEqualTo(1);
+        assertThat(gate.mayVoteFor(nextTerm, Positions.of(1, 20))).isTrue();
+        assertThat(gate.mayVoteFor(nextTerm, Positions.of(1, 19))).isFalse();
+    }
+
+    @Test
+    void majorityOfEmptyDisksWaitsForOperator() {
+        addFencedReport(1, Positions.of(1, 10), VOTERS, 0);
+        addFencedReport(2, Positions.ZERO, VOTERS, 0);
+        addFencedReport(3, Positions.ZERO, VOTERS, 0);
+        assertThat(gate.tryUnfence()).isFalse();
+        assertThat(gate.getDamagedMajority()).containsExactly(2, 3);
+
+        gate.acceptLoss(Set.of());
+        assertThat(gate.tryUnfence()).isTrue();
+        assertThat(Incarnations.getIncarnation(gate.getTermFloor())).isEqualTo(1);
+    }
+
+    @Test
+    void emptyDisksFoundOnlyAGroupThatHasNotExisted() {
+        VOTERS.forEach(nodeId -> addFencedReport(nodeId, Positions.ZERO, VOTERS, 0));
+        gate.setExisted(true);
+        assertThat(gate.tryUnfence()).isFalse();
+
+        gate.setExisted(false);
+        assertThat(gate.tryUnfence()).isTrue();
+        assertThat(gate.getTermFloor()).isZero();
+    }
+
+    @Test
+    void ignoresFencedReplicaThatNoVoterKnows() {
+        addFencedReport(1, Positions.of(2, 10), VOTERS, 0);
+        addFencedReport(4, Positions.of(5, 30), List.of(1, 2, 4), 20);
+        addFencedReport(2, Positions.of(2, 10), VOTERS, 0);
+        addFencedReport(3, Positions.of(2, 10), VOTERS, 0);
+
+        assertThat(gate.tryUnfence()).isTrue();
+        assertThat(gate.tryFinishCatchUp(Positions.of(2, 10))).isTrue();
+    }
+
+    @Test
+    void replicaOfAbandonedHistoryStaysFenced() {
+        addFencedReport(1, Positions.of(5, 30), List.of(1, 2, 5), 20);
+        addFencedReport(5, Positions.of(5, 30), List.of(1, 2, 5), 20);
+        List<Integer> restoredIds = List.of(2, 3, 4);
+        for (int nodeId : restoredIds) {
+            addFencedReport(nodeId, Positions.of(2, 10), restoredIds, 0);
+            assertThat(gate.tryUnfence()).isFalse();
+        }
+
+        gate.getHistory().trustFencedReplicas();
+        gate.acceptLoss(Set.of());
+        assertThat(gate.findObstacle()).contains("abandoned");
+    }
+
+    @Test
+    void earlierVoterThatKnowsTheReplicaConfirmsItsHistory() {
+        addFencedReport(1, Positions.of(5, 30), VOTERS, 20);
+        addFencedReport(2, Positions.of(2, 10), List.of(2, 3, 4), 0);
+        addFencedReport(3, Positions.of(2, 10), List.of(2, 3, 4), 0);
+        assertThat(gate.getAwaitedNodeIds()).containsExactly(4);
+
+        addFencedReport(4, Positions.of(5, 19), List.of(1, 2, 3, 4), 18);
+        assertThat(gate.tryUnfence()).isTrue();
+    }
+
+    /** A replica with an empty log has an empty disk. */
+    private void addFencedReport(int nodeId, RaftPosition last, List<Integer> voters, long membersIndex) {
+        boolean isBlank = last.getIndex() == 0;
+        KnownVoters members = KnownVoters.of(membersIndex, voters, voters);
+        gate.addReport(
+                nodeId,
+                new RejoinGate.Report(last.getTerm(), last, 0, voters, false, members, 0, isBlank, isBlank, true));
     }
 
     private void addMemberReport(int nodeId, RaftPosition last, List<Integer> voters, long membersIndex, int ledTerm) {
@@ -109,6 +181,8 @@ class RejoinGateTest {
                         false,
                         KnownVoters.of(membersIndex, voters, voters),
                         ledTerm,
+                        false,
+                        false,
                         false));
     }
 

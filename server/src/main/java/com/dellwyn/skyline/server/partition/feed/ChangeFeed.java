@@ -232,6 +232,19 @@ public final class ChangeFeed {
         copiedSegment.appendBlocks(FeedBlocks.wrapBlocks(page), nanoClock.getAsLong());
     }
 
+    /** Deletes the segments with a block in (after, before), which the log has skipped, and counts them as a gap. */
+    public synchronized void deleteLostSegments(long after, long before) throws IOException {
+        long firstStart = Objects.requireNonNullElse(segments.floorKey(after), after);
+        for (FeedSegment segment :
+                List.copyOf(segments.subMap(firstStart, before).values())) {
+            long start = segment.getStartSequence();
+            if (start > after || segment.hasIndexedBlockBetween(after, before)) {
+                deleteSegments(segments.subMap(start, start + 1));
+                recordGap();
+            }
+        }
+    }
+
     public synchronized void closeFeed() {
         flushEntries();
         isClosed = true;

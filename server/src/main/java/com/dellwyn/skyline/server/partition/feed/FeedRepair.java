@@ -72,10 +72,10 @@ public final class FeedRepair {
             throws IOException {
         for (Source source : sources) {
             try {
-                // A replica that has applied nothing learns the base of the sequences from this page.
+                // The replica learns from this page the base of the sequences, and a bound on what its entries skip.
                 FeedPage page = source.readPage(after);
                 long knownSequence = Math.max(after, Math.max(page.getThrough(), page.getResumeAfter()));
-                long limit = Sequences.computeNext(knownSequence, 0, lastIndex);
+                long limit = Sequences.computeNext(knownSequence, 0, lastIndex + page.getSkippedSequenceCount());
                 long gap = fillGaps(feed, after, limit, sources);
                 if (gap == limit || source.readPage(gap).getBlocks().isEmpty()) {
                     feed.syncEntries();

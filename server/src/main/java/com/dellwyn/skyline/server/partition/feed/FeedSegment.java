@@ -93,6 +93,10 @@ final class FeedSegment {
         return sequences.isEmpty() ? startSequence : sequences.getLong(sequences.size() - 1);
     }
 
+    boolean hasIndexedBlockBetween(long after, long before) {
+        return sequences.longStream().anyMatch(sequence -> after < sequence && sequence < before);
+    }
+
     long getLastWriteNanos() {
         return lastWriteNanos;
     }

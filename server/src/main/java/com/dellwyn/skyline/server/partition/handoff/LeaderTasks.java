@@ -4,6 +4,7 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.common.collect.Comparators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Set;
@@ -27,6 +28,7 @@ public final class LeaderTasks {
     /** While a partition takes no updates, as after an import, it works off a backlog of handoffs faster. */
     private static final Duration IDLE_HANDOFF_INTERVAL = Duration.ofMillis(60);
 
+    private static final Duration PREPARATION_RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(2);
     private static final Duration MIN_EXPIRY_INTERVAL = Duration.ofSeconds(1);
 
@@ -61,6 +63,15 @@ public final class LeaderTasks {
         this.protocol = new HandoffProtocol(local, remotes);
         this.planner = new HandoffPlanner(local);
         this.collector = new RowCollector(local, remotes);
+    }
+
+    /** Repeats {@code preparation} in the background until it succeeds. */
+    public void startPreparation(Runnable preparation) {
+        executor.execute(() -> {
+            while (!executor.isShutdown() && !runAttempt(preparation)) {
+                runAttempt(() -> Tasks.sleepFor(runtime, PREPARATION_RETRY_DELAY));
+            }
+        });
     }
 
     public void startTasks() {
@@ -137,13 +148,17 @@ public final class LeaderTasks {
         }
     }
 
-    private void runAttempt(Runnable task) {
+    /** Returns whether {@code task} succeeded. */
+    @CanIgnoreReturnValue
+    private boolean runAttempt(Runnable task) {
         try {
             task.run();
+            return true;
         } catch (StatusRuntimeException | RejectedExecutionException exception) {
             LOG.debug("A task of partition {} failed and will be repeated", local.getPartition(), exception);
         } catch (RuntimeException | Error exception) {
             LOG.error("A task of partition {} failed unexpectedly", local.getPartition(), exception);
         }
+        return false;
     }
 }

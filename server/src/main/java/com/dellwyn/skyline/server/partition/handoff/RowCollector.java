@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.handoff;
 
 import com.dellwyn.skyline.server.partition.state.Directory;
+import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.PositionExpiry;
 import com.dellwyn.skyline.server.partition.state.RowRange;
 import com.dellwyn.skyline.server.partition.state.Rows;
@@ -43,6 +44,7 @@ public final class RowCollector {
 
     /** Advances the directory past each old forwarding pointer, and then drops the pointer. */
     public void dropPointers(int partitionCount) {
+        long sequence = local.readState(PartitionState::getSequence);
         AgedRows pointers =
                 local.readState(state -> new AgedRows(state.getPointers().copyAll(), state.getAgeMs()));
         Map<Integer, List<Ownership>> trucksByDirectory = new TreeMap<>();
@@ -62,7 +64,8 @@ public final class RowCollector {
         }
         trucksByDirectory.forEach((directory, trucks) -> {
             try {
-                Lists.partition(trucks, MAX_ROWS_PER_ENTRY).forEach(batch -> relocateAndDrop(directory, batch));
+                Lists.partition(trucks, MAX_ROWS_PER_ENTRY)
+                        .forEach(batch -> relocateAndDrop(directory, batch, sequence));
             } catch (StatusRuntimeException exception) {
                 LOG.debug(
                         "Partition {} keeps its pointers for directory {}", local.getPartition(), directory, exception);
@@ -115,10 +118,14 @@ public final class RowCollector {
         return selected;
     }
 
-    private void relocateAndDrop(int directory, List<Ownership> trucks) {
+    private void relocateAndDrop(int directory, List<Ownership> trucks, long sequence) {
         long relocateSequence = remotes.commitStep(
                 directory,
-                Command.newBuilder().setRelocate(Relocate.newBuilder().addAllTrucks(trucks)));
+                Command.newBuilder()
+                        .setRelocate(Relocate.newBuilder()
+                                .setSource(local.getPartition())
+                                .setSourceSequence(sequence)
+                                .addAllTrucks(trucks)));
         local.commitCommand(Command.newBuilder()
                 .setDropPointers(DropPointers.newBuilder()
                         .addAllTrucks(trucks)

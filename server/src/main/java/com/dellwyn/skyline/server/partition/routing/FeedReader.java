@@ -83,6 +83,10 @@ public final class FeedReader {
                     return Optional.of(page);
                 }
                 case NOT_REACHED -> throw createOutOfRange(request, "has only reached sequence " + page.getThrough());
+                case SKIPPED ->
+                    throw createOutOfRange(
+                            request,
+                            "skipped that sequence at a restart, so its entry was lost in a restore or a forced recovery. Start again from an export");
                 case EXPIRED -> isExpired = true;
                 default -> missingNodeIds.add(nodeId);
             }

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.server.proto.partition.DirectoryState;
 import com.dellwyn.skyline.server.proto.partition.DropPointers;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
+import com.dellwyn.skyline.server.proto.partition.Reassign;
 import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.proto.partition.Relocate;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
@@ -77,7 +78,9 @@ public final class Directory {
     @Nullable
     Redirect findForwarding(ByteString id) {
         int slot = pointers.findSlot(id);
-        if (slot == RowTable.NO_SLOT || Rows.getPointerAgeMs(pointers.getRow(slot)) == REGISTRATION_AGE_MS) {
+        if (slot == RowTable.NO_SLOT
+                || Rows.getPointerAgeMs(pointers.getRow(slot)) == REGISTRATION_AGE_MS
+                || Rows.getOwner(pointers.getRow(slot)) == partition) {
             return null;
         }
         return Redirect.newBuilder()
@@ -89,14 +92,43 @@ public final class Directory {
         for (Ownership truck : relocate.getTrucksList()) {
             ByteString id = truck.getTruckId();
             int slot = pointers.findSlot(id);
-            if (slot != RowTable.NO_SLOT && pointers.getEpoch(slot) < truck.getEpoch()) {
-                pointers.putRow(id, Rows.createPointer(id, truck.getOwner(), effects.ageMs), truck.getEpoch());
+            if (slot == RowTable.NO_SLOT
+                    ? relocate.getRepair() && trucks.findSlot(id) == RowTable.NO_SLOT
+                    : pointers.getEpoch(slot) < truck.getEpoch()) {
+                replaceWithPointer(truck, effects.ageMs, effects);
             }
         }
     }
 
+    void applyReassign(Reassign reassign, Effects effects) {
+        for (Ownership truck : reassign.getTrucksList()) {
+            int slot = trucks.findSlot(truck.getTruckId());
+            if (truck.getOwner() != partition) {
+                replaceWithPointer(truck, effects.ageMs, effects);
+            } else if (slot != RowTable.NO_SLOT) {
+                trucks.putRow(truck.getTruckId(), trucks.getRow(slot), truck.getEpoch());
+            }
+        }
+        reassign.getLostTrucksList().forEach(truck -> replaceWithPointer(truck, REGISTRATION_AGE_MS, effects));
+    }
+
+    /** Refuses the grants that {@code directory} issued before {@code sequence}. */
+    void fenceGrants(int directory, long sequence) {
+        grantFences.merge(directory, sequence, Math::max);
+    }
+
+    private void replaceWithPointer(Ownership truck, long ageMs, Effects effects) {
+        ByteString id = truck.getTruckId();
+        int slot = trucks.findSlot(id);
+        if (slot != RowTable.NO_SLOT) {
+            effects.addSlotChange(slot, trucks.getRow(slot), null);
+            trucks.removeRow(id);
+        }
+        pointers.putRow(id, Rows.createPointer(id, truck.getOwner(), ageMs), truck.getEpoch());
+    }
+
     void applyDropPointers(DropPointers drop) {
-        drop.getRelocateSequencesMap().forEach((peer, sequence) -> grantFences.merge(peer, sequence, Math::max));
+        drop.getRelocateSequencesMap().forEach(this::fenceGrants);
         for (Ownership truck : drop.getTrucksList()) {
             if (pointers.findSlotAtEpoch(truck) != RowTable.NO_SLOT) {
                 pointers.removeRow(truck.getTruckId());

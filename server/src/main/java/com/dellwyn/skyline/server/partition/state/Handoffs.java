@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition.state;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.dellwyn.skyline.server.proto.partition.Adopt;
+import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.Freeze;
 import com.dellwyn.skyline.server.proto.partition.Handoff;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
@@ -53,7 +54,13 @@ public final class Handoffs {
         return outgoing.getOrDefault(target, Handoff.getDefaultInstance());
     }
 
-    public boolean isSettled(Settle settle) {
+    /** Returns whether {@code step}, which has the current format, is an adoption or settlement that needs no entry. */
+    public boolean isApplied(Command step) {
+        return (step.hasSettle() && isSettled(step.getSettle()))
+                || (step.hasAdopt() && storesCopies(step.getAdopt(), Formats.VERSION));
+    }
+
+    private boolean isSettled(Settle settle) {
         Handoff latest = getIncoming(settle.getSource());
         return latest.getFreezeSequence() > settle.getFreezeSequence()
                 || (latest.getFreezeSequence() == settle.getFreezeSequence() && latest.getReleaseSequence() > 0);
@@ -155,9 +162,43 @@ public final class Handoffs {
         if (handoff.getFreezeSequence() != settle.getFreezeSequence() || handoff.getTruckIdsCount() == 0) {
             return;
         }
-        handoff.getTruckIdsList().forEach(id -> lockedSlots.clear(trucks.findSlot(id)));
+        unlockTrucks(handoff);
         incoming.put(settle.getSource(), markReleased(handoff, settle.getReleaseSequence()));
         effects.addDependency(settle.getSource(), settle.getReleaseSequence());
+    }
+
+    /** Unlocks every truck, and forgets every handoff. */
+    void cancelHandoffs() {
+        outgoing.clear();
+        incoming.clear();
+        lockedSlots.clear();
+    }
+
+    /** Keeps the trucks that are frozen for {@code target}. The next freeze for it must follow a new settlement. */
+    void fenceTarget(int target, long sequence) {
+        endHandoff(outgoing, target, sequence);
+    }
+
+    /** Keeps the trucks that were adopted from {@code source}, and refuses its freezes up to {@code freezeSequence}. */
+    void fenceSource(int source, long freezeSequence) {
+        endHandoff(incoming, source, freezeSequence);
+    }
+
+    private void endHandoff(Map<Integer, Handoff> handoffs, int peer, long sequence) {
+        Handoff latest = handoffs.getOrDefault(peer, Handoff.getDefaultInstance());
+        long endSequence = Math.max(sequence, latest.getFreezeSequence());
+        unlockTrucks(latest);
+        handoffs.put(
+                peer,
+                Handoff.newBuilder()
+                        .setPeer(peer)
+                        .setFreezeSequence(endSequence)
+                        .setReleaseSequence(endSequence)
+                        .build());
+    }
+
+    private void unlockTrucks(Handoff handoff) {
+        handoff.getTruckIdsList().forEach(id -> lockedSlots.clear(trucks.findSlot(id)));
     }
 
     void saveTo(SnapshotHeader.Builder header) {

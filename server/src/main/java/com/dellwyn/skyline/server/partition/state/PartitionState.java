@@ -4,14 +4,18 @@ import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.ExpirePositions;
 import com.dellwyn.skyline.server.proto.partition.ExpireTombstones;
+import com.dellwyn.skyline.server.proto.partition.FencePeer;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.dellwyn.skyline.server.proto.partition.FinishRepair;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
+import com.dellwyn.skyline.server.proto.partition.PeerPosition;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckRequest;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckResponse;
 import com.dellwyn.skyline.server.proto.partition.Redirect;
+import com.dellwyn.skyline.server.proto.partition.Relocate;
 import com.dellwyn.skyline.server.proto.partition.Screening;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
@@ -32,6 +36,7 @@ public final class PartitionState {
     private final Writers writers = new Writers();
     private final Handoffs handoffs = new Handoffs(trucks, pointers);
     private final Directory directory;
+    private final Restarts restarts = new Restarts();
     private final Map<Integer, Long> dependencies = new TreeMap<>();
     private long sequence;
     private long ageMs;
@@ -62,10 +67,22 @@ public final class PartitionState {
             case ADOPT -> handoffs.applyAdopt(command.getAdopt(), command.getFormatVersion(), effects);
             case RELEASE -> handoffs.applyRelease(command.getRelease(), effects);
             case SETTLE -> handoffs.applySettle(command.getSettle(), effects);
-            case RELOCATE -> directory.applyRelocate(command.getRelocate(), effects);
+            case RELOCATE -> relocateTrucks(command.getRelocate(), effects);
             case DROP_POINTERS -> directory.applyDropPointers(command.getDropPointers());
             case EXPIRE_TOMBSTONES -> expireTombstones(command.getExpireTombstones(), effects);
             case EXPIRE_POSITIONS -> expirePositions(command.getExpirePositions(), effects);
+            case RESTART -> {
+                if (restarts.getRepairSequence() == sequence) {
+                    handoffs.cancelHandoffs();
+                }
+            }
+            case FENCE_PEER -> fencePeer(command.getFencePeer(), effects);
+            case REASSIGN -> {
+                if (restarts.isRepairing()) {
+                    directory.applyReassign(command.getReassign(), effects);
+                }
+            }
+            case FINISH_REPAIR -> finishRepair(command.getFinishRepair(), effects);
             case STEP_NOT_SET -> throw new IllegalArgumentException("command at index " + index + " has no step");
         }
         effects.dependencies
@@ -160,6 +177,10 @@ public final class PartitionState {
         return handoffs;
     }
 
+    public Restarts getRestarts() {
+        return restarts;
+    }
+
     public Map<Integer, Long> copyDependencies() {
         return Map.copyOf(dependencies);
     }
@@ -178,6 +199,7 @@ public final class PartitionState {
         handoffs.saveTo(header);
         sessions.saveTo(header);
         header.addAllWriters(writers.copyStates(_ -> true, ageMs));
+        restarts.saveTo(header);
         return header.build();
     }
 
@@ -190,6 +212,41 @@ public final class PartitionState {
         handoffs.restoreFrom(header);
         sessions.restoreFrom(header);
         writers.mergeStates(header.getWritersList(), ageMs);
+        restarts.restoreFrom(header);
+    }
+
+    /** A directory's own repair finds the same owners as that of the source. */
+    private void relocateTrucks(Relocate relocate, Effects effects) {
+        if (relocate.getSourceSequence() < restarts.getFencedSequence(relocate.getSource())) {
+            effects.refusal = "a repair has outdated the pointers of partition %d at sequence %d"
+                    .formatted(relocate.getSource(), relocate.getSourceSequence());
+        } else if (!restarts.isRepairing()) {
+            directory.applyRelocate(relocate, effects);
+        }
+    }
+
+    private void fencePeer(FencePeer fence, Effects effects) {
+        if (restarts.recordFence(fence.getPeer(), fence.getRepairSequence())) {
+            if (fence.getPeer() != partition) {
+                handoffs.fenceTarget(fence.getPeer(), sequence);
+                handoffs.fenceSource(fence.getPeer(), fence.getRepairSequence());
+            }
+            directory.fenceGrants(fence.getPeer(), fence.getRepairSequence());
+            // The unlocked trucks take updates, so no later cut may hold the peer's lost copies.
+            effects.addDependency(fence.getPeer(), fence.getRepairSequence());
+        }
+    }
+
+    private void finishRepair(FinishRepair finish, Effects effects) {
+        if (restarts.isRepairing()) {
+            for (PeerPosition peer : finish.getPeersList()) {
+                restarts.recordFence(peer.getPartition(), peer.getSequence());
+                handoffs.fenceSource(peer.getPartition(), peer.getEndedFreezeSequence());
+                directory.fenceGrants(peer.getPartition(), peer.getSequence());
+                effects.addDependency(peer.getPartition(), peer.getSequence());
+            }
+            restarts.finishRepair();
+        }
     }
 
     private BatchResult executeBatch(UpdateBatch batch, Command command, Effects effects) {

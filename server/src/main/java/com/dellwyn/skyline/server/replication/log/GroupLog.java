@@ -71,6 +71,7 @@ public final class GroupLog {
         if (state.damaged || state.joining) {
             state.damaged = false;
             state.joining = false;
+            state.blank = false;
             LogRecords.appendRepaired(log, groupId);
         }
     }

@@ -27,6 +27,9 @@ public final class GroupState {
     /** The log was empty at a start, and the replica has not caught up since. */
     public boolean joining;
 
+    /** The disk had no record of the group at a start, and the replica has not caught up since. Implies {@link #joining}. */
+    public boolean blank;
+
     private final List<Entry> entries = new ArrayList<>();
     private RaftPosition snapshotPosition = Positions.ZERO;
     private long entryBytes;

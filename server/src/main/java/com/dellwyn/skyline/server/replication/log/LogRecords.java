@@ -14,6 +14,7 @@ final class LogRecords implements SegmentScanner.Visitor {
     private static final byte DELETED = 4;
     private static final int DAMAGED_FLAG = 1;
     private static final int JOINING_FLAG = 2;
+    private static final int BLANK_FLAG = 4;
     private static final int MAX_HEADER_BYTES = 26;
 
     private final Map<Integer, GroupState> groups = new HashMap<>();
@@ -42,7 +43,9 @@ final class LogRecords implements SegmentScanner.Visitor {
         beginRecord(log, TERM, groupId)
                 .putInt(state.term)
                 .putInt(state.votedNodeId)
-                .put((byte) ((state.damaged ? DAMAGED_FLAG : 0) | (state.joining ? JOINING_FLAG : 0)));
+                .put((byte) ((state.damaged ? DAMAGED_FLAG : 0)
+                        | (state.joining ? JOINING_FLAG : 0)
+                        | (state.blank ? BLANK_FLAG : 0)));
     }
 
     static void appendRepaired(WriteAheadLog log, int groupId) {
@@ -71,10 +74,12 @@ final class LogRecords implements SegmentScanner.Visitor {
                     byte flags = records.get();
                     group.damaged |= (flags & DAMAGED_FLAG) != 0;
                     group.joining |= (flags & JOINING_FLAG) != 0;
+                    group.blank |= (flags & BLANK_FLAG) != 0;
                 }
                 case REPAIRED -> {
                     group.damaged = false;
                     group.joining = false;
+                    group.blank = false;
                     unlinkedPositions.remove(groupId);
                 }
                 case DELETED -> {

@@ -66,6 +66,7 @@ public final class LogStore {
         return groups.computeIfAbsent(groupId, unused -> {
             GroupState state = new GroupState();
             state.damaged = corrupt;
+            state.blank = true;
             return new GroupLog(groupId, state, log, metrics.entries());
         });
     }

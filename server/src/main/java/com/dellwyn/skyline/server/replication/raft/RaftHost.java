@@ -30,6 +30,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class RaftHost implements ReplicaHost {
     /** What an operator accepts by calling {@link #forceRecovery}. */
     public static final String FORCE_RECOVERY_WARNING =
-            "Acknowledged writes are lost if their only intact copies were on the nodes that are declared lost, or in corrupt files. Erase the data directory of a lost node before it starts again.";
+            "Acknowledged writes are lost if their only intact copies were on the nodes that are declared lost, on emptied disks or in corrupt files. Erase the data directory of a lost node before it starts again.";
 
     private static final Logger LOG = LoggerFactory.getLogger(RaftHost.class);
     private static final long TICK_INTERVAL_MS = 50;
@@ -138,8 +139,8 @@ public final class RaftHost implements ReplicaHost {
     }
 
     /**
-     * Lets this node's replicas rejoin without hearing from {@code lostNodeIds}, and despite corruption on a majority
-     * of their disks, until the host closes. Each group still needs a running majority. Only an operator may decide
+     * Lets this node's replicas rejoin without hearing from {@code lostNodeIds}, and despite a majority
+     * of corrupt or empty disks, until the host closes. Each group still needs a running majority. Only an operator may decide
      * this: see {@link #FORCE_RECOVERY_WARNING}.
      */
     public void forceRecovery(Set<Integer> lostNodeIds) {
@@ -155,6 +156,14 @@ public final class RaftHost implements ReplicaHost {
      */
     public void setPlacementHint(IntFunction<List<Integer>> placement) {
         context.rejoin().placement = placement;
+    }
+
+    /**
+     * Sets the source of whether a group has had a leader. Its voters then do not found it again after all have lost their
+     * disks, unless recovery is forced. {@code hasExisted} runs on the groups' thread.
+     */
+    public void setExistenceHint(IntPredicate hasExisted) {
+        context.rejoin().hasExisted = hasExisted;
     }
 
     /**

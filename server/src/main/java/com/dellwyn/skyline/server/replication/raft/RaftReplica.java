@@ -141,6 +141,12 @@ public final class RaftReplica<R> implements Replica<R> {
     }
 
     @Override
+    public boolean isAbandoned() {
+        RaftGroup current = group;
+        return current != null && !closed && current.getRejoin().isAbandoned();
+    }
+
+    @Override
     public List<Integer> getSilentNodeIds() {
         return closed ? List.of() : silentNodeIds;
     }

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import com.dellwyn.skyline.server.replication.KnownVoters;
 import com.dellwyn.skyline.server.replication.RejoinGate;
 import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.log.GroupLog;
 import com.dellwyn.skyline.server.replication.log.GroupState;
 import io.microraft.impl.state.FollowerState;
@@ -37,12 +38,16 @@ final class RejoinProtocol {
     private long warningTimeMs;
     private volatile List<Integer> awaitedNodeIds = List.of();
     private volatile List<Integer> damagedNodeIds = List.of();
+    private volatile boolean isAbandoned;
 
     RejoinProtocol(RaftGroup group, HostContext host) {
         this.group = group;
         this.host = host;
         nonce = host.runtime().createUniqueId();
         gate = new RejoinGate(host.nodeId());
+        if (group.getId() == ReplicaHost.CONTROL_GROUP_ID) {
+            gate.markReconstructible();
+        }
         warningTimeMs = host.loop().getTimeMs() + WARNING_DELAY_MS;
         GroupState stored = group.getLog().getState();
         stored.joining |= stored.getLastIndex() == 0;
@@ -73,6 +78,11 @@ final class RejoinProtocol {
         return damagedNodeIds;
     }
 
+    /** See {@link Replica#isAbandoned}. Thread-safe. */
+    boolean isAbandoned() {
+        return isAbandoned;
+    }
+
     RejoinGate getGate() {
         return gate;
     }
@@ -96,6 +106,7 @@ final class RejoinProtocol {
         if (isFenced && nowMs >= warningTimeMs) {
             warningTimeMs = Long.MAX_VALUE;
             LOG.warn("Group {} cannot rejoin: {}", group.getId(), gate.findObstacle());
+            gate.getHistory().trustFencedReplicas();
         }
     }
 
@@ -134,10 +145,12 @@ final class RejoinProtocol {
         gate.addReport(host.nodeId(), createLocalReport());
         gate.addPlacement(host.nodeId(), host.rejoin().placement.apply(group.getId()));
         gate.setSeedNodeIds(host.rejoin().seedNodeIds);
+        gate.setExisted(host.rejoin().hasExisted.test(group.getId()));
         boolean hasMoved = gate.expireAnswersIfMoved();
         boolean isFenced = gate.getPhase() == RejoinGate.Phase.FENCED;
         awaitedNodeIds = isFenced ? gate.getAwaitedNodeIds() : List.of();
         damagedNodeIds = isFenced ? gate.getDamagedMajority() : List.of();
+        isAbandoned = isFenced && gate.getHistory().isAbandoned();
         if (hasMoved) {
             nonce = host.runtime().createUniqueId();
             if (!awaitedNodeIds.isEmpty()) {
@@ -165,7 +178,9 @@ final class RejoinProtocol {
                 stored.damaged,
                 gate.getPhase() == RejoinGate.Phase.CATCHING_UP ? members.merge(gate.getMembers()) : members,
                 group.getLastLedTerm(),
-                stored.joining && gate.getPhase() == RejoinGate.Phase.FENCED);
+                stored.joining && gate.getPhase() == RejoinGate.Phase.FENCED,
+                stored.blank,
+                gate.getPhase() == RejoinGate.Phase.FENCED);
     }
 
     private void requestReports() {
@@ -196,7 +211,9 @@ final class RejoinProtocol {
                 .addAllMemberNodeIds(report.members().nodeIds())
                 .addAllSoleVoterNodeIds(report.members().soleVoterNodeIds())
                 .setLedTerm(report.ledTerm())
-                .setUnverified(report.unverified());
+                .setUnverified(report.unverified())
+                .setBlank(report.blank())
+                .setFenced(report.fenced());
         group.sendWhenSynced(
                 nodeId, RaftEnvelope.newBuilder().setTerm(report.term()).setRejoinStatus(status));
     }
@@ -219,7 +236,9 @@ final class RejoinProtocol {
                         new TreeSet<>(status.getMemberNodeIdsList()),
                         new TreeSet<>(status.getSoleVoterNodeIdsList())),
                 status.getLedTerm(),
-                status.getUnverified());
+                status.getUnverified(),
+                status.getBlank(),
+                status.getFenced());
     }
 
     private static KnownVoters toKnownVoters(long committedIndex, RaftGroupMembersState members) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /** What the {@link RejoinGate}s of a node know from outside their groups. Thread-safe. */
 final class RejoinSettings {
@@ -16,6 +17,9 @@ final class RejoinSettings {
 
     /** See {@link RaftHost#setPlacementHint}. */
     volatile IntFunction<List<Integer>> placement = groupId -> List.of();
+
+    /** See {@link RaftHost#setExistenceHint}. */
+    volatile IntPredicate hasExisted = groupId -> false;
 
     /** See {@link RaftHost#setSeedNodeIds}. */
     volatile List<Integer> seedNodeIds = List.of();

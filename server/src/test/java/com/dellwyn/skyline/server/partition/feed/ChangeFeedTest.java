@@ -72,6 +72,24 @@ class ChangeFeedTest {
     }
 
     @Test
+    void changesThatTheLogHasSkippedAreDeletedAndCountAsAGap() throws IOException {
+        addEntries(feed, 0, 10);
+        addEntries(feed, 20, 30);
+        addEntries(feed, 40, 50);
+        addEntries(feed, 5_000, 5_010);
+        feed.deleteLostSegments(50, 5_000);
+        assertThat(feed.getGapCount()).isZero();
+
+        feed.deleteLostSegments(24, 5_000);
+
+        assertThat(feed.getGapCount()).isPositive();
+        assertThat(feed.readPage(24, 5_010).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+        assertThat(feed.readPage(40, 5_010).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+        assertThat(readSequences(feed, 0, 10)).isEqualTo(listSequences(0, 10));
+        assertThat(readSequences(feed, 5_000, 5_010)).isEqualTo(listSequences(5_000, 5_010));
+    }
+
+    @Test
     void pagesHoldEveryChangeOnceAndStopAtTheAppliedSequence() {
         addEntries(feed, 0, 4_000);
 

@@ -1,0 +1,183 @@
+package com.dellwyn.skyline.server.partition.handoff;
+
+import com.dellwyn.skyline.server.partition.state.TruckIds;
+import com.dellwyn.skyline.server.proto.partition.Claims;
+import com.dellwyn.skyline.server.proto.partition.ClaimsRequest;
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.FencePeer;
+import com.dellwyn.skyline.server.proto.partition.FinishRepair;
+import com.dellwyn.skyline.server.proto.partition.Ownership;
+import com.dellwyn.skyline.server.proto.partition.PeerPosition;
+import com.dellwyn.skyline.server.proto.partition.Reassign;
+import com.dellwyn.skyline.server.proto.partition.Relocate;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Gives every truck one owner again, after a partition may have lost committed entries. It may then hold trucks that it
+ * had released, and lack trucks that it had adopted, and directory entries. It serves nothing until the repair ends.
+ *
+ * <p>Every step is idempotent, so a repair starts again after any failure. docs/data-model.md has the rules.
+ */
+public final class OwnershipRepair {
+    private static final int MAX_REQUEST_TRUCK_COUNT = 10_000;
+
+    /** The scans of all partitions together take about this many requests, which bounds the size of a response. */
+    private static final int MIN_SCAN_COUNT = 32;
+
+    private final LedPartition local;
+    private final RemotePartitions remotes;
+    private final Function<ClaimsRequest, Claims> claimReader;
+    private final int partitionCount;
+    private final Map<Integer, PeerPosition> positions = new TreeMap<>();
+
+    /** {@code claimReader} reads any partition linearizably. */
+    public OwnershipRepair(
+            LedPartition local,
+            RemotePartitions remotes,
+            Function<ClaimsRequest, Claims> claimReader,
+            int partitionCount) {
+        this.local = local;
+        this.remotes = remotes;
+        this.claimReader = claimReader;
+        this.partitionCount = partitionCount;
+    }
+
+    /** Returns whether a partition accepts {@code step} from another one during its own repair. */
+    public static boolean isRepairStep(Command step) {
+        return step.hasFencePeer() || step.getRelocate().getRepair();
+    }
+
+    /** Completes the partition's repair, if it has one. Blocks, and throws unless every partition has a leader. */
+    public void repairOwnership() {
+        long repairSequence = local.readState(state -> state.getRestarts().getRepairSequence());
+        if (repairSequence == 0) {
+            return;
+        }
+        FencePeer fence = FencePeer.newBuilder()
+                .setPeer(local.getPartition())
+                .setRepairSequence(repairSequence)
+                .build();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            if (partition != local.getPartition()) {
+                remotes.commitStep(partition, Command.newBuilder().setFencePeer(fence));
+            }
+        }
+        local.commitCommand(Command.newBuilder().setFencePeer(fence));
+        // A delayed adoption or grant from any lost log can still create a row, until that partition answers this.
+        for (int partition = 0; partition < partitionCount; partition++) {
+            var _ = readPartition(partition, ClaimsRequest.newBuilder());
+        }
+        int bucketCount = Math.ceilDiv(MIN_SCAN_COUNT, partitionCount);
+        for (int bucket = 0; bucket < bucketCount; bucket++) {
+            Iterables.partition(listTruckIds(bucket, bucketCount), MAX_REQUEST_TRUCK_COUNT)
+                    .forEach(ids -> reassignTrucks(readStableClaims(ids)));
+        }
+        positions.remove(local.getPartition());
+        local.commitCommand(
+                Command.newBuilder().setFinishRepair(FinishRepair.newBuilder().addAllPeers(positions.values())));
+    }
+
+    private Set<ByteString> listTruckIds(int bucket, int bucketCount) {
+        Set<ByteString> ids = new LinkedHashSet<>();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            Claims claims = readPartition(
+                    partition, ClaimsRequest.newBuilder().setBucket(bucket).setBucketCount(bucketCount));
+            Iterables.concat(claims.getRowsList(), claims.getPointersList())
+                    .forEach(claim -> ids.add(claim.getTruckId()));
+        }
+        return ids;
+    }
+
+    /**
+     * Partitions are read one after another, so a read can miss a truck that changes its owner meanwhile. That leaves a new
+     * pointer, so two equal reads without a served row prove that there is none.
+     */
+    private Collection<TruckClaims> readStableClaims(List<ByteString> ids) {
+        Map<ByteString, TruckClaims> claimsById = new LinkedHashMap<>();
+        Set<ByteString> pendingIds = new LinkedHashSet<>(ids);
+        while (!pendingIds.isEmpty()) {
+            readClaims(pendingIds).forEach((id, claims) -> {
+                if (claims.equals(claimsById.put(id, claims))
+                        || claims.findServedRow().isPresent()) {
+                    pendingIds.remove(id);
+                }
+            });
+        }
+        return claimsById.values();
+    }
+
+    private Map<ByteString, TruckClaims> readClaims(Set<ByteString> ids) {
+        Map<ByteString, TruckClaims> claimsById = new LinkedHashMap<>();
+        Set<Integer> repairingPartitions = new HashSet<>();
+        ids.forEach(id -> claimsById.put(
+                id,
+                new TruckClaims(
+                        TruckIds.findDirectory(id, partitionCount),
+                        repairingPartitions,
+                        new ArrayList<>(),
+                        new TreeMap<>())));
+        Function<Ownership, TruckClaims> finder = claim -> Objects.requireNonNull(claimsById.get(claim.getTruckId()));
+        for (int partition = 0; partition < partitionCount; partition++) {
+            Claims claims = readPartition(partition, ClaimsRequest.newBuilder().addAllTruckIds(ids));
+            if (claims.getRepairing()) {
+                repairingPartitions.add(partition);
+            }
+            claims.getRowsList().forEach(row -> finder.apply(row).rows().add(row));
+            for (Ownership pointer : claims.getPointersList()) {
+                finder.apply(pointer).pointers().put(partition, pointer);
+            }
+        }
+        return claimsById;
+    }
+
+    private Claims readPartition(int partition, ClaimsRequest.Builder request) {
+        Claims claims = claimReader.apply(request.setPartition(partition)
+                .setRepairedPartition(local.getPartition())
+                .build());
+        positions.put(partition, claims.getPosition());
+        return claims;
+    }
+
+    private void reassignTrucks(Collection<TruckClaims> trucks) {
+        long sequence =
+                Objects.requireNonNull(positions.get(local.getPartition())).getSequence();
+        Reassign.Builder reassign = Reassign.newBuilder();
+        Map<Integer, Relocate.Builder> relocatesByDirectory = new TreeMap<>();
+        for (TruckClaims truck : trucks) {
+            truck.selectOwner().ifPresent(owner -> {
+                boolean isLost = !truck.hasRow(owner.getOwner());
+                if (isLost) {
+                    reassign.addLostTrucks(owner);
+                } else {
+                    reassign.addTrucks(owner);
+                }
+                int directory = truck.directory();
+                if ((isLost || owner.getOwner() == local.getPartition()) && directory != local.getPartition()) {
+                    relocatesByDirectory
+                            .computeIfAbsent(
+                                    directory,
+                                    _ -> Relocate.newBuilder()
+                                            .setRepair(true)
+                                            .setSource(local.getPartition())
+                                            .setSourceSequence(sequence))
+                            .addTrucks(owner);
+                }
+            });
+        }
+        local.commitCommand(Command.newBuilder().setReassign(reassign));
+        relocatesByDirectory.forEach((directory, relocate) ->
+                remotes.commitStep(directory, Command.newBuilder().setRelocate(relocate)));
+    }
+}

@@ -1,0 +1,123 @@
+package com.dellwyn.skyline.server.partition.state;
+
+import com.dellwyn.skyline.server.model.Sequences;
+import com.dellwyn.skyline.server.proto.partition.Command;
+import com.dellwyn.skyline.server.proto.partition.Restart;
+import com.dellwyn.skyline.server.proto.partition.RestartState;
+import com.dellwyn.skyline.server.proto.partition.SequenceGap;
+import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.List;
+import java.util.Optional;
+
+/** Assigns the sequences of a partition, so that none repeats after its log was restored or has lost entries. */
+public final class Restarts {
+    private static final int MAX_GAP_COUNT = 1_000;
+
+    /** Other threads than the group's read it. */
+    private volatile RestartState state = RestartState.getDefaultInstance();
+
+    /** Only proposals depend on it, because a snapshot before format 3 lacks it. */
+    private long lastEntryTimeMs;
+
+    Restarts() {}
+
+    /**
+     * Returns the entry that a new leader must commit before it serves, if any.
+     *
+     * @param hasLed whether this process has served the log before, which rules out a restore since
+     */
+    public Optional<Restart> planRestart(long sequence, int incarnation, boolean hasLed, long nowMs) {
+        long elapsedMs = Math.abs(nowMs - lastEntryTimeMs);
+        long minSequence = Sequences.computeRestartSequence(sequence, elapsedMs);
+        if (incarnation > state.getIncarnation()) {
+            minSequence = Math.max(minSequence, Sequences.computeRecoverySequence(nowMs));
+        } else if (hasLed || sequence == 0 || elapsedMs <= Sequences.MIN_RESTART_MS) {
+            return Optional.empty();
+        }
+        return Optional.of(Restart.newBuilder()
+                .setMinSequence(minSequence)
+                .setIncarnation(incarnation)
+                .build());
+    }
+
+    /** Returns the sequence of {@code command}, which has the log index {@code index} and is applied next. */
+    public long assignSequence(long previousSequence, long index, Command command) {
+        long nextSequence =
+                Sequences.computeNext(previousSequence, command.getSequenceBase(), index + getSkippedCount());
+        lastEntryTimeMs = command.getTimeMs();
+        if (!command.hasRestart()) {
+            return nextSequence;
+        }
+        long sequence = Math.max(nextSequence, command.getRestart().getMinSequence());
+        RestartState.Builder next =
+                state.toBuilder().setSkippedSequenceCount(sequence - Sequences.computeNext(sequence, 0, index));
+        if (next.getGapsCount() == MAX_GAP_COUNT) {
+            next.removeGaps(0);
+        }
+        next.addGaps(SequenceGap.newBuilder().setAfter(previousSequence).setBefore(sequence));
+        if (command.getRestart().getIncarnation() > state.getIncarnation()) {
+            next.setIncarnation(command.getRestart().getIncarnation()).setRepairSequence(sequence);
+        }
+        state = next.build();
+        return sequence;
+    }
+
+    /** Returns the gap that contains {@code sequence}, if only a lost entry can have had it. Thread-safe. */
+    public Optional<SequenceGap> findGap(long sequence) {
+        return listGaps().stream()
+                .filter(gap -> gap.getAfter() < sequence && sequence < gap.getBefore() - Sequences.MIN_RESTART_MS)
+                .findAny();
+    }
+
+    /** Thread-safe. */
+    public List<SequenceGap> listGaps() {
+        return state.getGapsList();
+    }
+
+    /** Thread-safe. */
+    public long getSkippedCount() {
+        return state.getSkippedSequenceCount();
+    }
+
+    /** Returns the sequence at which the unfinished repair of ownership began, or 0. */
+    public long getRepairSequence() {
+        return state.getRepairSequence();
+    }
+
+    public boolean isRepairing() {
+        return getRepairSequence() != 0;
+    }
+
+    /** Returns whether {@code partition}, which is this one, is repairing and has not fenced all others yet. */
+    public boolean isFencing(int partition) {
+        return getRepairSequence() > getFencedSequence(partition);
+    }
+
+    /** Returns false if {@code peer} was already fenced at {@code sequence} or later. */
+    @CanIgnoreReturnValue
+    boolean recordFence(int peer, long sequence) {
+        if (sequence <= getFencedSequence(peer)) {
+            return false;
+        }
+        state = state.toBuilder().putFencedSequences(peer, sequence).build();
+        return true;
+    }
+
+    long getFencedSequence(int partition) {
+        return state.getFencedSequencesOrDefault(partition, 0);
+    }
+
+    void finishRepair() {
+        state = state.toBuilder().clearRepairSequence().build();
+    }
+
+    void saveTo(SnapshotHeader.Builder header) {
+        header.setRestarts(state).setLastEntryTimeMs(lastEntryTimeMs);
+    }
+
+    void restoreFrom(SnapshotHeader header) {
+        state = header.getRestarts();
+        lastEntryTimeMs = header.getLastEntryTimeMs();
+    }
+}

@@ -1,0 +1,20 @@
+package com.dellwyn.skyline.server.replication;
+
+/**
+ * The incarnation of a group counts its forced recoveries. It is the high bits of the Raft term, so it is stored and spread
+ * with the term, and no log of an earlier incarnation wins an election.
+ */
+public final class Incarnations {
+    private static final int TERM_BIT_COUNT = 20;
+
+    private Incarnations() {}
+
+    public static int getIncarnation(long term) {
+        return (int) (term >> TERM_BIT_COUNT);
+    }
+
+    /** Returns the first term of the incarnation after that of {@code term}. */
+    static int computeNextFirstTerm(int term) {
+        return Math.multiplyExact(getIncarnation(term) + 1, 1 << TERM_BIT_COUNT);
+    }
+}
