@@ -2,10 +2,10 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
-import com.dellwyn.skyline.server.partition.TestUpdates;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
@@ -29,14 +29,13 @@ final class ClusterTimeTest {
                 ClusterNode node = cluster.getNode(nodeId);
                 node.process.shiftWallClock(Duration.ofSeconds(offsetSeconds));
                 for (int round = 0; round < 2; round++) {
-                    applyUpdate(simulation, node, TestUpdates.createTruck("T", 0));
+                    applyUpdate(simulation, node, createTruck("T"));
                     simulation.runFor(Duration.ofSeconds(6));
                     long nowMs = cluster.getNode(nodeId % 3 + 1)
                             .process
                             .getWallTime()
                             .toEpochMilli();
-                    applyUpdate(
-                            simulation, node, TestUpdates.createPrice("T", 3).setObservedAtMs(nowMs));
+                    applyUpdate(simulation, node, createTruck("T").setObservedAtMs(nowMs));
                 }
                 node.process.shiftWallClock(Duration.ofSeconds(-offsetSeconds));
                 simulation.runFor(Duration.ofSeconds(6));
@@ -49,7 +48,7 @@ final class ClusterTimeTest {
         SeedRunner.runSeed(1, simulation -> {
             SimulatedCluster cluster = startCluster(simulation);
             for (int index = 1; index <= 150; index++) {
-                applyUpdate(simulation, cluster.getNode(1), TestUpdates.createTruck("T" + index, 0));
+                applyUpdate(simulation, cluster.getNode(1), createTruck("T" + index));
                 int truckCount = index;
                 simulation.schedule(
                         Duration.ofSeconds(TTL_SECONDS - 1),
@@ -69,7 +68,7 @@ final class ClusterTimeTest {
     void frequentElectionsDoNotPreventExpiry() {
         SeedRunner.runSeed(1, simulation -> {
             SimulatedCluster cluster = startCluster(simulation);
-            applyUpdate(simulation, cluster.getNode(1), TestUpdates.createTruck("T", 0));
+            applyUpdate(simulation, cluster.getNode(1), createTruck("T"));
             // Every node loses its leaderships in each round. There is a leader at least between the pauses.
             for (int round = 0; round < 22; round++) {
                 for (int nodeId = 1; nodeId <= 3; nodeId++) {
@@ -91,6 +90,15 @@ final class ClusterTimeTest {
         cluster.editSettings(settings -> settings.getPolicyBuilder().setPositionTtlSeconds(TTL_SECONDS));
         cluster.start();
         return cluster;
+    }
+
+    private static Update.Builder createTruck(String truckId) {
+        return Update.newBuilder()
+                .setTruckId(truckId)
+                .setPricePerMile(2)
+                .setRating(4)
+                .setHoursLeft(8)
+                .addFixes(Fix.newBuilder().setLat(39).setLon(-93));
     }
 
     private static double countExpiries(SimulatedCluster cluster) {
