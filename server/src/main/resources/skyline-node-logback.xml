@@ -1,7 +1,8 @@
 <configuration>
   <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
     <encoder>
-      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level [%thread] %logger{0}: %msg%n</pattern>
+      <!-- Messages quote clients' text, whose control characters could forge lines or command a terminal. -->
+      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %replace([%thread] %logger{0}: %msg){'[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]', '?'}%n%replace(%ex){'(?![\n\t])\p{Cc}', '?'}%nopex</pattern>
     </encoder>
   </appender>
 

@@ -19,6 +19,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -29,6 +30,9 @@ import java.util.stream.IntStream;
  * which the zone's ticks run. See journal/inventories.md. Used on the zone's thread.
  */
 final class ZoneQueries {
+    private static final int MAX_EXPLANATION_GROUP_SIZE = 16;
+    private static final long EXPLANATION_GROUP_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final Zone zone;
     private final Executor executor;
     private final NodeRuntime runtime;
@@ -42,6 +46,7 @@ final class ZoneQueries {
     private ZoneFrame header;
 
     private boolean isGroupQueued;
+    private boolean areExplanationsQueued;
 
     /** {@code executor} queues a task behind the zone's other tasks. */
     ZoneQueries(
@@ -106,7 +111,7 @@ final class ZoneQueries {
     /** Completes {@code result} at the first cut that reaches the request's min_cut, unless it is done before. */
     void addExplanation(ExplainRecordRequest request, CompletableFuture<ExplainResponse> result) {
         explanations.put(result, request);
-        runExplanations();
+        queueExplanations();
     }
 
     /** Sends the changes that led to {@code cut}. */
@@ -134,13 +139,31 @@ final class ZoneQueries {
         runExplanations();
     }
 
+    /** Runs one group of explanations, and queues the rest behind the zone's next tick. */
     private void runExplanations() {
-        explanations.forEach((result, request) -> {
-            if (!result.isDone() && isReached(request.getMinCutList())) {
-                result.complete(Explainer.explainRecord(zone, header.getCutList(), request));
+        long startNs = runtime.getMonotonicNs();
+        int runCount = 0;
+        for (var entry : explanations.entrySet()) {
+            if (!entry.getKey().isDone() && isReached(entry.getValue().getMinCutList())) {
+                entry.getKey().complete(Explainer.explainRecord(zone, header.getCutList(), entry.getValue()));
+                if (++runCount == MAX_EXPLANATION_GROUP_SIZE
+                        || runtime.getMonotonicNs() - startNs >= EXPLANATION_GROUP_NS) {
+                    queueExplanations();
+                    break;
+                }
             }
-        });
+        }
         explanations.keySet().removeIf(CompletableFuture::isDone);
+    }
+
+    private void queueExplanations() {
+        if (!areExplanationsQueued) {
+            areExplanationsQueued = true;
+            executor.execute(() -> {
+                areExplanationsQueued = false;
+                runExplanations();
+            });
+        }
     }
 
     private void queueGroupIfWaiting(GatewayQueries queries) {

@@ -43,6 +43,9 @@ public final class GatewayRole implements AutoCloseable {
     private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(200);
     private static final int MAX_STREAMS_PER_CONNECTION = 10_000;
 
+    /** Unread unary responses may take this multiple of the limit for watch streams. */
+    private static final int RESPONSE_LIMIT_FACTOR = 8;
+
     /** Each event loop has its own coordinator streams, so each costs CPU time: see journal/gateway-fan-out.md. */
     private static final int EVENT_LOOP_COUNT =
             Integer.getInteger("skyline.gatewayThreads", Runtime.getRuntime().availableProcessors() > 2 ? 2 : 1);
@@ -103,18 +106,22 @@ public final class GatewayRole implements AutoCloseable {
             ServerBuilder builder = configureServer(options, address).decorator(access::serveAllowedOrigins);
             RequestBudget budget = new RequestBudget(
                     limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops, runtime::getMonotonicNs);
+            registry.gauge("skyline.gateway.body.bytes", budget, RequestBudget::getHeldByteCount);
+            ResponseBudget responses = new ResponseBudget(RESPONSE_LIMIT_FACTOR * limits.maxUnsentBytes());
+            registry.gauge("skyline.gateway.response.bytes", responses, ResponseBudget::getHeldByteCount);
             ApiMetrics metrics = new ApiMetrics(registry);
             builder.decorator(metrics::serveTimed);
             RequestAdmission admission = new RequestAdmission(
                     () -> admin.getClusterLoad().getLag(), queries::measureCutAges, eventLoops, runtime, registry);
-            new HttpApi(fleet, metrics, queries, admin, workers, admission, access, budget).addRoutes(builder);
+            new HttpApi(fleet, metrics, queries, admin, workers, admission, access, budget, responses)
+                    .addRoutes(builder);
             builder.service(
                     "/v1/watch",
                     WebSocketWatchStream.createService(queries).decorate(access.createDecorator(AccessLevel.READ)));
             GrpcRoutes grpc = new GrpcRoutes(builder, limits.maxRequestBytes());
             grpc.addApi(
                     ServerInterceptors.intercept(
-                            new GrpcApi(fleet, metrics, queries, admin, workers, admission), access),
+                            new GrpcApi(fleet, metrics, queries, admin, workers, admission, responses), access),
                     budget);
             grpc.addHealthAndReflection(createHealthService());
             OperatorRoutes.addProbes(builder, this::checkReadiness);

@@ -22,11 +22,13 @@ import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.api.WatchFrame;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
+import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.gateway.watch.PackedEncoder;
 import com.dellwyn.skyline.server.gateway.watch.PlainEncoder;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.gateway.watch.SlicedExecutor;
 import com.dellwyn.skyline.server.partition.Fleet;
+import com.google.protobuf.Message;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -45,6 +47,7 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     private final ClusterAdmin admin;
     private final Executor workers;
     private final RequestAdmission admission;
+    private final ResponseBudget responseBudget;
 
     /** The end of an outage completes thousands of calls at once, which must not delay the loops' timers. */
     private final Map<EventLoop, Executor> responseExecutors = new ConcurrentHashMap<>();
@@ -55,13 +58,15 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
             QueryService queries,
             ClusterAdmin admin,
             Executor workers,
-            RequestAdmission admission) {
+            RequestAdmission admission,
+            ResponseBudget responseBudget) {
         this.fleet = fleet;
         this.metrics = metrics;
         this.queries = queries;
         this.admin = admin;
         this.workers = workers;
         this.admission = admission;
+        this.responseBudget = responseBudget;
     }
 
     @Override
@@ -89,7 +94,11 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
 
     @Override
     public void explainTruck(ExplainRequest request, StreamObserver<ExplainResponse> responses) {
-        sendResult(responses, () -> queries.explainTruck(UnknownFields.requireNone(request)));
+        sendResult(
+                responses,
+                () -> admission.runExplanation(
+                        ServiceRequestContext.current(),
+                        () -> queries.explainTruck(UnknownFields.requireNone(request))));
     }
 
     @Override
@@ -132,17 +141,19 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
                         .thenApply(_ -> DrainNodeResponse.getDefaultInstance()));
     }
 
-    private <T> void sendResult(StreamObserver<T> responses, Supplier<CompletableFuture<T>> call) {
+    private <T extends Message> void sendResult(StreamObserver<T> responses, Supplier<CompletableFuture<T>> call) {
         // With a handler, the response to a cancelled call is dropped instead of throwing.
         ((ServerCallStreamObserver<T>) responses).setOnCancelHandler(() -> {});
+        ServiceRequestContext context = ServiceRequestContext.current();
         Executor executor = responseExecutors.computeIfAbsent(
-                ServiceRequestContext.current().eventLoop().withoutContext(),
+                context.eventLoop().withoutContext(),
                 eventLoop -> new SlicedExecutor(eventLoop, queries::getMonotonicNs));
-        var _ = CompletableFuture.completedFuture(call)
-                .thenCompose(Supplier::get)
+        var _ = RequestBudget.holdUntilDone(
+                        context, CompletableFuture.completedFuture(call).thenCompose(Supplier::get))
                 .whenCompleteAsync(
                         (response, failure) -> {
                             if (failure == null) {
+                                responseBudget.addResponse(context, response.getSerializedSize());
                                 responses.onNext(response);
                                 responses.onCompleted();
                             } else {

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.dellwyn.skyline.server.gateway.limit.MeteredMarshaller;
 import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.server.ServerBuilder;
@@ -75,6 +76,8 @@ final class GrpcRoutes {
                 .setSchemaDescriptor(api.getServiceDescriptor().getSchemaDescriptor());
         List<ServerMethodDefinition<?, ?>> methods = api.getMethods().stream()
                 .filter(method -> method.getMethodDescriptor().getType().clientSendsOneMessage() == hasOneRequest)
+                .<ServerMethodDefinition<?, ?>>map(
+                        method -> hasOneRequest ? MeteredMarshaller.meterRequests(method) : method)
                 .toList();
         methods.forEach(method -> descriptor.addMethod(method.getMethodDescriptor()));
         ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(descriptor.build());

@@ -61,6 +61,11 @@ final class GrpcWatchStream implements StreamObserver<WatchCommand>, ClientStrea
     }
 
     @Override
+    public Object getConnectionKey() {
+        return sendQueue.getConnectionKey();
+    }
+
+    @Override
     public boolean acceptsBlocks() {
         return acceptsBlocks;
     }

@@ -30,6 +30,7 @@ import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Status;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -54,6 +55,7 @@ final class HttpApi {
     private final RequestAdmission admission;
     private final AccessControl access;
     private final RequestBudget budget;
+    private final ResponseBudget responseBudget;
 
     /** A JSON tree takes many times the memory of its text, so only a few requests are decoded at a time. */
     private final Semaphore decoderPermits = new Semaphore(MAX_DECODER_COUNT, true);
@@ -66,7 +68,8 @@ final class HttpApi {
             Executor workers,
             RequestAdmission admission,
             AccessControl access,
-            RequestBudget budget) {
+            RequestBudget budget,
+            ResponseBudget responseBudget) {
         this.fleet = fleet;
         this.metrics = metrics;
         this.queries = queries;
@@ -75,6 +78,7 @@ final class HttpApi {
         this.admission = admission;
         this.access = access;
         this.budget = budget;
+        this.responseBudget = responseBudget;
     }
 
     void addRoutes(ServerBuilder server) {
@@ -96,7 +100,8 @@ final class HttpApi {
     }
 
     private HttpResponse applyUpdates(ServiceRequestContext context, HttpRequest request) {
-        return serveJson(request, json -> UpdateBatch.decodeJson(json).applyTo(fleet, metrics, admission, context));
+        return serveBody(
+                request, body -> UpdateBatch.decodeJson(body, context).applyTo(fleet, metrics, admission, context));
     }
 
     /** Reads the raw path, because routing collapses repeated slashes and drops what follows a semicolon. */
@@ -130,10 +135,11 @@ final class HttpApi {
     }
 
     private HttpResponse explainTruck(ServiceRequestContext context, HttpRequest request) {
-        return serveJson(
-                request,
-                json -> queries.explainTruck(JsonReader.mergeObject(json, ExplainRequest.newBuilder())
-                        .build()));
+        return serveJson(request, json -> {
+            ExplainRequest message =
+                    JsonReader.mergeObject(json, ExplainRequest.newBuilder()).build();
+            return admission.runExplanation(context, () -> queries.explainTruck(message));
+        });
     }
 
     private HttpResponse getChanges(ServiceRequestContext context, HttpRequest request) {
@@ -182,23 +188,38 @@ final class HttpApi {
     /** Reads the body as JSON whatever its Content-Type. */
     private <T extends Message> HttpResponse serveJson(
             HttpRequest request, Function<JsonNode, CompletableFuture<T>> handler) {
-        return createResponse(request.aggregate()
+        return serveBody(request, body -> handler.apply(JsonReader.parseTree(body)));
+    }
+
+    /** Drops a request whose client has left while it waited for a decoder. */
+    private <T extends Message> HttpResponse serveBody(
+            HttpRequest request, Function<byte[], CompletableFuture<T>> handler) {
+        ServiceRequestContext context = ServiceRequestContext.current();
+        CompletableFuture<T> result = request.aggregate()
                 .thenComposeAsync(
                         body -> {
                             decoderPermits.acquireUninterruptibly();
                             try {
-                                return handler.apply(
-                                        JsonReader.parseTree(body.content().array()));
+                                return context.log().isComplete()
+                                        ? CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException())
+                                        : handler.apply(body.content().array());
                             } finally {
                                 decoderPermits.release();
                             }
                         },
-                        workers));
+                        workers);
+        return createResponse(RequestBudget.holdUntilDone(context, result));
     }
 
     private HttpResponse createResponse(CompletableFuture<? extends Message> result) {
+        ServiceRequestContext context = ServiceRequestContext.current();
         return HttpResponse.of(result.thenApplyAsync(
-                message -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, JsonWriter.encodeMessage(message)), workers));
+                message -> {
+                    byte[] json = JsonWriter.encodeMessage(message);
+                    responseBudget.addResponse(context, json.length);
+                    return HttpResponse.of(HttpStatus.OK, MediaType.JSON, json);
+                },
+                workers));
     }
 
     private static ResponseHeaders createExportHeaders(ExportPage page) {

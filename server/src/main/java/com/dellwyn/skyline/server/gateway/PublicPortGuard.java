@@ -57,6 +57,10 @@ public final class PublicPortGuard {
                 .decorator(this::serveRequest);
     }
 
+    static void resetConnection(Channel channel) {
+        channel.eventLoop().execute(channel.attr(GUARD).get()::closeConnection);
+    }
+
     private void guardConnection(ChannelPipeline pipeline) {
         ConnectionGuard guard = new ConnectionGuard(pipeline.channel(), budget, nanoClock);
         pipeline.channel().attr(GUARD).set(guard);

@@ -37,6 +37,10 @@ final class SendQueue {
         return window.getWindowBytes();
     }
 
+    Object getConnectionKey() {
+        return channel.id();
+    }
+
     int getSharedWindowBytes() {
         return window == null ? Integer.MAX_VALUE : window.getSharedBytes();
     }

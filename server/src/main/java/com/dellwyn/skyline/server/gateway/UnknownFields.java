@@ -5,6 +5,9 @@ import com.google.protobuf.Message;
 
 /** Refuses protobuf fields that this version does not know: ignoring a newer client's limit would change the answer. */
 final class UnknownFields {
+    /** A status must fit in the client's limit on headers. */
+    private static final int MAX_LISTED_COUNT = 20;
+
     private UnknownFields() {}
 
     /** Checks {@code message} and the messages in its singular fields, and returns it. */
@@ -23,7 +26,9 @@ final class UnknownFields {
             throw Statuses.createInvalidArgument("%s has unknown fields with the numbers %s"
                     .formatted(
                             message.getDescriptorForType().getName(),
-                            message.getUnknownFields().asMap().keySet()));
+                            message.getUnknownFields().asMap().keySet().stream()
+                                    .limit(MAX_LISTED_COUNT)
+                                    .toList()));
         }
     }
 }

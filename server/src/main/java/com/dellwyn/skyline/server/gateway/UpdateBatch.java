@@ -6,52 +6,48 @@ import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.gateway.json.JsonReader;
 import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
+import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The updates of one request. An update that cannot be decoded gets its error here, and does not fail the others. */
 final class UpdateBatch {
+    private static final int HEAP_BYTES_PER_UPDATE = 256;
+    private static final int HEAP_BYTES_PER_FIX = 64;
+
     private final UpdateRequest.Builder decoded;
     private final SortedMap<Integer, UpdateResult> errorsByIndex = new TreeMap<>();
+    private int jsonUpdateCount;
 
-    private UpdateBatch(UpdateRequest.Builder header, int updateCount) {
+    private UpdateBatch(UpdateRequest.Builder header) {
         decoded = header;
-        UpdateRouter.checkUpdateCount(updateCount);
     }
 
-    static UpdateBatch decodeJson(JsonNode request) {
-        JsonNode updates = request.path("updates");
-        if (updates.isArray()) {
-            ((ObjectNode) request).remove("updates");
-        }
+    /** Decodes one update at a time, and charges each to the budget of {@code context} before it reads the next. */
+    static UpdateBatch decodeJson(byte[] json, ServiceRequestContext context) {
+        UpdateBatch batch = new UpdateBatch(UpdateRequest.newBuilder());
+        JsonNode header = JsonReader.parseTree(json, Map.of("updates", update -> batch.addJsonUpdate(update, context)));
         // Reports every other field, and any other type of request or of updates.
-        UpdateRequest.Builder header = JsonReader.mergeObject(request, UpdateRequest.newBuilder());
-        UpdateBatch batch = new UpdateBatch(header, updates.size());
-        for (int index = 0; index < updates.size(); index++) {
-            JsonNode update = updates.get(index);
-            try {
-                batch.decoded.addUpdates(decodeUpdate(update));
-            } catch (StatusRuntimeException e) {
-                batch.addError(index, update.path("truck_id").asText(""), e);
-            }
-        }
+        JsonReader.mergeObject(header, batch.decoded);
+        UpdateRouter.checkUpdateCount(batch.jsonUpdateCount);
         return batch;
     }
 
     static UpdateBatch decodeProtobuf(UpdateRequest request) {
         UnknownFields.requireNoneAtTopLevel(request);
-        UpdateBatch batch = new UpdateBatch(request.toBuilder().clearUpdates(), request.getUpdatesCount());
+        UpdateRouter.checkUpdateCount(request.getUpdatesCount());
+        UpdateBatch batch = new UpdateBatch(request.toBuilder().clearUpdates());
         for (int index = 0; index < request.getUpdatesCount(); index++) {
             Update update = request.getUpdates(index);
             try {
@@ -80,6 +76,26 @@ final class UpdateBatch {
                                 decoded.getUpdatesCount() + errorsByIndex.size());
                     }
                 });
+    }
+
+    private void addJsonUpdate(JsonNode update, ServiceRequestContext context) {
+        int index = jsonUpdateCount++;
+        if (index >= UpdateRouter.MAX_REQUEST_UPDATE_COUNT) {
+            return;
+        }
+        String truckId = update.path("truck_id").asText("");
+        long textLength =
+                (long) truckId.length() + update.path("equipment").asText("").length();
+        RequestBudget.addDecodedBytes(
+                context,
+                HEAP_BYTES_PER_UPDATE
+                        + (long) HEAP_BYTES_PER_FIX * update.path("fixes").size()
+                        + Character.BYTES * textLength);
+        try {
+            decoded.addUpdates(decodeUpdate(update));
+        } catch (StatusRuntimeException e) {
+            addError(index, truckId, e);
+        }
     }
 
     private static Update.Builder decodeUpdate(JsonNode json) {

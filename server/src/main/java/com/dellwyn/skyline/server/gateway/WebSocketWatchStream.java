@@ -13,6 +13,7 @@ import com.linecorp.armeria.common.websocket.WebSocket;
 import com.linecorp.armeria.common.websocket.WebSocketCloseStatus;
 import com.linecorp.armeria.common.websocket.WebSocketFrame;
 import com.linecorp.armeria.common.websocket.WebSocketWriter;
+import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.websocket.WebSocketService;
 import io.grpc.Status;
@@ -48,7 +49,7 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
         var _ = output.whenComplete().whenCompleteAsync((_, _) -> session.close(), eventLoop);
     }
 
-    static WebSocketService createService(QueryService queries) {
+    static HttpService createService(QueryService queries) {
         return WebSocketService.builder((context, input) -> startStream(queries, context, input))
                 .subprotocols("skyline")
                 // AccessControl checks the origin, and admits clients that send none.
@@ -58,7 +59,8 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
                 .fallbackService((_, _) -> Errors.createResponse(
                                 Status.INVALID_ARGUMENT.withDescription("/v1/watch requires a WebSocket upgrade"))
                         .toHttpResponse())
-                .build();
+                .build()
+                .decorate(WholeLengthFields::serveWebSocket);
     }
 
     private static WebSocket startStream(QueryService queries, ServiceRequestContext context, WebSocket input) {
@@ -107,6 +109,11 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
     @Override
     public int getSharedWindowBytes() {
         return sendQueue.getSharedWindowBytes();
+    }
+
+    @Override
+    public Object getConnectionKey() {
+        return sendQueue.getConnectionKey();
     }
 
     @Override

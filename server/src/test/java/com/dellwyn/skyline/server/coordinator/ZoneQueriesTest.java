@@ -3,6 +3,9 @@ package com.dellwyn.skyline.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.dellwyn.skyline.api.ExplainResponse;
+import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.geometry.Tile;
@@ -12,6 +15,7 @@ import com.dellwyn.skyline.engine.stream.SlotChanges;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.dellwyn.skyline.server.proto.QuerySpec;
@@ -21,8 +25,11 @@ import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.dellwyn.skyline.server.transport.WindowedCall;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +81,32 @@ class ZoneQueriesTest {
             tasks.remove().run();
         }
         assertThat(zone.getQueryCount()).isEqualTo(QUERY_COUNT);
+    }
+
+    @Test
+    void runsExplanationsInGroupsBetweenWhichTicksRun() {
+        queries.publishCut(zone.advanceCut().cut());
+        ExplainRecordRequest request = ExplainRecordRequest.newBuilder()
+                .setSpec(spec)
+                .setTruck(Truck.newBuilder()
+                        .setTruckId("T")
+                        .setPricePerMile(2)
+                        .setRating(4)
+                        .setHoursLeft(5)
+                        .addFixes(Fix.newBuilder().setLat(40).setLon(-98).setWeight(1)))
+                .build();
+        List<CompletableFuture<ExplainResponse>> results = Stream.generate(CompletableFuture<ExplainResponse>::new)
+                .limit(100)
+                .toList();
+
+        results.forEach(result -> queries.addExplanation(request, result));
+        queries.finishTick();
+        assertThat(results).filteredOn(CompletableFuture::isDone).hasSizeBetween(1, 16);
+
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+        assertThat(results).allMatch(CompletableFuture::isDone);
     }
 
     @Test

@@ -29,6 +29,7 @@ class FakeFleet implements Fleet {
 
     final List<Update> appliedUpdates = new CopyOnWriteArrayList<>();
     final AtomicInteger openExportCount = new AtomicInteger();
+    volatile CompletableFuture<Boolean> updateCompletion = CompletableFuture.completedFuture(true);
     volatile boolean isOverloaded;
     volatile boolean isPartitionOneReachable = true;
     volatile int exportPageCount = 3;
@@ -75,7 +76,7 @@ class FakeFleet implements Fleet {
                         .setPartition(0)
                         .setSequence(sequence)
                         .setApplied(false)));
-        return CompletableFuture.completedFuture(response.build());
+        return updateCompletion.thenApply(_ -> response.build());
     }
 
     @Override

@@ -168,7 +168,14 @@ final class GatewayFixture implements AutoCloseable {
 
     void waitUntilBudgetsAreEmpty() {
         for (String name : List.of(
-                "anonymous.connections", "anonymous.bytes", "open.requests", "streams", "queries", "unsent.bytes")) {
+                "anonymous.connections",
+                "anonymous.bytes",
+                "open.requests",
+                "streams",
+                "queries",
+                "unsent.bytes",
+                "body.bytes",
+                "response.bytes")) {
             waitUntilAsserted(() -> assertThat(readGauge(name)).as(name).isZero());
         }
     }

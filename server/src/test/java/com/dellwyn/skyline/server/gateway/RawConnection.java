@@ -5,9 +5,11 @@ import io.grpc.MethodDescriptor;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
@@ -78,6 +80,10 @@ final class RawConnection implements AutoCloseable {
                                         .split(" ")),
                         Stream.of(headers))
                 .toArray(String[]::new);
+        return startStream(fields);
+    }
+
+    int startStream(String... fields) throws IOException {
         ByteArrayOutputStream block = new ByteArrayOutputStream();
         for (int index = 0; index < fields.length; index++) {
             if (index % 2 == 0) {
@@ -115,6 +121,16 @@ final class RawConnection implements AutoCloseable {
         var _ = readUntilFrame(PING);
     }
 
+    /** Reads until nothing has arrived for {@code timeoutMs}. */
+    void discardInput(int timeoutMs) throws IOException {
+        socket.setSoTimeout(timeoutMs);
+        try {
+            socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        } catch (SocketTimeoutException _) {
+            // This is the expected end.
+        }
+    }
+
     /** Fails at a GOAWAY. */
     Frame readUntilFrame(int expectedType) throws IOException {
         DataInputStream input = new DataInputStream(socket.getInputStream());
@@ -138,7 +154,7 @@ final class RawConnection implements AutoCloseable {
         socket.close();
     }
 
-    private void sendFrame(int type, int flags, int streamId, byte[] payload) throws IOException {
+    void sendFrame(int type, int flags, int streamId, byte[] payload) throws IOException {
         socket.getOutputStream()
                 .write(ByteBuffer.allocate(9 + payload.length)
                         .putInt(payload.length << 8 | type)

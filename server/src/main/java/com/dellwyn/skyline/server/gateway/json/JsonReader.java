@@ -7,9 +7,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.google.common.base.Utf8;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -34,6 +35,8 @@ public final class JsonReader {
     /** Exceeds the 2.8 million tokens of the largest valid request: 10,000 updates with 32 fixes each. */
     private static final int MAX_TOKEN_COUNT = 4_000_000;
 
+    private static final int MAX_STRING_LENGTH = 1_000_000;
+
     /** From here on, a double may be the rounded form of another integer. */
     private static final double MIN_ROUNDED_INTEGER = 0x1p53;
 
@@ -42,30 +45,36 @@ public final class JsonReader {
             Pattern.compile("-?\\d{1,40}(\\.\\d{1,40})?([eE][-+]?\\d{1,3})?|NaN|-?Infinity");
 
     /** The parts of Jackson's messages that describe its own API. */
-    private static final Pattern PARSER_DETAILS = Pattern.compile(
-            ", from `[^`]*`|\\s*\\((start marker|for \\w+ starting) at .*|\\s*\\(bound as .*|: enable .*");
+    private static final Pattern PARSER_DETAILS =
+            Pattern.compile(", from `[^`]*`|\\s*\\((start marker|for \\w+ starting) at .*|: enable .*");
 
     /** NaN and Infinity are tokens, so that they fail the range check of their field instead of the whole request. */
-    private static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
+    private static final ObjectReader READER = new ObjectMapper(JsonFactory.builder()
                     .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
                     .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(MAX_NESTING_DEPTH)
                             .maxTokenCount(MAX_TOKEN_COUNT)
+                            .maxStringLength(MAX_STRING_LENGTH)
                             .build())
                     .build())
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+            .reader();
 
     private JsonReader() {}
 
     public static JsonNode parseTree(byte[] json) {
+        return parseTree(json, Map.of());
+    }
+
+    /** Omits each top-level array that has a consumer, and passes it the elements one by one instead. */
+    public static JsonNode parseTree(byte[] json, Map<String, Consumer<JsonNode>> consumersByField) {
         // Jackson decodes some invalid sequences, such as overlong ones, to other characters.
         if (!Utf8.isWellFormed(json)) {
             throw Statuses.createInvalidArgument("malformed JSON: the bytes are not valid UTF-8");
         }
-        try {
-            return MAPPER.readTree(json);
+        try (BoundedTreeParser parser = new BoundedTreeParser(READER, json)) {
+            return parser.readDocument(consumersByField);
         } catch (JsonProcessingException e) {
             JsonLocation location = e.getLocation();
             String position = location == null

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.limit;
 
+import com.dellwyn.skyline.server.model.Statuses;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -12,8 +13,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Bounds the bytes of the request bodies in progress, and the number of large uploads. A request past a bound fails
- * while its body is read, before it has any effect. So does a large one during an overload, since decoding it first
+ * Bounds the bodies in progress, the messages decoded from them, and the number of large uploads. A request past a bound
+ * fails while its body is read, before it has any effect. So does a large one during an overload, since decoding it first
  * would delay the refusal of the next. A stalled upload keeps its share only until another request needs it.
  * Thread-safe.
  */
@@ -33,6 +34,9 @@ final class BodyBudget {
     static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
     static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
 
+    /** Exceeds the estimate for the largest valid request: 10,000 updates with 32 fixes each. */
+    static final int MAX_DECODED_REQUEST_BYTES = 32 << 20;
+
     private static final int MAXIMAL_REQUEST_COUNT = 4;
 
     /** Limits the scans of all uploads that a burst of refusals causes. */
@@ -45,16 +49,21 @@ final class BodyBudget {
             "the request body did not arrive within %d s".formatted(UPLOAD_TIMEOUT.toSeconds()));
 
     private final long maxByteCount;
+    private final long maxDecodedByteCount;
     private final Runnable bulkCapacityCheck;
     private final LongSupplier nanoClock;
     private final Set<Reservation> uploads = new LinkedHashSet<>();
     private long usedByteCount;
+    private long totalDecodedByteCount;
     private int bulkUploadCount;
     private long lastScanNs;
 
     /** {@code bulkCapacityCheck} throws if a large request would be refused after its upload. */
     BodyBudget(int maxRequestBytes, Runnable bulkCapacityCheck, LongSupplier nanoClock) {
-        this.maxByteCount = MAXIMAL_REQUEST_COUNT * ((long) maxRequestBytes + REQUEST_OVERHEAD_BYTES);
+        long heapByteCount = Runtime.getRuntime().maxMemory();
+        long maximalByteCount = (long) maxRequestBytes + REQUEST_OVERHEAD_BYTES;
+        this.maxByteCount = Math.clamp(heapByteCount / 4, maximalByteCount, MAXIMAL_REQUEST_COUNT * maximalByteCount);
+        this.maxDecodedByteCount = Math.max(MAX_DECODED_REQUEST_BYTES, heapByteCount / 8);
         this.bulkCapacityCheck = bulkCapacityCheck;
         this.nanoClock = nanoClock;
         lastScanNs = nanoClock.getAsLong() - SCAN_INTERVAL_NS;
@@ -65,6 +74,10 @@ final class BodyBudget {
         Reservation reservation = new Reservation(abortHandler);
         uploads.add(reservation);
         return reservation;
+    }
+
+    synchronized long getHeldByteCount() {
+        return usedByteCount + totalDecodedByteCount;
     }
 
     synchronized void abortExpiredUploads() {
@@ -94,6 +107,8 @@ final class BodyBudget {
         private final long startNs = nanoClock.getAsLong();
         private long stallNs;
         private long byteCount;
+        private long decodedByteCount;
+        private int holderCount = 1;
         private boolean isReleased;
         private boolean isBulkUpload;
 
@@ -130,6 +145,41 @@ final class BodyBudget {
             }
         }
 
+        /** Charges the objects that the body is decoded to, or throws a status. */
+        void addDecodedBytes(long addedByteCount) {
+            synchronized (BodyBudget.this) {
+                if (isReleased) {
+                    throw STALLED.asRuntimeException();
+                }
+                if (decodedByteCount + addedByteCount > MAX_DECODED_REQUEST_BYTES) {
+                    throw Statuses.createInvalidArgument(
+                            "the request has too many entries or unknown fields; decoded, it must take at most %d bytes"
+                                    .formatted(MAX_DECODED_REQUEST_BYTES));
+                }
+                decodedByteCount += addedByteCount;
+                totalDecodedByteCount += addedByteCount;
+                if (totalDecodedByteCount > maxDecodedByteCount) {
+                    throw refuseRequest(
+                            "the gateway's decoded requests exceed %d bytes".formatted(maxDecodedByteCount));
+                }
+            }
+        }
+
+        /** The request itself is the first holder. */
+        void addHolder() {
+            synchronized (BodyBudget.this) {
+                holderCount++;
+            }
+        }
+
+        void removeHolder() {
+            synchronized (BodyBudget.this) {
+                if (--holderCount == 0) {
+                    release();
+                }
+            }
+        }
+
         void endUpload() {
             synchronized (BodyBudget.this) {
                 if (uploads.remove(this) && isBulkUpload) {
@@ -145,6 +195,8 @@ final class BodyBudget {
                 isReleased = true;
                 usedByteCount -= byteCount;
                 byteCount = 0;
+                totalDecodedByteCount -= decodedByteCount;
+                decodedByteCount = 0;
             }
         }
 

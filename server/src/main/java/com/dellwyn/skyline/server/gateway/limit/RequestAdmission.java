@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.gateway.limit;
 
+import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
 import com.dellwyn.skyline.api.UpdateResponse;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,9 @@ public final class RequestAdmission {
 
     /** See journal/overload-budgets.md. */
     private static final double ONE_SHOT_MEMBERS_PER_CORE_SECOND = 50_000;
+
+    /** An explanation scans its zone's trucks, whatever the size of its response. */
+    private static final int MEMBERS_PER_EXPLANATION = 800;
 
     /** The property is for measuring the engine at a fixed update rate, however far answers lag. */
     private static final boolean THROTTLES_WRITERS = !Boolean.getBoolean("skyline.ignoreLag");
@@ -84,18 +89,41 @@ public final class RequestAdmission {
             ServiceRequestContext context,
             SkylineRequest request,
             Function<SkylineRequest, CompletableFuture<SkylineResponse>> query) {
+        return runWithPermit(
+                context,
+                () -> {
+                    CompletableFuture<SkylineResponse> answer = query.apply(request);
+                    var _ = context.log().whenComplete().thenRun(() -> answer.cancel(false));
+                    return answer;
+                },
+                SkylineResponse::getTrucksCount,
+                request.getIncludeDetails());
+    }
+
+    /** Throws RESOURCE_EXHAUSTED, or returns the result of {@code call}, which keeps its permit if its client leaves. */
+    public CompletableFuture<ExplainResponse> runExplanation(
+            ServiceRequestContext context, Supplier<CompletableFuture<ExplainResponse>> call) {
+        return runWithPermit(context, call, _ -> MEMBERS_PER_EXPLANATION, false);
+    }
+
+    private <T> CompletableFuture<T> runWithPermit(
+            ServiceRequestContext context,
+            Supplier<CompletableFuture<T>> call,
+            ToIntFunction<T> memberCounter,
+            boolean hasDetails) {
         ClientKey client = ClientKey.fromRequest(context);
         OneShotBudget<ClientKey>.Permit permit =
                 admitRequest(refusedOneShots, () -> oneShots.admitQuery(client, runtime.getMonotonicNs()));
-        return runAfterDelay(
-                        context,
-                        permit.delayNs,
-                        () -> runAfterEvent(context, startOneShot(permit), () -> {
-                            CompletableFuture<SkylineResponse> answer = query.apply(request);
-                            var _ = context.log().whenComplete().thenRun(() -> answer.cancel(false));
-                            return answer;
-                        }))
-                .whenComplete((response, _) -> endOneShot(permit, request, response));
+        return runAfterDelay(context, permit.delayNs, () -> runAfterEvent(context, startOneShot(permit), call))
+                .whenComplete((response, failure) -> {
+                    synchronized (this) {
+                        if (failure == null) {
+                            permit.endWithAnswer(memberCounter.applyAsInt(response), hasDetails);
+                        } else {
+                            permit.endWithoutAnswer();
+                        }
+                    }
+                });
     }
 
     private CompletableFuture<UpdateResponse> runPaced(
@@ -145,7 +173,7 @@ public final class RequestAdmission {
     }
 
     private synchronized CompletableFuture<?> startOneShot(OneShotBudget<ClientKey>.Permit permit) {
-        return permit.requestStart();
+        return permit.requestStart().whenComplete((_, refusal) -> refusedOneShots.increment(refusal == null ? 0 : 1));
     }
 
     private synchronized <T> T admitRequest(Counter refusals, Supplier<T> admission) {
@@ -154,15 +182,6 @@ public final class RequestAdmission {
         } catch (StatusRuntimeException e) {
             refusals.increment();
             throw e;
-        }
-    }
-
-    private synchronized void endOneShot(
-            OneShotBudget<ClientKey>.Permit permit, SkylineRequest request, @Nullable SkylineResponse response) {
-        if (response == null) {
-            permit.endWithoutAnswer();
-        } else {
-            permit.endWithAnswer(response.getTrucksCount(), request.getIncludeDetails());
         }
     }
 
@@ -180,10 +199,14 @@ public final class RequestAdmission {
 
     private <T> CompletableFuture<T> runAfterDelay(
             ServiceRequestContext context, long delayNs, Supplier<CompletableFuture<T>> call) {
-        return runAfterEvent(
-                context,
-                delayNs == 0 ? CompletableFuture.completedFuture(true) : runtime.startTimer(Duration.ofNanos(delayNs)),
-                call);
+        if (delayNs == 0) {
+            return runAfterEvent(context, CompletableFuture.completedFuture(true), call);
+        }
+        // An abandoned request must not hold its share of the body budget for the rest of its delay.
+        CompletableFuture<Boolean> cancellation = context.log()
+                .whenComplete()
+                .thenCompose(_ -> CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException()));
+        return runAfterEvent(context, runtime.completeOnTimeout(cancellation, true, Duration.ofNanos(delayNs)), call);
     }
 
     private <T> CompletableFuture<T> runAfterEvent(

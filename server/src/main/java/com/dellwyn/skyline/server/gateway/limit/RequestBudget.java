@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
 import org.reactivestreams.Publisher;
@@ -48,13 +49,32 @@ public final class RequestBudget implements DecoratingHttpServiceFunction {
         TaskGuard.repeatTask(timer, EXPIRY_INTERVAL, budget::abortExpiredUploads);
     }
 
+    /** Keeps the share of the request, if it has one, until {@code work} ends. That can be long after its client has left. */
+    public static <T> CompletableFuture<T> holdUntilDone(ServiceRequestContext context, CompletableFuture<T> work) {
+        BodyBudget.Reservation reservation = context.attr(RESERVATION);
+        if (reservation != null) {
+            reservation.addHolder();
+            var _ = work.whenComplete((_, _) -> reservation.removeHolder());
+        }
+        return work;
+    }
+
+    /** Charges the objects that the request's body is decoded to, or throws a status. */
+    public static void addDecodedBytes(ServiceRequestContext context, long byteCount) {
+        Objects.requireNonNull(context.attr(RESERVATION)).addDecodedBytes(byteCount);
+    }
+
+    public long getHeldByteCount() {
+        return budget.getHeldByteCount();
+    }
+
     @Override
     public HttpResponse serve(HttpService delegate, ServiceRequestContext context, HttpRequest request)
             throws Exception {
         BodyBudget.Reservation reservation = budget.startUpload(
                 status -> context.eventLoop().execute(() -> request.abort(status.asRuntimeException())));
         context.setAttr(RESERVATION, reservation);
-        var _ = context.log().whenComplete().thenRun(reservation::release);
+        var _ = context.log().whenComplete().thenRun(reservation::removeHolder);
         var _ = request.whenComplete().whenComplete((_, _) -> reservation.endUpload());
         HttpRequest peeked = request.peekData(new BodyMeter(request, reservation)::addData);
         // A plain publisher, because Armeria's own streams collect the whole body before they run any peek.

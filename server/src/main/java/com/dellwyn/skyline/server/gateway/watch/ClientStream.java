@@ -4,6 +4,11 @@ import io.grpc.Status;
 
 /** The outbound side of a gRPC call or a WebSocket. It is called on the connection's event loop. */
 public interface ClientStream {
+    /** Returns a value that is equal for the streams of one connection. */
+    default Object getConnectionKey() {
+        return this;
+    }
+
     /** Returns how many bytes a write would pass to the socket at once: 0 while an earlier write has not reached it. */
     int getWindowBytes();
 

@@ -37,6 +37,11 @@ interface FrameSink {
     /** Ends the stream with {@code status}. */
     void abort(Status status);
 
+    /** See {@link ClientStream#getConnectionKey}. */
+    default Object getConnectionKey() {
+        return this;
+    }
+
     /** See {@link ClientStream#getSharedWindowBytes}. */
     default int getSharedWindowBytes() {
         return Integer.MAX_VALUE;

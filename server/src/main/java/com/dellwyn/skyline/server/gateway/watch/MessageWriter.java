@@ -97,6 +97,11 @@ final class MessageWriter implements FrameSink {
     }
 
     @Override
+    public Object getConnectionKey() {
+        return stream.getConnectionKey();
+    }
+
+    @Override
     public boolean expandsChanges() {
         return encoder instanceof PlainEncoder;
     }

@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -15,7 +17,7 @@ final class StreamBudget {
     static final long SUSPENSION_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
     static final long RESET_DELAY_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** Less than this is not worth the end of a stream. */
+    /** A stream that holds less ends only after twice the delay, when the end of the larger ones has not been enough. */
     static final int MIN_RESET_BYTES = 64 << 10;
 
     /** Most changes of an account are smaller, and so do not touch the shared counter. */
@@ -25,6 +27,7 @@ final class StreamBudget {
     private static final int DETAILS_LIMIT_FACTOR = 2;
 
     private static final int HARD_LIMIT_FACTOR = 4;
+    private static final int CONNECTION_SHARE_DIVISOR = 8;
     private static final long CREDIT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_OPENING_CREDIT = 256;
 
@@ -41,6 +44,7 @@ final class StreamBudget {
 
     private final long limitBytes;
     private final AtomicLong heldByteCount = new AtomicLong();
+    private final ConcurrentMap<Object, Long> byteCountsByConnection = new ConcurrentHashMap<>();
 
     /** When the answers with details that streams without credit have requested so far are paid for. */
     private final AtomicLong unprovenDetailsEndNs;
@@ -56,6 +60,7 @@ final class StreamBudget {
 
     /** The share of one stream. Confined to its event loop. */
     final class Account {
+        private final Object connectionKey;
         private long pendingByteCount;
         private long unsentByteCount;
         private long chargedByteCount;
@@ -68,8 +73,15 @@ final class StreamBudget {
         private int openingCredit;
         private long lastOpeningNs;
         private long lastDrainedNs;
+        private boolean isClosed;
 
+        /** For a stream with a connection of its own. */
         Account(long nowNs) {
+            this(new Object(), nowNs);
+        }
+
+        Account(Object connectionKey, long nowNs) {
+            this.connectionKey = connectionKey;
             lastOpeningNs = nowNs - CREDIT_INTERVAL_NS;
             lastDrainedNs = nowNs;
         }
@@ -93,11 +105,21 @@ final class StreamBudget {
             unreadFirstAnswerCount += firstAnswerCount;
         }
 
-        /** Must be called at each flush, after each write, and with 0 at the end of the stream. */
+        /** Returns the share for good. A write can close its own stream, and report its bytes afterwards. */
+        void close() {
+            isClosed = true;
+            updateCharge();
+        }
+
+        /** Must be called after each write. */
         void setUnsentBytes(long byteCount, long nowNs) {
+            onFlush(byteCount, false, nowNs);
+        }
+
+        void onFlush(long byteCount, boolean acceptsChanges, long nowNs) {
             unsentByteCount = byteCount;
             if (byteCount == 0) {
-                lastDrainedNs = nowNs;
+                lastDrainedNs = acceptsChanges ? nowNs : lastDrainedNs;
                 readByteCount = writtenByteCount;
                 openingCredit = Math.min(MAX_OPENING_CREDIT, openingCredit + 2 * unreadFirstAnswerCount);
                 unreadFirstAnswerCount = 0;
@@ -123,9 +145,7 @@ final class StreamBudget {
             return openingCredit > 0
                     || (chargedByteCount < INITIAL_WINDOW_BYTES
                             && nowNs - lastOpeningNs >= CREDIT_INTERVAL_NS
-                            && (readByteCount > 0
-                                    || totalByteCount
-                                            <= limitBytes * (hasDetails ? DETAILS_LIMIT_FACTOR : HARD_LIMIT_FACTOR)));
+                            && (readByteCount > 0 || admitsUnprovenStream(hasDetails, totalByteCount)));
         }
 
         boolean tryStartOpening(boolean hasDetails, long nowNs) {
@@ -143,18 +163,29 @@ final class StreamBudget {
 
         Verdict judgeStream(long nowNs) {
             long stallNs = nowNs - lastDrainedNs;
-            if (unsentByteCount == 0 || stallNs < SUSPENSION_DELAY_NS || heldByteCount.get() <= limitBytes) {
+            if (stallNs < SUSPENSION_DELAY_NS || heldByteCount.get() <= limitBytes) {
                 return Verdict.KEEP;
             }
-            return stallNs >= RESET_DELAY_NS && unsentByteCount >= MIN_RESET_BYTES
+            int minResetBytes = stallNs >= 2 * RESET_DELAY_NS ? GRANULE_BYTES : MIN_RESET_BYTES;
+            return stallNs >= RESET_DELAY_NS && unsentByteCount >= minResetBytes
                     ? Verdict.RESET_STREAM
                     : Verdict.SUSPEND_QUERIES;
         }
 
+        /** The new streams of one connection must not take the room above the limit that those of the others need. */
+        private boolean admitsUnprovenStream(boolean hasDetails, long totalByteCount) {
+            return totalByteCount <= limitBytes * (hasDetails ? DETAILS_LIMIT_FACTOR : HARD_LIMIT_FACTOR)
+                    && byteCountsByConnection.getOrDefault(connectionKey, 0L) <= limitBytes / CONNECTION_SHARE_DIVISOR;
+        }
+
         private void updateCharge() {
-            long byteCount = (pendingByteCount + unsentByteCount) / GRANULE_BYTES * GRANULE_BYTES;
+            long byteCount = isClosed ? 0 : (pendingByteCount + unsentByteCount) / GRANULE_BYTES * GRANULE_BYTES;
             if (byteCount != chargedByteCount) {
                 heldByteCount.addAndGet(byteCount - chargedByteCount);
+                byteCountsByConnection.merge(
+                        connectionKey,
+                        byteCount - chargedByteCount,
+                        (sum, change) -> sum + change == 0 ? null : sum + change);
                 chargedByteCount = byteCount;
             }
         }

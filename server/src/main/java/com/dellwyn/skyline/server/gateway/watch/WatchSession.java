@@ -75,7 +75,7 @@ public final class WatchSession {
         this.router = router;
         this.sink = sink;
         writeNanos = services.getMonotonicNs();
-        account = services.streamBudget().new Account(writeNanos);
+        account = services.streamBudget().new Account(sink.getConnectionKey(), writeNanos);
         services.metrics().streamCount.incrementAndGet();
     }
 
@@ -151,7 +151,7 @@ public final class WatchSession {
             List.copyOf(queries).forEach(this::removeQuery);
             loop.removeSession(this);
             sink.close();
-            account.setUnsentBytes(0, services.getMonotonicNs());
+            account.close();
             services.metrics().streamCount.decrementAndGet();
         }
     }
@@ -291,7 +291,8 @@ public final class WatchSession {
     /** Applies the gateway's budget to a client that does not read, and returns whether a batch may be written. */
     private boolean checkSink(long nowNanos) {
         boolean isReady = sink.isReady();
-        account.setUnsentBytes(sink.getUnsentByteCount(), nowNanos);
+        // A stream whose connection has no window left is blocked even if nothing was ever written to it.
+        account.onFlush(sink.getUnsentByteCount(), isReady && sink.getSharedWindowBytes() > 0, nowNanos);
         switch (account.judgeStream(nowNanos)) {
             case KEEP -> {}
             case SUSPEND_QUERIES -> queries.forEach(Query::suspend);

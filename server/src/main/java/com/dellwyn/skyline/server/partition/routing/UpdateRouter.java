@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UpdateRouter implements AutoCloseable {
 
-    private static final int MAX_REQUEST_UPDATE_COUNT = 10_000;
+    public static final int MAX_REQUEST_UPDATE_COUNT = 10_000;
     private static final Tick TIMER_TICK = Tick.ofMillis(25, 0);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final long HANDOFF_RETRY_NANOS = Duration.ofMillis(2).toNanos();

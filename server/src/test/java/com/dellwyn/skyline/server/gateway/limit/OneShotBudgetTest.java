@@ -54,6 +54,37 @@ class OneShotBudgetTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"10000, false", "10000, true", "500000, false"})
+    void underestimatedQueriesOfOneClientDoNotRefuseALightClient(int memberCount, boolean isLagging) {
+        budget.onTick(isLagging, 0);
+        var permits = IntStream.range(0, 40)
+                .mapToObj(_ -> budget.admitQuery("heavy", 0))
+                .toList();
+        var starts = permits.stream().map(permit -> permit.requestStart()).toList();
+        for (int index = 0; index < permits.size(); index++) {
+            if (starts.get(index).isCompletedExceptionally()) {
+                permits.get(index).endWithoutAnswer();
+            } else {
+                permits.get(index).endWithAnswer(memberCount, true);
+            }
+        }
+
+        assertThat(budget.admitQuery("light", 0).delayNs).isZero();
+        assertThatThrownBy(() -> budget.admitQuery("heavy", 0)).hasMessageStartingWith("RESOURCE_EXHAUSTED");
+        assertThat(starts.getLast()).isCompletedExceptionally();
+    }
+
+    @Test
+    void largeQueriesOfEverNewClientsAreBounded() {
+        assertThatThrownBy(() -> {
+                    for (int index = 0; index < 30; index++) {
+                        budget.admitQuery("client " + index, 0).endWithAnswer(10_000, true);
+                    }
+                })
+                .hasMessageStartingWith("RESOURCE_EXHAUSTED");
+    }
+
     @Test
     void queriesThatNeverEndAreBounded() {
         assertThatThrownBy(() -> {

@@ -30,6 +30,27 @@ class StreamBudgetTest {
     }
 
     @Test
+    void smallStalledStreamEndsIfTheBudgetStaysExceeded() {
+        budget.new Account(0).setUnsentBytes(2 * LIMIT_BYTES, 0);
+        stalled.setUnsentBytes(StreamBudget.MIN_RESET_BYTES / 2, 0);
+
+        assertThat(stalled.judgeStream(StreamBudget.RESET_DELAY_NS)).isEqualTo(Verdict.SUSPEND_QUERIES);
+        assertThat(stalled.judgeStream(2 * StreamBudget.RESET_DELAY_NS)).isEqualTo(Verdict.RESET_STREAM);
+    }
+
+    @Test
+    void newStreamsOfOneConnectionLeaveRoomForThoseOfAnother() {
+        for (int index = 0; index < 1_000; index++) {
+            Account account = budget.new Account("heavy", 0);
+            if (account.tryStartOpening(false, 0)) {
+                account.addPendingBytes(LIMIT_BYTES / 16);
+            }
+        }
+
+        assertThat(budget.new Account("light", 0).tryStartOpening(true, 0)).isTrue();
+    }
+
+    @Test
     void newStreamsShareARateOfDetailedAnswersAndAReaderDoesNot() {
         assertThat(Stream.generate(() -> budget.new Account(0).tryStartOpening(true, 0))
                         .limit(100)
