@@ -4,14 +4,17 @@ import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.proto.LocalClusterFile;
 import com.dellwyn.skyline.server.proto.NodeSettings;
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,6 +24,7 @@ import java.util.TreeMap;
  * data directory {@code node-N/}, which holds nothing that a restart needs.
  */
 final class ClusterDirectory {
+    private static final Duration LOCK_RELEASE_TIMEOUT = Duration.ofSeconds(10);
     private static final JsonFormat.Printer PRINTER = JsonFormat.printer().preservingProtoFieldNames();
 
     private final Path directory;
@@ -35,7 +39,8 @@ final class ClusterDirectory {
     }
 
     static boolean containsCluster(Path directory) {
-        return Files.exists(getClusterFile(directory));
+        return Files.exists(getClusterFile(directory))
+                || !listConfigFiles(directory).isEmpty();
     }
 
     /** Runs {@code action} while no other thread or process changes this cluster. */
@@ -83,6 +88,33 @@ final class ClusterDirectory {
         writeEntries(entries);
     }
 
+    void restoreClusterFile() {
+        if (Files.notExists(getClusterFile(directory))) {
+            writeEntries(readEntries());
+        }
+    }
+
+    /** Throws if a process, such as one of {@code skyline node}, uses the default data directory of {@code nodeId}. */
+    void checkUnlocked(int nodeId) {
+        Path dataDirectory = directory.resolve("node-" + nodeId);
+        if (!NodeLauncher.waitUntil(() -> !isLocked(dataDirectory.resolve("lock")), LOCK_RELEASE_TIMEOUT)) {
+            throw new LaunchException("Node %d is still running: a process that cluster.json does not list uses %s"
+                    .formatted(nodeId, dataDirectory));
+        }
+    }
+
+    private static boolean isLocked(Path file) {
+        synchronized (ClusterDirectory.class) {
+            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                return channel.tryLock() == null;
+            } catch (NoSuchFileException e) {
+                return false;
+            } catch (IOException e) {
+                throw new LaunchException("Cannot open %s: %s".formatted(file, e), e);
+            }
+        }
+    }
+
     Path getConfigFile(int nodeId) {
         return directory.resolve("node-" + nodeId + ".json");
     }
@@ -101,11 +133,41 @@ final class ClusterDirectory {
                 .build();
     }
 
+    private static List<Path> listConfigFiles(Path directory) {
+        try {
+            return Files.isDirectory(directory)
+                    ? MoreFiles.listFiles(directory).stream()
+                            .filter(file -> String.valueOf(file.getFileName()).matches("node-\\d+\\.json"))
+                            .toList()
+                    : List.of();
+        } catch (IOException e) {
+            throw new LaunchException("Cannot list the data directory %s: %s".formatted(directory, e), e);
+        }
+    }
+
+    private LocalClusterFile.Node recoverEntry(Path configFile) {
+        NodeConfig config = NodeConfig.load(configFile);
+        if (!configFile.equals(getConfigFile(config.getNodeId()))) {
+            throw new LaunchException(
+                    "%s has node_id %d, which differs from its name".formatted(configFile, config.getNodeId()));
+        }
+        long pid = ProcessHandle.allProcesses()
+                .mapToLong(ProcessHandle::pid)
+                .filter(candidate ->
+                        NodeCommand.findProcess(candidate, configFile).isPresent())
+                .findAny()
+                .orElse(0);
+        return createEntry(config, Math.toIntExact(pid));
+    }
+
+    /** Without {@code cluster.json}, the entries follow from the configurations and the running processes. */
     private Map<Integer, LocalClusterFile.Node> readEntries() {
         LocalClusterFile.Builder content = LocalClusterFile.newBuilder();
         try {
-            if (containsCluster(directory)) {
+            if (Files.exists(getClusterFile(directory))) {
                 JsonFormat.parser().merge(Files.readString(getClusterFile(directory)), content);
+            } else {
+                listConfigFiles(directory).forEach(file -> content.addNodes(recoverEntry(file)));
             }
         } catch (IOException e) {
             throw new LaunchException("Cannot read %s: %s".formatted(getClusterFile(directory), e.getMessage()), e);

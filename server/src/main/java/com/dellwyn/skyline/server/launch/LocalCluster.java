@@ -138,10 +138,16 @@ public final class LocalCluster {
     /** Shuts all nodes down cleanly, and returns when their processes have ended. */
     public void stop() {
         NodeLauncher.stopProcesses(getNodes());
+        getNodes().forEach(node -> directory.checkUnlocked(node.id()));
     }
 
     private void spawnStoppedNodes(Predicate<NodeProcess> filter, List<Integer> startedNodeIds) {
         runLocked(() -> {
+            if (getNodes().stream().anyMatch(NodeProcess::isRunningAtFormerPath)) {
+                throw new LaunchException(
+                        "The data directory was moved while its nodes were running, and they still use the former path. Run 'cluster stop' first");
+            }
+            directory.restoreClusterFile();
             List<NodeProcess> stoppedNodes = getNodes().stream()
                     .filter(filter.and(node -> !node.isRunning()))
                     .toList();

@@ -1,32 +1,68 @@
 package com.dellwyn.skyline.server.launch;
 
 import com.dellwyn.skyline.server.transport.HostPort;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.NoSuchElementException;
+import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Selects and checks the ports of a local cluster. */
 public final class LoopbackPorts {
-    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
-    private static final int MIN_PORT = 10_000;
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
-    private static final int MAX_PORT = 32_000;
+    /** Covers the default ephemeral ranges of Linux, macOS and Windows. */
+    private static final Range<Integer> DEFAULT_EPHEMERAL_RANGE = Range.closedOpen(32_768, HostPort.MAX_PORT + 1);
+
+    private static final Range<Integer> PREFERRED_RANGE = Range.closedOpen(10_000, 32_000);
+    private static final Range<Integer> UNPRIVILEGED_RANGE = Range.closedOpen(1024, HostPort.MAX_PORT + 1);
+    private static final int MIN_RANGE_SIZE = 500;
     private static final int MAX_ATTEMPT_COUNT = 100;
 
     private LoopbackPorts() {}
 
     /** Returns the first of {@code portCount} consecutive free ports. */
     public static int findFreeRange(int portCount) {
+        Range<Integer> range = selectRange(readEphemeralRange(EPHEMERAL_RANGE_FILE));
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-            int firstPort = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT - portCount);
+            int firstPort =
+                    ThreadLocalRandom.current().nextInt(range.lowerEndpoint(), range.upperEndpoint() - portCount);
             if (IntStream.range(firstPort, firstPort + portCount).allMatch(port -> isFree(formatAddress(port)))) {
                 return firstPort;
             }
         }
-        throw new LaunchException(
-                "Found no %d consecutive free ports from %d to %d".formatted(portCount, MIN_PORT, MAX_PORT));
+        throw new LaunchException("Found no %d consecutive free ports from %d to %d"
+                .formatted(portCount, range.lowerEndpoint(), range.upperEndpoint() - 1));
+    }
+
+    /** Avoids {@code ephemeralRange} if it leaves room, so that no outgoing connection takes the port of a stopped node. */
+    static Range<Integer> selectRange(Range<Integer> ephemeralRange) {
+        return Stream.of(PREFERRED_RANGE, UNPRIVILEGED_RANGE)
+                .flatMap(range ->
+                        ImmutableRangeSet.of(ephemeralRange)
+                                .complement()
+                                .subRangeSet(range)
+                                .asDescendingSetOfRanges()
+                                .stream())
+                .filter(range -> range.upperEndpoint() - range.lowerEndpoint() >= MIN_RANGE_SIZE)
+                .findFirst()
+                .orElse(PREFERRED_RANGE);
+    }
+
+    static Range<Integer> readEphemeralRange(Path file) {
+        // Buffered, because the kernel returns nothing after a partial first read of this file.
+        try (Scanner scanner = new Scanner(Files.newBufferedReader(file))) {
+            return Range.closedOpen(scanner.nextInt(), scanner.nextInt() + 1);
+        } catch (IOException | NoSuchElementException e) {
+            return DEFAULT_EPHEMERAL_RANGE;
+        }
     }
 
     public static String formatAddress(int port) {

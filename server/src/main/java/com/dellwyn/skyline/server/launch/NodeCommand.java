@@ -3,15 +3,20 @@ package com.dellwyn.skyline.server.launch;
 import com.dellwyn.skyline.server.node.NodeConfig;
 import com.dellwyn.skyline.server.node.NodeMain;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The command line that runs a node with this JVM's executable and class path. */
 public final class NodeCommand {
+    private static final String MARKER_PREFIX = "-Dskyline.config=";
+
     private NodeCommand() {}
 
     public static ProcessBuilder createProcessBuilder(Path configFile) {
@@ -40,7 +45,28 @@ public final class NodeCommand {
                 .filter(process -> process.info().commandLine().orElse("").contains(marker));
     }
 
+    /**
+     * Returns the process {@code pid} if it is a node that was started before the directory of {@code configFile} was
+     * moved: its configuration is gone from the former path, or it writes to {@code logFile}. A copy has no such process.
+     */
+    static Optional<ProcessHandle> findMovedProcess(long pid, Path configFile, Path logFile) {
+        Pattern marker = Pattern.compile(Pattern.quote(" " + MARKER_PREFIX) + "(.*?"
+                + Pattern.quote(File.separator + configFile.getFileName()) + ") ");
+        return ProcessHandle.of(pid).filter(process -> {
+            Matcher matcher = marker.matcher(process.info().commandLine().orElse(""));
+            return matcher.find() && (Files.notExists(Path.of(matcher.group(1))) || isStandardOutput(pid, logFile));
+        });
+    }
+
+    private static boolean isStandardOutput(long pid, Path file) {
+        try {
+            return Files.isSameFile(Path.of("/proc/" + pid + "/fd/1"), file);
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     private static String createMarker(Path configFile) {
-        return "-Dskyline.config=" + configFile.toAbsolutePath();
+        return MARKER_PREFIX + configFile.toAbsolutePath();
     }
 }

@@ -159,7 +159,7 @@ final class NodeLauncher {
         }
     }
 
-    private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+    static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
         long startNs = System.nanoTime();
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - startNs > timeout.toNanos()) {

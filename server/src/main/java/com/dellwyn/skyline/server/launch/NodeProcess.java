@@ -11,7 +11,15 @@ public record NodeProcess(
 
     /** Returns the node's process, or empty if it has ended. Another program with the same pid is never returned. */
     public Optional<ProcessHandle> findProcess() {
-        return pid == 0 ? Optional.empty() : NodeCommand.findProcess(pid, configFile);
+        return pid == 0
+                ? Optional.empty()
+                : NodeCommand.findProcess(pid, configFile)
+                        .or(() -> NodeCommand.findMovedProcess(pid, configFile, logFile));
+    }
+
+    /** Returns whether the process still uses the former path of its directory. */
+    boolean isRunningAtFormerPath() {
+        return NodeCommand.findProcess(pid, configFile).isEmpty() && isRunning();
     }
 
     public boolean isRunning() {
