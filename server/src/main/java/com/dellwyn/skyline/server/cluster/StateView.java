@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.cluster;
 
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.server.cluster.ClusterView.ZoneRoute;
 import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
@@ -125,6 +126,12 @@ public final class StateView implements ClusterView {
     /** Returns the placement of a partition, or of the control group for a negative {@code groupId}. */
     public GroupPlacement getPlacement(int groupId) {
         return groupId < 0 ? state.getControlGroup() : state.getPartitions(groupId);
+    }
+
+    public static Optional<Member> findMember(ClusterState state, int nodeId) {
+        return state.getMembersList().stream()
+                .filter(member -> member.getNodeId() == nodeId)
+                .findFirst();
     }
 
     public Optional<Member> findMember(int nodeId) {

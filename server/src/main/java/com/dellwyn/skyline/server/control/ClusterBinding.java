@@ -50,7 +50,7 @@ final class ClusterBinding {
         filesById.remove("");
         if (filesById.size() > 1) {
             throw new ClusterMismatchException(
-                    "data_dir has files of several cluster ids: %s. Restore it from one copy, or empty it"
+                    "data_dir has files of several cluster ids: %s. Restore it from one copy, or move it aside if other nodes have its partitions"
                             .formatted(filesById));
         }
         clusterId = filesById.keySet().stream().findAny().orElse("");
@@ -97,7 +97,7 @@ final class ClusterBinding {
         }
         if (readId(raftDirectory.resolve(FILE_NAME)).isEmpty()) {
             throw new ClusterMismatchException(
-                    "data_dir %s has a log, but no readable file names its cluster. Empty it, or if it is certainly of this cluster, copy the file %s into it from another node"
+                    "data_dir %s has a log, but no readable file names its cluster. If it is certainly of this cluster, copy the file %s into it from another node. Otherwise move it aside"
                             .formatted(dataDirectory, FILE_NAME));
         }
         MoreFiles.deleteRecursively(raftDirectory.resolve("log"), RecursiveDeleteOption.ALLOW_INSECURE);

@@ -5,7 +5,9 @@ import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.control.plan.Planner;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ final class ClusterBootstrap {
     private final NodeRuntime runtime;
     private final ControlOptions options;
     private final int partitionCount;
+    private final List<Integer> founderIds;
     private final long startMs;
     private final ThrottledLog waitingLog;
     private final Map<Integer, String> clusterIdsByNode = new TreeMap<>();
@@ -39,13 +42,16 @@ final class ClusterBootstrap {
     private long newestReportedVersion;
     private int maxReporterCount;
     private long lastArrivalMs;
+    private String obstacle = "The control group has no state yet, and collects the views of the nodes.";
+    private boolean awaitsFormerVoters;
 
-    ClusterBootstrap(ControlOptions options, int partitionCount, NodeRuntime runtime) {
+    ClusterBootstrap(ControlOptions options, ViewStore views, NodeRuntime runtime) {
         this.runtime = runtime;
         waitingLog = new ThrottledLog(LOG, runtime);
 
         this.options = options;
-        this.partitionCount = partitionCount;
+        partitionCount = views.get().getPartitionCount();
+        founderIds = views.getControlFounderIds();
         startMs = runtime.getMonotonicMs();
     }
 
@@ -61,8 +67,18 @@ final class ClusterBootstrap {
         return report.getStateVersion() > newestState.getVersion();
     }
 
+    /** Returns why there is no first state yet. */
+    synchronized String getObstacle() {
+        return obstacle;
+    }
+
+    /** Returns the newest view if its control group may still exist, so that the founders can join that group. */
+    synchronized Optional<ClusterState> findBlockedState() {
+        return awaitsFormerVoters ? Optional.of(newestState) : Optional.empty();
+    }
+
     synchronized Optional<ClusterState> findFirstState(List<NodeReport> liveReports, long nowMs) {
-        return newestReportedVersion == 0 ? createState(liveReports, nowMs) : restoreState(nowMs);
+        return newestReportedVersion == 0 ? createState(liveReports, nowMs) : restoreState(liveReports, nowMs);
     }
 
     private Optional<ClusterState> createState(List<NodeReport> liveReports, long nowMs) {
@@ -78,7 +94,7 @@ final class ClusterBootstrap {
                 : Planner.createInitialState(
                         new UUID(runtime.createUniqueId(), runtime.createUniqueId()).toString(),
                         liveReports.stream().map(NodeReport::getMember).toList(),
-                        options.getFounderIds(),
+                        founderIds,
                         partitionCount);
         state.ifPresentOrElse(
                 first -> LOG.info(
@@ -92,31 +108,59 @@ final class ClusterBootstrap {
         return state;
     }
 
-    private Optional<ClusterState> restoreState(long nowMs) {
+    private Optional<ClusterState> restoreState(List<NodeReport> liveReports, long nowMs) {
         if (newestState.getVersion() < newestReportedVersion
                 || nowMs - startMs < Observation.computeFailureTimeoutMs(newestState.getMembersCount())) {
             return Optional.empty();
         }
         if (Set.copyOf(clusterIdsByNode.values()).size() > 1) {
-            waitingLog.warn(
-                    "The nodes have the cluster ids %s. Stop those whose data_dir is from another cluster, and restart this node"
-                            .formatted(clusterIdsByNode));
-            return Optional.empty();
+            return recordObstacle(
+                    "The nodes have the cluster ids %s. Stop those whose data_dir is from another cluster, and restart node %d."
+                            .formatted(clusterIdsByNode, options.getNodeId()));
         }
-        GroupPlacement group = newestState.getControlGroup();
-        List<Integer> founderIds = options.getFounderIds();
-        if (!group.getInitialNodeIdsList().equals(founderIds)
-                || !founderIds.containsAll(StateView.getHostNodeIds(group))) {
-            waitingLog.warn(
-                    "The cluster's control group is on nodes %s. Add them to seeds and empty this node's data_dir"
-                            .formatted(StateView.getHostNodeIds(group)));
-            return Optional.empty();
+        List<Integer> awaitedIds = StateView.getVoterNodeIds(newestState.getControlGroup()).stream()
+                .filter(id -> !founderIds.contains(id) && liveReports.stream().noneMatch(report -> report.getLostNodeIdsList().contains(id)))
+                .filter(id -> liveReports.stream()
+                        .noneMatch(report -> report.getMember().getNodeId() == id && !hasWorkingControlReplica(report)))
+                .sorted()
+                .toList();
+        awaitsFormerVoters = !awaitedIds.isEmpty();
+        if (awaitsFormerVoters) {
+            return recordObstacle(FoundingSurvey.describeAwaitedVoters(options.getNodeId(), awaitedIds));
+        }
+        Map<Integer, Member> members = new TreeMap<>();
+        liveReports.stream()
+                .map(NodeReport::getMember)
+                .filter(member -> founderIds.contains(member.getNodeId()))
+                .forEach(member -> members.put(member.getNodeId(), member));
+        newestState.getMembersList().forEach(member -> members.put(member.getNodeId(), member));
+        if (!members.keySet().containsAll(founderIds)) {
+            return recordObstacle("The control group waits for a report from each of nodes %s.".formatted(founderIds));
         }
         LOG.warn(
                 "The control group has lost its log. Restoring state version {} from a node's view",
                 newestState.getVersion());
         return Optional.of(newestState.toBuilder()
                 .setVersion(newestState.getVersion() + RESTORED_VERSION_GAP)
+                .clearGrowths()
+                .addAllGrowths(SoleMemberFence.listGrowths(newestState))
+                .setControlGroup(GroupPlacement.newBuilder()
+                        .setGroupId(ReplicaHost.CONTROL_GROUP_ID)
+                        .addAllInitialNodeIds(founderIds)
+                        .addAllTargetNodeIds(founderIds))
+                .clearMembers()
+                .addAllMembers(members.values())
                 .build());
+    }
+
+    private Optional<ClusterState> recordObstacle(String description) {
+        obstacle = description;
+        waitingLog.warn(description);
+        return Optional.empty();
+    }
+
+    private static boolean hasWorkingControlReplica(NodeReport report) {
+        return report.getReplicasList().stream()
+                .anyMatch(replica -> replica.getGroupId() == ReplicaHost.CONTROL_GROUP_ID && replica.getCaughtUp());
     }
 }

@@ -5,11 +5,13 @@ import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.proto.ClusterState;
-import com.dellwyn.skyline.server.proto.LocalStateResponse;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
+import com.dellwyn.skyline.server.proto.ProcessIdentity;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
+import com.dellwyn.skyline.server.proto.ReplicationGrpc;
 import com.dellwyn.skyline.server.proto.ReportResponse;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -29,6 +31,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,7 +66,10 @@ public final class ControlAgent implements AutoCloseable {
     private final GrowthExchange growths;
     private final ThrottledLog failureLog;
     private final ThrottledLog joinLog;
-    private final long processId;
+    private final ProcessFence fence;
+    private final PeersFile peers;
+    private final FoundingSurvey founding;
+    private final Set<Integer> lostNodeIds = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -77,23 +83,36 @@ public final class ControlAgent implements AutoCloseable {
     private boolean offersView;
 
     private long acceptedAtMs;
+    private long leaderAnswerMs;
+    private long leaderStateVersion;
     private int reporterCount;
 
     public ControlAgent(
-            ControlOptions options, ViewStore views, PeerChannels channels, LocalRoles roles, NodeRuntime runtime) {
+            ControlOptions options,
+            ViewStore views,
+            ProcessFence fence,
+            PeerChannels channels,
+            LocalRoles roles,
+            NodeRuntime runtime) {
         this.runtime = runtime;
         failureLog = new ThrottledLog(LOG, runtime);
         joinLog = new ThrottledLog(LOG, runtime);
-        processId = runtime.createUniqueId();
+        this.fence = fence;
+        peers = new PeersFile(options, views);
+        leaderAnswerMs = runtime.getMonotonicMs();
         acceptedAtMs = runtime.getMonotonicMs();
 
         this.options = options;
         this.views = views;
         this.roles = roles;
-        this.growths = new GrowthExchange(options, views, channels, runtime, failure);
+        this.growths = new GrowthExchange(options, views, peers.getPeerIds(), channels, runtime, failure);
         this.service = new ControlService(options, views, growths, runtime);
         this.client = new ControlClient(options.seedIds(), channels, views, runtime);
         this.replicas = new LocalReplicas(options.getNodeId(), roles, service, channels, runtime);
+        this.founding = new FoundingSurvey(options, client, peers, lostNodeIds, runtime);
+        if (roles.getRecoveredGroupIds().contains(ReplicaHost.CONTROL_GROUP_ID)) {
+            views.markControlReplicaStored();
+        }
         this.seeds = SeedSurvey.create(options, channels, runtime);
     }
 
@@ -107,24 +126,34 @@ public final class ControlAgent implements AutoCloseable {
 
     /**
      * Returns {@code dataService} as other nodes may call it. A cluster of one refuses them: a caller belongs to another
-     * membership, whose logs and streams must not mix with this node's.
+     * membership, whose logs and streams must not mix with this node's. Any node refuses the Raft streams of a
+     * process that does not hold its node id.
      */
     public BindableService guardService(BindableService dataService) {
+        boolean isAlone = growths.isServingAlone();
         ServerInterceptor refusal = new ServerInterceptor() {
             @Override
             public <Q, R> ServerCall.Listener<Q> interceptCall(
                     ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-                String cause = "Node %d is configured as a cluster of one".formatted(options.getNodeId());
-                call.close(Status.UNAVAILABLE.withDescription(cause), new Metadata());
+                Optional<String> cause = isAlone
+                        ? Optional.of("Node %d is configured as a cluster of one".formatted(options.getNodeId()))
+                        : fence.findStreamRefusal(headers);
+                if (cause.isEmpty()) {
+                    return next.startCall(call, headers);
+                }
+                call.close(Status.UNAVAILABLE.withDescription(cause.get()), new Metadata());
                 return new ServerCall.Listener<>() {};
             }
         };
-        return growths.isServingAlone() ? () -> ServerInterceptors.intercept(dataService, refusal) : dataService;
+        return isAlone || dataService instanceof ReplicationGrpc.AsyncService
+                ? () -> ServerInterceptors.intercept(dataService, refusal)
+                : dataService;
     }
 
-    /** Stops waiting for the seeds among {@code lostNodeIds}. It must precede {@link #start}. */
-    public void forceRecovery(Set<Integer> lostNodeIds) {
-        growths.ignoreSeeds(lostNodeIds);
+    /** Stops waiting for {@code nodeIds}. It must precede {@link #start}. */
+    public void forceRecovery(Set<Integer> nodeIds) {
+        lostNodeIds.addAll(nodeIds);
+        growths.ignoreSeeds(nodeIds);
     }
 
     public void start() {
@@ -186,7 +215,8 @@ public final class ControlAgent implements AutoCloseable {
                     return;
                 }
                 growths.sendNoticesIfDue();
-                replicas.openAssignedReplicas(views.get());
+                selectControlGroup();
+                replicas.openAssignedReplicas(views.get(), views.getControlFounderIds());
                 joined.complete(null);
                 replicas.deleteUnassignedReplicas(views.get());
                 if ((hasConfirmedView || !mayHostReplicas()) && replicas.haveRejoined(views.get())) {
@@ -198,6 +228,9 @@ public final class ControlAgent implements AutoCloseable {
             }
             reportIfDue();
         } catch (StatusRuntimeException e) {
+            if (e.getStatus().getCode() == Status.Code.ALREADY_EXISTS) {
+                leaderAnswerMs = runtime.getMonotonicMs();
+            }
             failureLog.warn("This node cannot report to the control group: " + e.getMessage());
         } catch (UncheckedIOException e) {
             failureLog.warn("This node cannot open or delete a replica, and keeps trying: " + e.getMessage());
@@ -209,34 +242,49 @@ public final class ControlAgent implements AutoCloseable {
         return roleNames.contains(Roles.PARTITION) || roleNames.contains(Roles.CONTROL);
     }
 
-    /** An empty disk does not prove that the cluster is new: every founder must confirm that it has no state. */
     private void foundControlGroup() {
-        List<Integer> founderIds = options.getFounderIds();
-        int agreeingCount = 0;
-        for (int founderId : founderIds) {
-            try {
-                LocalStateResponse response = client.fetchLocalState(founderId);
-                if (response.getState().getVersion() > 0) {
-                    applyState(response.getState());
-                    reportIfDue();
-                    return;
-                }
-                if (!response.getFounderNodeIdsList().equals(founderIds)) {
-                    throw new ClusterMismatchException("seeds begins with nodes %s here, but with nodes %s on node %d"
-                            .formatted(founderIds, response.getFounderNodeIdsList(), founderId));
-                }
-                agreeingCount++;
-            } catch (StatusRuntimeException e) {
-                failureLog.warn("Waiting for seed node %d: %s".formatted(founderId, e.getMessage()));
-            }
+        FoundingSurvey.Result result = founding.surveyCluster();
+        if (result.newestState().getVersion() > 0) {
+            applyState(result.newestState());
+            reportIfDue();
+        } else if (!result.founderIds().isEmpty()) {
+            views.setControlFounderIds(result.founderIds());
+            replicas.openReplica(ReplicaHost.CONTROL_GROUP_ID, result.founderIds());
         }
-        if (agreeingCount == founderIds.size()) {
-            if (!options.member().getRolesList().contains(Roles.CONTROL)) {
-                throw new ClusterMismatchException(
-                        "roles must include control, because seeds makes this node a founder of the control group");
-            }
-            replicas.openReplica(ReplicaHost.CONTROL_GROUP_ID, founderIds);
+    }
+
+    /** Finds the initial members for a new control replica. Those in the view count only if a leader has just confirmed it. */
+    private void selectControlGroup() {
+        StateView view = views.get();
+        if (!lacksControlReplica()) {
+            return;
         }
+        GroupPlacement group = view.getState().getControlGroup();
+        FoundingSurvey.Result result = view.getVersion() == leaderStateVersion && !isLeaderSilent()
+                ? new FoundingSurvey.Result(view.getState(), group.getInitialNodeIdsList())
+                : founding.surveyControlGroup(group);
+        if (!result.founderIds().isEmpty()) {
+            views.setControlFounderIds(result.founderIds());
+            views.saveState();
+        }
+        applyState(result.newestState());
+    }
+
+    /** Deletes a control replica whose group was created with other members than {@code expectedIds}. */
+    private void leaveOtherControlGroup(List<Integer> expectedIds) {
+        List<Integer> founderIds = views.getControlFounderIds();
+        if (!founderIds.isEmpty() && !founderIds.equals(expectedIds)) {
+            LOG.warn("Leaving the control group that nodes {} created, for that of nodes {}", founderIds, expectedIds);
+            replicas.deleteReplica(ReplicaHost.CONTROL_GROUP_ID);
+        }
+    }
+
+    private boolean lacksControlReplica() {
+        return views.getControlFounderIds().isEmpty() && replicas.isAssigned(views.get(), ReplicaHost.CONTROL_GROUP_ID);
+    }
+
+    private boolean isLeaderSilent() {
+        return runtime.getMonotonicMs() - leaderAnswerMs >= Observation.computeFailureTimeoutMs(reporterCount);
     }
 
     /** Reports early when something changed, so that the leader's status and plans follow quickly. */
@@ -244,6 +292,12 @@ public final class ControlAgent implements AutoCloseable {
         ClusterState state = views.get().getState();
         Member member = options.member().toBuilder().setStopping(stopping).build();
         List<ReplicaReport> replicaReports = replicas.createReports(views.get());
+        if (lacksControlReplica()) {
+            replicaReports.add(ReplicaReport.newBuilder()
+                    .setGroupId(ReplicaHost.CONTROL_GROUP_ID)
+                    .addAllAwaitedNodeIds(founding.getAwaitedIds())
+                    .build());
+        }
         OptionalDouble lateCutShare = roles.measureLateCutShare();
         boolean areReplicasFull = roles.areReplicasFull();
         boolean hasNews = stopping
@@ -256,11 +310,13 @@ public final class ControlAgent implements AutoCloseable {
         if (!hasNews && runtime.getMonotonicMs() - acceptedAtMs < getReportIntervalMs()) {
             return;
         }
+        ProcessIdentity identity = fence.getIdentity();
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setMember(member)
                 .setClusterId(state.getClusterId())
                 .setStateVersion(state.getVersion())
-                .setProcessId(processId)
+                .setProcessId(identity.getProcessId())
+                .setIdentity(identity).addAllLostNodeIds(lostNodeIds)
                 .addAllReplicas(replicaReports)
                 .addAllPartitionLoads(roles.getPartitionLoads())
                 .addAllZoneLoads(roles.getZoneLoads())
@@ -277,6 +333,9 @@ public final class ControlAgent implements AutoCloseable {
     }
 
     private void onResponse(NodeReport report, ReportResponse response) {
+        if (!response.getSupersededReason().isEmpty()) {
+            throw new ClusterMismatchException(response.getSupersededReason());
+        }
         if (response.hasState()) {
             applyState(response.getState());
         } else if (response.hasStateSourceNodeId()) {
@@ -291,6 +350,11 @@ public final class ControlAgent implements AutoCloseable {
         acceptedReport = report;
         reporterCount = response.getReporterCount();
         hasConfirmedView |= response.getStateVersion() > 0 && views.get().getVersion() >= response.getStateVersion();
+        leaderStateVersion = offersView ? 0 : response.getStateVersion();
+        if (leaderStateVersion > 0 && leaderStateVersion == views.get().getVersion()) {
+            leaveOtherControlGroup(views.get().getState().getControlGroup().getInitialNodeIdsList());
+        }
+        leaderAnswerMs = runtime.getMonotonicMs();
         acceptedAtMs = runtime.getMonotonicMs();
         response.getTransfersList()
                 .forEach(transfer -> replicas.transferLeadership(transfer.getGroupId(), transfer.getTargetNodeId()));
@@ -310,19 +374,28 @@ public final class ControlAgent implements AutoCloseable {
                 || !canBindTo(state.getClusterId())) {
             return;
         }
+        ProcessFence.findSupersededReason(fence.getIdentity(), state).ifPresent(reason -> {
+            throw new ClusterMismatchException(reason);
+        });
         offersView = StateMerge.lacksChanges(state, current);
         if (offersView) {
             return;
         }
         // Before the node is a member: a sole voter, which may be control's, first needs Raft's answer from its seeds.
         views.bindCluster(state.getClusterId());
-        // A second process with this node's id must not open the first one's replicas.
+        // At a new address the node waits for the leader's consent, unless control may need this node to elect one.
         if (current.getVersion() > 0
-                || state.getMembersList().stream()
-                        .anyMatch(member -> member.getNodeId() == options.getNodeId()
-                                && member.getPeerAddress()
-                                        .equals(options.member().getPeerAddress()))) {
+                || StateView.findMember(state, options.getNodeId())
+                        .filter(member ->
+                                member.getPeerAddress().equals(options.member().getPeerAddress()) || isLeaderSilent())
+                        .isPresent()) {
+            GroupPlacement group = state.getControlGroup();
+            if (current.getVersion() == 0
+                    && !Set.copyOf(views.getControlFounderIds()).equals(Set.copyOf(StateView.getVoterNodeIds(group)))) {
+                leaveOtherControlGroup(group.getInitialNodeIdsList());
+            }
             views.publishState(state);
+            peers.saveMembers(state);
             views.saveState();
         }
     }

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
+import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.ControlGrpc;
 import com.dellwyn.skyline.server.proto.LocalStateRequest;
 import com.dellwyn.skyline.server.proto.LocalStateResponse;
@@ -18,6 +19,7 @@ import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /** The client side of control. Reports find the leader, and the operator's calls follow them. */
@@ -67,7 +69,7 @@ final class ControlClient implements ClusterAdmin {
                 views.addAddressHint(response.getLeaderNodeId(), response.getLeaderPeerAddress());
             }
             leaderId = response.getLeaderNodeId();
-        } else if (!response.getAccepted()) {
+        } else if (!response.getAccepted() || (response.getStateVersion() == 0 && isOutsideControlGroup(leaderId))) {
             selectNextCandidate();
         }
         return response;
@@ -77,13 +79,31 @@ final class ControlClient implements ClusterAdmin {
         return createStub(nodeId, CALL_TIMEOUT_MS).getLocalState(LocalStateRequest.getDefaultInstance());
     }
 
+    Future<LocalStateResponse> startStateFetch(int nodeId) {
+        return ControlGrpc.newFutureStub(channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS))
+                .withDeadline(runtime.createDeadline(Duration.ofMillis(CALL_TIMEOUT_MS)))
+                .getLocalState(LocalStateRequest.getDefaultInstance());
+    }
+
     @Override
     public CompletableFuture<StatusResponse> getStatus() {
         return CompletableFuture.supplyAsync(
                         () -> createStub(leaderId, CALL_TIMEOUT_MS)
                                 .getClusterStatus(StatusRequest.getDefaultInstance()),
                         runtime::startVirtualThread)
+                .thenCompose(this::completeStatus)
                 .exceptionallyCompose(_ -> reports.surveyNodes(views.get().getState()));
+    }
+
+    /** A leader without a state knows no node and decides nothing, so only its problems count. */
+    private CompletableFuture<StatusResponse> completeStatus(StatusResponse leaderStatus) {
+        return leaderStatus.getPartitionsCount() > 0
+                ? CompletableFuture.completedFuture(leaderStatus)
+                : reports.surveyNodes(views.get().getState())
+                        .thenApply(status -> status.toBuilder()
+                                .clearControlLeader()
+                                .addAllProblems(leaderStatus.getProblemsList())
+                                .build());
     }
 
     @Override
@@ -114,6 +134,13 @@ final class ControlClient implements ClusterAdmin {
 
     void markRejoined() {
         rejoined = true;
+    }
+
+    /** Such a leader belongs to a new group of empty founders, and the group of the view may still be running. */
+    private boolean isOutsideControlGroup(int nodeId) {
+        ClusterState state = views.get().getState();
+        return state.getVersion() > 0
+                && !StateView.getHostNodeIds(state.getControlGroup()).contains(nodeId);
     }
 
     private void selectNextCandidate() {

@@ -13,6 +13,8 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,7 @@ final class ControlLeader {
 
     private final NodeRuntime runtime;
     private final ControlOptions options;
+    private final ViewStore views;
     private final ControlStateMachine stateMachine;
     private final Replica<Boolean> replica;
     private final long term;
@@ -53,7 +56,8 @@ final class ControlLeader {
         lastRoundMs = runtime.getMonotonicMs();
 
         this.options = options;
-        this.bootstrap = new ClusterBootstrap(options, views.get().getPartitionCount(), runtime);
+        this.bootstrap = new ClusterBootstrap(options, views, runtime);
+        this.views = views;
         this.fence = views.getFence();
         this.stateMachine = stateMachine;
         this.replica = replica;
@@ -76,7 +80,16 @@ final class ControlLeader {
                     .asRuntimeException();
         }
         int senderId = report.getMember().getNodeId();
-        if (options.isConfiguredAlone() && senderId != options.getNodeId()) {
+        Optional<String> supersededReason = ProcessFence.findSupersededReason(report.getIdentity(), state);
+        if (supersededReason.isPresent()) {
+            return ReportResponse.newBuilder()
+                    .setSupersededReason(supersededReason.get())
+                    .build();
+        }
+        // Its configuration would let a copy of this node found or run the cluster without the new member.
+        if (options.isConfiguredAlone()
+                && senderId != options.getNodeId()
+                && Math.max(state.getMembersCount(), views.get().getNodeCount()) <= 1) {
             throw Status.FAILED_PRECONDITION
                     .withDescription(
                             "Node %d is configured as a cluster of one. Add node %d to its seeds and restart it"
@@ -89,8 +102,14 @@ final class ControlLeader {
         if (state.getVersion() > 0 && report.hasState()) {
             offeredViews.put(senderId, report.getState());
         }
-        return reports.acceptReport(report, state, runtime.getMonotonicMs()).toBuilder()
-                .setRequestsState(requestsState)
+        ReportResponse.Builder response = reports.acceptReport(report, state, runtime.getMonotonicMs()).toBuilder();
+        if (state.getVersion() == 0) {
+            bootstrap
+                    .findBlockedState()
+                    .filter(view -> view.getVersion() > report.getStateVersion())
+                    .ifPresent(response::setState);
+        }
+        return response.setRequestsState(requestsState)
                 .setClusterLoad(clusterLoad)
                 .build();
     }
@@ -133,6 +152,7 @@ final class ControlLeader {
         return StatusBuilder.buildStatus(
                         state, reports.createObservation(runtime.getMonotonicMs(), state.getMembersCount()))
                 .setControlLeader(options.getNodeId())
+                .addAllProblems(state.getVersion() == 0 ? List.of(bootstrap.getObstacle()) : List.of())
                 .build();
     }
 

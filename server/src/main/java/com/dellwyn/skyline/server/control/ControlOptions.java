@@ -2,24 +2,41 @@ package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.server.proto.ControlPolicy;
 import com.dellwyn.skyline.server.proto.Member;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * The part of a node's configuration that concerns control.
  *
  * @param seedIds sorted
  * @param initialNodeCount how many nodes must report before a new cluster places its partitions
+ * @param configuredAddresses by node, the peer address that this node dials instead of the one in its view
+ * @param peersFile see {@link PeersFile}
  */
-public record ControlOptions(Member member, List<Integer> seedIds, int initialNodeCount, ControlPolicy policy) {
+public record ControlOptions(
+        Member member,
+        List<Integer> seedIds,
+        int initialNodeCount,
+        ControlPolicy policy,
+        String clusterName,
+        Map<Integer, String> configuredAddresses,
+        Path peersFile) {
     private static final int MAX_FOUNDER_COUNT = 3;
 
     int getNodeId() {
         return member.getNodeId();
     }
 
-    /** Returns whether this node admits no other, because it would found a second cluster after the loss of its disk. */
+    /** Returns whether the configuration is that of a cluster of one. The last seed of a larger cluster has it too. */
     boolean isConfiguredAlone() {
         return seedIds.equals(List.of(getNodeId())) && initialNodeCount == 1;
+    }
+
+    /** The configuration wins over the view, so that a cluster whose seeds have new addresses can restart. */
+    public Optional<String> findPeerAddress(int nodeId, ViewStore views) {
+        return Optional.ofNullable(configuredAddresses.get(nodeId)).or(() -> views.findPeerAddress(nodeId));
     }
 
     /** Returns the members with which a new cluster creates its control group. */

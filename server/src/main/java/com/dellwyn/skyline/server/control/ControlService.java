@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,7 +43,12 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private volatile @Nullable LocalReplica localReplica;
     private volatile @Nullable ControlLeader leader;
 
-    ControlService(ControlOptions options, ViewStore views, GrowthExchange growths, NodeRuntime runtime) {
+    ControlService(
+            ControlOptions options,
+            ViewStore views,
+            GrowthExchange growths,
+            
+            NodeRuntime runtime) {
         this.growths = growths;
         this.runtime = runtime;
         leaderThread = runtime.createScheduler("control-leader");
@@ -62,8 +68,15 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
         return replica;
     }
 
+    /** Returns whether the local replica has applied a state. */
+    boolean hasState() {
+        LocalReplica local = localReplica;
+        return local != null && local.stateMachine().getState().getVersion() > 0;
+    }
+
     void onReplicaDeleted() {
         localReplica = null;
+        views.setControlFounderIds(List.of());
     }
 
     @Override
@@ -82,6 +95,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
                 () -> LocalStateResponse.newBuilder()
                         .setState(views.get().getState())
                         .addAllFounderNodeIds(options.getFounderIds())
+                        .addAllControlFounderIds(views.getControlFounderIds())
                         .build());
     }
 
@@ -112,6 +126,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private ReportResponse redirectReport(NodeReport report) {
         ReportResponse.Builder response = ReportResponse.newBuilder();
         ClusterState state = views.get().getState();
+        ProcessFence.findSupersededReason(report.getIdentity(), state).ifPresent(response::setSupersededReason);
         LocalReplica local = localReplica;
         OptionalInt leaderId = local != null
                 ? local.replica().getLeaderNodeId()
@@ -139,7 +154,8 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
             leader = null;
             if (term != ControlStateMachine.NOT_LEADER) {
                 LOG.info("This node leads the control group in term {}", term);
-                leader = new ControlLeader(options, views, local.stateMachine(), local.replica(), term, runtime);
+                leader = new ControlLeader(
+                        options, views, local.stateMachine(), local.replica(), term, runtime);
             }
         }
         try {

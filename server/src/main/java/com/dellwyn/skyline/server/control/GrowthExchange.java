@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -34,14 +35,16 @@ final class GrowthExchange {
     private final ThrottledLog waitingLog;
     private final Set<Integer> awaitedSeedIds;
     private final boolean restartsAsSoleMember;
+    private final boolean hasFormerPeers;
     private long listeningEndMs;
     private long nextNoticeMs;
     private boolean verified;
 
-    /** {@code failure} completes exceptionally when this node is fenced. */
+    /** {@code formerPeerIds} are from the {@link PeersFile}. {@code failure} completes exceptionally when this node is fenced. */
     GrowthExchange(
             ControlOptions options,
             ViewStore views,
+            List<Integer> formerPeerIds,
             PeerChannels channels,
             NodeRuntime runtime,
             CompletableFuture<?> failure) {
@@ -53,6 +56,8 @@ final class GrowthExchange {
         waitingLog = new ThrottledLog(LOG, runtime);
         restartsAsSoleMember = views.get().getState().getMembersCount() == 1;
         awaitedSeedIds = new TreeSet<>(restartsAsSoleMember ? options.seedIds() : Set.of());
+        awaitedSeedIds.addAll(restartsAsSoleMember ? formerPeerIds : List.of());
+        hasFormerPeers = !formerPeerIds.isEmpty();
         awaitedSeedIds.remove(options.getNodeId());
     }
 
@@ -68,7 +73,8 @@ final class GrowthExchange {
 
     /** Returns whether this process is a cluster of one, which admits no other node. */
     boolean isServingAlone() {
-        return options.isConfiguredAlone() && views.get().getState().getMembersCount() <= 1;
+        int memberCount = views.get().getNodeCount();
+        return options.isConfiguredAlone() && (memberCount == 1 || (memberCount == 0 && !hasFormerPeers));
     }
 
     /** Returns whether this node may open its replicas. It blocks while it asks its seeds. */

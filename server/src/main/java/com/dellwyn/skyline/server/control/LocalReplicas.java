@@ -69,14 +69,15 @@ final class LocalReplicas {
 
     /** Returns whether each replica has caught up, has copied its history, and is a voter, unless it is leaving its group. */
     boolean haveRejoined(StateView view) {
-        return replicas.entrySet().stream()
-                .filter(entry -> isAssigned(view, entry.getKey()))
-                .allMatch(entry -> entry.getValue().isCaughtUp()
-                        && !entry.getValue().getHistoryStatus(nodeId).isCopying()
-                        && (entry.getValue().getMemberNodeIds().contains(nodeId)
-                                || view.getPlacement(entry.getKey())
-                                        .getLeavingNodeIdsList()
-                                        .contains(nodeId)));
+        return (hasControlReplica() || !isAssigned(view, ReplicaHost.CONTROL_GROUP_ID))
+                && replicas.entrySet().stream()
+                        .filter(entry -> isAssigned(view, entry.getKey()))
+                        .allMatch(entry -> entry.getValue().isCaughtUp()
+                                && !entry.getValue().getHistoryStatus(nodeId).isCopying()
+                                && (entry.getValue().getMemberNodeIds().contains(nodeId)
+                                        || view.getPlacement(entry.getKey())
+                                                .getLeavingNodeIdsList()
+                                                .contains(nodeId)));
     }
 
     /**
@@ -98,11 +99,19 @@ final class LocalReplicas {
         unopenedGroupIds.remove(groupId);
     }
 
-    /** Also opens the stored replicas that {@code view} does not assign, because their groups may still need them. */
-    void openAssignedReplicas(StateView view) {
+    /**
+     * Also opens the stored replicas that {@code view} does not assign, because their groups may still need them. The
+     * control replica stays closed while {@code controlFounderIds} is empty.
+     */
+    void openAssignedReplicas(StateView view, List<Integer> controlFounderIds) {
         for (int groupId = ReplicaHost.CONTROL_GROUP_ID; groupId < view.getPartitionCount(); groupId++) {
             if (isAssigned(view, groupId) || unopenedGroupIds.contains(groupId)) {
-                openReplica(groupId, view.getPlacement(groupId).getInitialNodeIdsList());
+                List<Integer> initialNodeIds = groupId == ReplicaHost.CONTROL_GROUP_ID
+                        ? controlFounderIds
+                        : view.getPlacement(groupId).getInitialNodeIdsList();
+                if (!initialNodeIds.isEmpty()) {
+                    openReplica(groupId, initialNodeIds);
+                }
                 leavingMembers.put(
                         groupId,
                         view.getPlacement(groupId).getLeavingNodeIdsList().stream()
@@ -119,15 +128,20 @@ final class LocalReplicas {
                 removalChecks.remove(groupId);
             } else if (checkRemoval(view.getPlacement(groupId))) {
                 LOG.info("Deleting the replica of group {}, which has moved to other nodes", groupId);
-                if (groupId == ReplicaHost.CONTROL_GROUP_ID) {
-                    controlService.onReplicaDeleted();
-                }
-                roles.deleteReplica(groupId);
-                replicas.remove(groupId);
-                operations.remove(groupId);
-                removalChecks.remove(groupId);
+                deleteReplica(groupId);
             }
         }
+    }
+
+    void deleteReplica(int groupId) {
+        if (groupId == ReplicaHost.CONTROL_GROUP_ID) {
+            controlService.onReplicaDeleted();
+        }
+        roles.deleteReplica(groupId);
+        replicas.remove(groupId);
+        unopenedGroupIds.remove(groupId);
+        operations.remove(groupId);
+        removalChecks.remove(groupId);
     }
 
     /** The control leader must have just confirmed {@code view}: an older one could undo a completed move. */
@@ -182,7 +196,7 @@ final class LocalReplicas {
         List<ReplicaReport> reports = new ArrayList<>();
         replicas.forEach((groupId, replica) -> reports.add(ReplicaReport.newBuilder()
                 .setGroupId(groupId)
-                .setLeader(isLeader(replica))
+                .setLeader(isLeader(replica) && (groupId != ReplicaHost.CONTROL_GROUP_ID || controlService.hasState()))
                 .setCaughtUp(replica.isCaughtUp())
                 .addAllAwaitedNodeIds(replica.getAwaitedNodeIds())
                 .addAllDamagedNodeIds(replica.getDamagedNodeIds())
@@ -243,7 +257,7 @@ final class LocalReplicas {
         Replica<?> replica = getReplica(groupId);
         RemovalCheck check = removalChecks.get(groupId);
         if (check != null && !check.hasExpired(runtime.getMonotonicMs())) {
-            return check.isRemovalProven() && !isLeader(replica);
+            return check.isRemovalProven(groupId) && !isLeader(replica);
         }
         if (replica.getMembershipIndex().isPresent()) {
             removalChecks.put(
@@ -275,7 +289,7 @@ final class LocalReplicas {
         return Optional.ofNullable(replicas.get(groupId));
     }
 
-    private boolean isAssigned(StateView view, int groupId) {
+    boolean isAssigned(StateView view, int groupId) {
         return StateView.getHostNodeIds(view.getPlacement(groupId)).contains(nodeId);
     }
 

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.server.proto.Membership;
 import com.dellwyn.skyline.server.replication.Replica;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.google.common.collect.Maps;
 import java.util.Collections;
 import java.util.List;
@@ -40,10 +41,13 @@ final class RemovalCheck {
         return nowMs >= deadlineMs;
     }
 
-    boolean isRemovalProven() {
+    /** Any control group with a leader supersedes an earlier one, since it merges what the views know. */
+    boolean isRemovalProven(int groupId) {
         return provesRemoval(
                 nodeId,
-                MembershipExchange.describeMembership(replica, false),
+                groupId == ReplicaHost.CONTROL_GROUP_ID
+                        ? Membership.getDefaultInstance()
+                        : MembershipExchange.describeMembership(replica, false),
                 Maps.transformValues(
                         Maps.filterValues(calls, call -> call.state() == Future.State.SUCCESS), Future::resultNow));
     }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.control;
 
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.control.plan.Observation.ReceivedReport;
 import com.dellwyn.skyline.server.proto.ClusterState;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The latest report of each node, and what to answer, during one control leadership. Thread-safe. */
 final class ReportTable {
@@ -38,19 +40,22 @@ final class ReportTable {
     synchronized ReportResponse acceptReport(NodeReport report, ClusterState state, long nowMs) {
         Member member = report.getMember();
         ReceivedReport previous = reports.get(member.getNodeId());
-        boolean isLive = previous != null
-                && nowMs - previous.receivedAtMs() < Observation.computeFailureTimeoutMs(state.getMembersCount());
+        long timeoutMs = Observation.computeFailureTimeoutMs(state.getMembersCount());
+        boolean isLive = previous != null && nowMs - previous.receivedAtMs() < timeoutMs;
         ReceivedReport received = new ReceivedReport(report, nowMs, nowMs);
-        if (previous != null && isLive) {
-            String knownAddress = previous.report().getMember().getPeerAddress();
-            if (!knownAddress.equals(member.getPeerAddress())) {
-                throw Status.ALREADY_EXISTS
-                        .withDescription("node_id %d is in use at %s".formatted(member.getNodeId(), knownAddress))
-                        .asRuntimeException();
-            }
-            if (previous.report().getProcessId() == report.getProcessId()) {
-                received = new ReceivedReport(poolSamples(report, previous.report()), nowMs, previous.liveSinceMs());
-            }
+        // The holder of the id may not have found this leader yet.
+        Optional<Member> holder = previous != null && isLive
+                ? Optional.of(previous.report().getMember())
+                : StateView.findMember(state, member.getNodeId())
+                        .filter(known -> !known.getDown() && nowMs - startMs < timeoutMs);
+        String knownAddress = holder.orElse(member).getPeerAddress();
+        if (!knownAddress.equals(member.getPeerAddress())) {
+            throw Status.ALREADY_EXISTS
+                    .withDescription("node_id %d is in use at %s".formatted(member.getNodeId(), knownAddress))
+                    .asRuntimeException();
+        }
+        if (previous != null && isLive && previous.report().getProcessId() == report.getProcessId()) {
+            received = new ReceivedReport(poolSamples(report, previous.report()), nowMs, previous.liveSinceMs());
         }
         reports.put(member.getNodeId(), received);
         ReportResponse.Builder response = ReportResponse.newBuilder()

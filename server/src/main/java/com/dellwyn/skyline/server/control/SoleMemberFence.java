@@ -126,7 +126,7 @@ final class SoleMemberFence {
             return runs.getRunIdsList();
         } catch (IOException e) {
             throw new ClusterMismatchException(
-                    "%s is unreadable: %s. Delete it if this cluster has one node, and empty data_dir otherwise"
+                    "%s is unreadable: %s. Delete it if this cluster has one node, and move data_dir aside otherwise"
                             .formatted(runsFile, e.getMessage()));
         }
     }

@@ -4,7 +4,9 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
+import com.google.common.collect.Maps;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,10 +18,11 @@ import java.util.TreeMap;
 final class StateMerge {
     private StateMerge() {}
 
-    /** Returns whether {@code state} would take a node with {@code view} back to an earlier placement. */
+    /** Returns whether {@code state} would take a node with {@code view} back to an earlier placement or address. */
     static boolean lacksChanges(ClusterState state, ClusterState view) {
         return state.getPartitionsCount() == view.getPartitionsCount()
-                && view.getPartitionsList().stream().anyMatch(group -> isLater(group, state));
+                && (view.getPartitionsList().stream().anyMatch(group -> isLater(group, state))
+                        || !listMovedMembers(state, view).isEmpty());
     }
 
     /** Returns {@code state} if a node with {@code view} can follow it, and otherwise a successor of both. */
@@ -44,10 +47,23 @@ final class StateMerge {
                 .filter(member -> hostIds.contains(member.getNodeId()))
                 .forEach(member -> members.put(member.getNodeId(), member));
         state.getMembersList().forEach(member -> members.put(member.getNodeId(), member));
+        listMovedMembers(state, view).forEach(member -> members.put(member.getNodeId(), member));
         if (view.getGrowthsCount() > state.getGrowthsCount()) {
             merged.clearGrowths().addAllGrowths(view.getGrowthsList());
         }
         return merged.clearMembers().addAllMembers(members.values()).build();
+    }
+
+    /** Returns the members of {@code view} that {@code state} has at an earlier address. */
+    private static List<Member> listMovedMembers(ClusterState state, ClusterState view) {
+        Map<Integer, Member> members = Maps.uniqueIndex(state.getMembersList(), Member::getNodeId);
+        return view.getMembersList().stream()
+                .filter(member -> {
+                    Member known = members.getOrDefault(member.getNodeId(), member);
+                    return known.getAddressSinceVersion() < member.getAddressSinceVersion()
+                            && !known.getPeerAddress().equals(member.getPeerAddress());
+                })
+                .toList();
     }
 
     private static boolean isLater(GroupPlacement group, ClusterState state) {

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /** A node's latest view, with a copy on disk from which the node restarts while the control group has no quorum. */
 public final class ViewStore implements Supplier<ClusterView> {
+    static final String FILE_NAME = "cluster-state.gz";
+
     private static final Logger LOG = LoggerFactory.getLogger(ViewStore.class);
 
     /** A {@link StoredState} in gzip, whose checksum detects corruption. */
@@ -35,10 +38,12 @@ public final class ViewStore implements Supplier<ClusterView> {
     private final SoleMemberFence fence;
     private final Map<Integer, String> addressHints = new ConcurrentHashMap<>();
     private volatile StateView view;
+    private volatile List<Integer> controlFounderIds;
+    private volatile boolean hasControlReplica;
 
     /** Loads the stored view. Throws {@link ClusterMismatchException} if it does not fit the arguments. */
     public ViewStore(Path dataDirectory, int nodeId, int partitionCount) {
-        this.file = dataDirectory.resolve("cluster-state.gz");
+        this.file = dataDirectory.resolve(FILE_NAME);
         this.nodeId = nodeId;
         this.fence = new SoleMemberFence(dataDirectory);
         this.view = StateView.createEmpty(partitionCount);
@@ -47,6 +52,7 @@ public final class ViewStore implements Supplier<ClusterView> {
             throw new ClusterMismatchException("node_id is %d, but %s belongs to node %d"
                     .formatted(nodeId, dataDirectory, stored.get().getNodeId()));
         }
+        controlFounderIds = stored.map(StoredState::getControlFounderIdsList).orElse(List.of());
         Optional<ClusterState> state = stored.map(StoredState::getState);
         binding = new ClusterBinding(
                 dataDirectory, file, state.map(ClusterState::getClusterId).orElse(""));
@@ -67,6 +73,26 @@ public final class ViewStore implements Supplier<ClusterView> {
         return view.findMember(peerId)
                 .map(Member::getPeerAddress)
                 .or(() -> Optional.ofNullable(addressHints.get(peerId)));
+    }
+
+    /** Returns the initial members of the group of this node's control replica, or empty if it has none. */
+    List<Integer> getControlFounderIds() {
+        List<Integer> founderIds = controlFounderIds;
+        if (!hasControlReplica) {
+            return List.of();
+        }
+        return founderIds.isEmpty() ? view.getState().getControlGroup().getInitialNodeIdsList() : founderIds;
+    }
+
+    /** Records that this node opens a control replica, or with an empty list that it has deleted it. */
+    void setControlFounderIds(List<Integer> founderIds) {
+        controlFounderIds = founderIds;
+        hasControlReplica = !founderIds.isEmpty();
+    }
+
+    /** Records that an earlier process has left a control replica on disk. */
+    void markControlReplicaStored() {
+        hasControlReplica = true;
     }
 
     SoleMemberFence getFence() {
@@ -105,6 +131,7 @@ public final class ViewStore implements Supplier<ClusterView> {
                 StoredState.newBuilder()
                         .setNodeId(nodeId)
                         .setState(view.getState())
+                        .addAllControlFounderIds(getControlFounderIds())
                         .build()
                         .writeTo(output);
             }

@@ -3,6 +3,8 @@ package com.dellwyn.skyline.server.node;
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.control.ControlAgent;
+import com.dellwyn.skyline.server.control.ControlOptions;
+import com.dellwyn.skyline.server.control.ProcessFence;
 import com.dellwyn.skyline.server.control.ViewStore;
 import com.dellwyn.skyline.server.gateway.GatewayOptions;
 import com.dellwyn.skyline.server.gateway.GatewayRole;
@@ -30,7 +32,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,6 +67,8 @@ final class Node implements AutoCloseable {
         HeapTrimmer.startIfSupported(resources);
         ViewStore views = new ViewStore(config.getDataDirectory(), config.getNodeId(), settings.getPartitionCount());
         NodeRuntime runtime = new SystemRuntime(() -> views.get().getTickSchedule());
+        ControlOptions controlOptions = config.toControlOptions();
+        ProcessFence fence = new ProcessFence(controlOptions, views, runtime.createUniqueId());
         NodeMetrics metrics = resources.addResource(new NodeMetrics());
         PeerNetwork network = resources.addResource(new PeerNetwork(
                 new PeerIdentity(
@@ -74,10 +77,10 @@ final class Node implements AutoCloseable {
                         Versions.getBuildVersion(),
                         Versions.getPeerProtocol(),
                         views::getClusterId),
-                nodeId -> findPeerAddress(views, nodeId),
+                nodeId -> controlOptions.findPeerAddress(nodeId, views).orElse(null),
                 config.getSecurityDirectory().map(Credentials::getNodeTlsFiles).orElse(null)));
-        MonitoredChannels channels = resources.addResource(
-                new MonitoredChannels(new MeteredChannels(network, metrics.getRegistry()), runtime));
+        MonitoredChannels channels = resources.addResource(new MonitoredChannels(
+                new MeteredChannels(fence.addIdentityHeader(network), metrics.getRegistry()), runtime));
         BackendRoles roles = resources.addResource(new BackendRoles(
                 config,
                 views,
@@ -91,7 +94,7 @@ final class Node implements AutoCloseable {
         lostNodeIds.ifPresent(roles::forceRecovery);
         resources.addResource(gatewayResources);
         ControlAgent agent =
-                resources.addResource(new ControlAgent(config.toControlOptions(), views, channels, roles, runtime));
+                resources.addResource(new ControlAgent(controlOptions, views, fence, channels, roles, runtime));
         lostNodeIds.ifPresent(agent::forceRecovery);
         List<BindableService> services = new ArrayList<>(roles.getServices());
         services.addAll(agent.getServices());
@@ -138,17 +141,6 @@ final class Node implements AutoCloseable {
         if (lockFile.tryLock() == null) {
             throw new ConfigException("data_dir %s is in use by another process".formatted(directory));
         }
-    }
-
-    /** The configuration wins over the view, so that a cluster whose seeds have new addresses can restart. */
-    private @Nullable String findPeerAddress(ViewStore views, int nodeId) {
-        String address = settings.getPeerAddressOverridesOrDefault(nodeId, null);
-        if (address == null) {
-            address = nodeId == config.getNodeId()
-                    ? settings.getAdvertisedPeerAddress()
-                    : settings.getSeedsOrDefault(nodeId, null);
-        }
-        return address != null ? address : views.findPeerAddress(nodeId).orElse(null);
     }
 
     private GatewayOptions createGatewayOptions() throws IOException {

@@ -15,7 +15,9 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** A node's validated settings, with every default filled in. All methods throw {@link ConfigException}. */
@@ -107,11 +109,17 @@ public final class NodeConfig {
     }
 
     public ControlOptions toControlOptions() {
+        Map<Integer, String> addresses = new TreeMap<>(settings.getSeedsMap());
+        addresses.put(getNodeId(), settings.getAdvertisedPeerAddress());
+        addresses.putAll(settings.getPeerAddressOverridesMap());
         return new ControlOptions(
                 toMember(),
                 settings.getSeedsMap().keySet().stream().sorted().toList(),
                 settings.getInitialNodeCount(),
-                settings.getPolicy());
+                settings.getPolicy(),
+                settings.getClusterName(),
+                addresses,
+                baseDirectory.resolve("node-" + getNodeId() + ".peers").normalize());
     }
 
     /** Returns this node as the control group records it. */

@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
 import com.dellwyn.skyline.server.control.ControlAgent;
+import com.dellwyn.skyline.server.control.ControlOptions;
+import com.dellwyn.skyline.server.control.ProcessFence;
 import com.dellwyn.skyline.server.control.ViewStore;
 import com.dellwyn.skyline.server.node.BackendRoles;
 import com.dellwyn.skyline.server.node.NodeConfig;
@@ -10,8 +12,22 @@ import com.dellwyn.skyline.server.replication.StorageOptions;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
+import com.dellwyn.skyline.server.transport.HostPort;
 import com.dellwyn.skyline.server.transport.MonitoredChannels;
+import com.dellwyn.skyline.server.transport.PeerChannels;
+import com.google.common.net.InetAddresses;
 import io.grpc.BindableService;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.stub.MetadataUtils;
 import io.micrometer.core.instrument.Clock;
 import io.micrometer.core.instrument.simple.SimpleConfig;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -25,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 /** One process with all four production roles, which it starts and stops in the order of a real node. */
 final class ClusterNode {
     private static final int SEGMENT_BYTES = 64 << 10;
+    private static final int UNKNOWN_MACHINE_ID = -1;
+    private static final Metadata.Key<String> CALLER_MACHINE_KEY =
+            Metadata.Key.of("caller-machine", Metadata.ASCII_STRING_MARSHALLER);
 
     final SimulatedProcess process;
     final ViewStore views;
@@ -40,9 +59,11 @@ final class ClusterNode {
         process = machine.getProcess();
         process.getCpu().configure(settings.coreCount(), settings.cpuCostFactor());
         views = new ViewStore(config.getDataDirectory(), config.getNodeId(), settings.partitionCount());
+        ControlOptions options = config.toControlOptions();
+        ProcessFence fence = new ProcessFence(options, views, process.createUniqueId());
         environment = new NodeEnvironment(
                 process,
-                new MonitoredChannels(network.createChannels(process), process),
+                new MonitoredChannels(fence.addIdentityHeader(createChannels(options)), process),
                 new StorageOptions(
                         SEGMENT_BYTES,
                         SEGMENT_BYTES,
@@ -53,7 +74,7 @@ final class ClusterNode {
                 Map::of,
                 () -> false);
         roles = new BackendRoles(config, views, environment);
-        agent = new ControlAgent(config.toControlOptions(), views, environment.channels(), roles, process);
+        agent = new ControlAgent(options, views, fence, environment.channels(), roles, process);
     }
 
     /** Does what {@code --force-recovery-without} does. It must precede {@link #start}. */
@@ -65,7 +86,7 @@ final class ClusterNode {
     /** Blocks until the node has joined the cluster and serves clients. */
     void start() {
         List<BindableService> services = new ArrayList<>(
-                roles.getServices().stream().map(agent::guardService).toList());
+                roles.getServices().stream().map(this::guardRemoteCalls).toList());
         services.addAll(agent.getServices());
         network.startServer(process, services);
         agent.start();
@@ -77,6 +98,10 @@ final class ClusterNode {
 
     Fleet getFleet() {
         return Objects.requireNonNull(gateway).fleet;
+    }
+
+    Set<Integer> getRecoveredGroupIds() {
+        return roles.getRecoveredGroupIds();
     }
 
     boolean hasGateway() {
@@ -110,6 +135,47 @@ final class ClusterNode {
             gateway.close();
         }
         roles.close();
+    }
+
+    /** The calls of a real node to itself do not pass its peer port. */
+    private BindableService guardRemoteCalls(BindableService service) {
+        ServerServiceDefinition local = service.bindService();
+        return () -> ServerInterceptors.intercept(agent.guardService(service), new ServerInterceptor() {
+            @Override
+            @SuppressWarnings("unchecked") // Both definitions have the same generated methods.
+            public <Q, R> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                boolean isLocal = Integer.toString(process.getNodeId()).equals(headers.get(CALLER_MACHINE_KEY));
+                var localHandler = (ServerCallHandler<Q, R>)
+                        local.getMethod(call.getMethodDescriptor().getFullMethodName())
+                                .getServerCallHandler();
+                return (isLocal ? localHandler : next).startCall(call, headers);
+            }
+        });
+    }
+
+    /** Each call goes to the machine that has the node's address at that time, which is the last byte of its host. */
+    private PeerChannels createChannels(ControlOptions options) {
+        PeerChannels machines = network.createChannels(process);
+        return (nodeId, lane) -> new Channel() {
+            @Override
+            public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions callOptions) {
+                int machineId = options.findPeerAddress(nodeId, views)
+                        .map(address -> (int)
+                                InetAddresses.forString(HostPort.parse(address).host())
+                                        .getAddress()[3])
+                        .orElse(UNKNOWN_MACHINE_ID);
+                Metadata headers = new Metadata();
+                headers.put(CALLER_MACHINE_KEY, Integer.toString(process.getNodeId()));
+                return MetadataUtils.newAttachHeadersInterceptor(headers)
+                        .interceptCall(method, callOptions, machines.getChannel(machineId, lane));
+            }
+
+            @Override
+            public String authority() {
+                return machines.getChannel(nodeId, lane).authority();
+            }
+        };
     }
 
     private final class MeterClock implements Clock {

@@ -51,9 +51,14 @@ final class ControlRestoreTest {
             machine.stop(false);
             files.put("cluster-state.gz", machine.getStoredFiles().files().get("cluster-state.gz"));
             machine.restoreDisk(new SimulatedDisk.Image(files));
+            operator.setRoles(List.of(1), Roles.GATEWAY);
             machine.start();
-            assertThat(operator.countStoredPartitions(1)).isPositive();
-            operator.waitUntil("the second deletion", () -> operator.countStoredPartitions(1) == 0);
+            simulation.runFor(Duration.ofSeconds(10));
+            assertThat(operator.cluster.getNode(1).getRecoveredGroupIds()).isNotEmpty();
+            machine.stop(false);
+            machine.start();
+            simulation.runFor(Duration.ofSeconds(1));
+            assertThat(operator.cluster.getNode(1).getRecoveredGroupIds()).isEmpty();
         });
     }
 

@@ -5,28 +5,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.api.DrainNodeRequest;
 import com.dellwyn.skyline.api.ExportRequest;
 import com.dellwyn.skyline.api.SkylineGrpc;
+import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
+import com.dellwyn.skyline.server.simulation.SeedRunner;
+import com.dellwyn.skyline.server.simulation.SimulatedDisk;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.Simulation;
+import com.google.common.collect.Maps;
 import io.grpc.MethodDescriptor;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A simulated cluster with a stored fleet, and the steps of the operator's procedures. Machine N runs node N by default. */
 final class OperatedCluster {
     static final Duration TIMEOUT = Duration.ofSeconds(90);
 
+    private static final int SEED_COUNT = 2;
     private static final int TRUCK_COUNT = 20;
 
     final SimulatedCluster cluster;
@@ -40,12 +49,46 @@ final class OperatedCluster {
         clients = new ClientHost(simulation, cluster, TRUCK_COUNT, new Violations());
     }
 
+    /** Runs {@code scenario} on a new cluster for each seed. */
+    static void runSeeds(int initialNodeCount, Consumer<OperatedCluster> scenario) {
+        assertThat(SeedRunner.findViolations(
+                        SEED_COUNT, simulation -> scenario.accept(new OperatedCluster(simulation, initialNodeCount))))
+                .isEmpty();
+    }
+
+    void runFor(int seconds) {
+        simulation.runFor(Duration.ofSeconds(seconds));
+    }
+
     void setRoles(List<Integer> nodeIds, String... roles) {
         cluster.editSettings(settings -> {
             if (nodeIds.contains(settings.getNodeId())) {
                 settings.clearRoles().addAllRoles(List.of(roles));
             }
         });
+    }
+
+    /** Sets {@code seeds} on every node, and the default of {@code initial_node_count}. */
+    void setSeeds(List<Integer> seedIds) {
+        cluster.editSettings(settings -> settings.clearInitialNodeCount()
+                .clearSeeds()
+                .putAllSeeds(Maps.toMap(seedIds, ClusterSettings::formatPeerAddress)));
+    }
+
+    /** Gives the machine {@code machineId} the id of another node. */
+    void setNodeId(int machineId, int nodeId) {
+        cluster.editSettings(settings -> {
+            if (settings.getNodeId() == machineId) {
+                settings.setNodeId(nodeId);
+            }
+        });
+    }
+
+    StatusResponse getStatus(int machineId) {
+        ClusterNode node = cluster.getNode(machineId);
+        CompletableFuture<StatusResponse> status = node.agent.getAdmin().getStatus();
+        waitUntil("a status", status::isDone);
+        return status.join();
     }
 
     SimulatedMachine getMachine(int machineId) {
@@ -65,7 +108,21 @@ final class OperatedCluster {
         machineIds.forEach(id -> getMachine(id).stop(false));
     }
 
-    /** Kills the nodes and empties their data directories. */
+    /** Kills the nodes and empties their data directories. The files beside their configurations remain. */
+    void eraseDataDirectories(List<Integer> machineIds) {
+        killNodes(machineIds);
+        machineIds.forEach(id -> restoreDataDirectory(id, SimulatedDisk.Image.EMPTY));
+    }
+
+    /** Replaces the data directory of a stopped node with that of {@code image}. */
+    void restoreDataDirectory(int machineId, SimulatedDisk.Image image) {
+        SimulatedMachine machine = getMachine(machineId);
+        Map<String, byte[]> files = new TreeMap<>(image.files());
+        files.putAll(Maps.filterKeys(machine.getStoredFiles().files(), name -> name.endsWith(".peers")));
+        machine.restoreDisk(new SimulatedDisk.Image(files));
+    }
+
+    /** Kills the nodes and empties their whole disks. */
     void eraseNodes(List<Integer> machineIds) {
         killNodes(machineIds);
         machineIds.forEach(id -> getMachine(id).emptyDisk());

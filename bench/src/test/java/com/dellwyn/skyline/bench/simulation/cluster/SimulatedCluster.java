@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class SimulatedCluster {
     private final Simulation simulation;
     private final Map<Integer, ClusterNode> nodes = new TreeMap<>();
     private final Map<Integer, Set<Integer>> lostIdsByNode = new TreeMap<>();
+    private final Map<Integer, CompletableFuture<String>> expectedExits = new TreeMap<>();
     private Consumer<NodeSettings.Builder> settingsEditor = _ -> {};
 
     SimulatedCluster(Simulation simulation, ClusterSettings settings) {
@@ -64,6 +66,11 @@ final class SimulatedCluster {
     /** Passes {@code --force-recovery-without} to the next process of {@code nodeId}. */
     void forceRecovery(int nodeId, Set<Integer> lostNodeIds) {
         lostIdsByNode.put(nodeId, lostNodeIds);
+    }
+
+    /** Lets the node on {@code machineId} exit once. The result is its message. */
+    CompletableFuture<String> expectExit(int machineId) {
+        return expectedExits.computeIfAbsent(machineId, _ -> new CompletableFuture<>());
     }
 
     ClusterNode getNode(int nodeId) {
@@ -118,15 +125,25 @@ final class SimulatedCluster {
         return node != null && !machine.isShuttingDown() && condition.test(node);
     }
 
-    /** A node that exits ends this thread with an exception, which is a violation. */
+    /** A node that exits is a violation, unless the scenario expects that. */
     private void runNode(SimulatedMachine machine) {
         NodeConfig config =
                 settings.createConfig(machine.getNodeId(), machine.getDisk().getDirectory(), settingsEditor);
         ClusterNode node = new ClusterNode(machine, network, settings, config);
         Optional.ofNullable(lostIdsByNode.remove(machine.getNodeId())).ifPresent(node::forceRecovery);
         nodes.put(machine.getNodeId(), node);
+        var _ = node.agent
+                .getFailure()
+                .whenComplete((_, failure) -> simulation.schedule(0, () -> {
+                    CompletableFuture<String> exit = expectedExits.remove(machine.getNodeId());
+                    if (exit == null) {
+                        simulation.reportViolation("node " + machine.getNodeId() + " exits with " + failure, failure);
+                    } else {
+                        machine.stop(false);
+                        exit.complete(String.valueOf(failure));
+                    }
+                }));
         node.start();
         machine.setShutdownHook(node::shutDown);
-        node.agent.getFailure().join();
     }
 }

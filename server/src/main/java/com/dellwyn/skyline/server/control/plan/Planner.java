@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import io.grpc.Status;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,8 @@ import java.util.stream.Stream;
  */
 public final class Planner {
     public static final int FORMAT_VERSION = 1;
+
+    private static final int MAX_SUPERSEDED_PROCESS_COUNT = 16;
 
     /** {@code state} has the next version if anything changed, and otherwise equals the current state. */
     public record Decision(ClusterState state, List<LeaderTransfer> transfers) {}
@@ -127,14 +130,36 @@ public final class Planner {
             Member joined = state.getDivided() ? RolePlanner.createSpare(reported) : reported;
             Member known = members.getOrDefault(reported.getNodeId(), joined);
             boolean hasSameRoles = known.getRolesList().equals(reported.getRolesList());
-            members.put(
-                    reported.getNodeId(),
-                    reported.toBuilder()
-                            .setDraining(known.getDraining())
-                            .addAllIdleRoles((hasSameRoles ? known : joined).getIdleRolesList())
-                            .build());
+            Member.Builder next =
+                    reported.toBuilder().addAllIdleRoles((hasSameRoles ? known : joined).getIdleRolesList());
+            boolean hasSameAddress = members.containsKey(reported.getNodeId())
+                    && known.getPeerAddress().equals(reported.getPeerAddress());
+            next.setAddressSinceVersion(hasSameAddress ? known.getAddressSinceVersion() : state.getVersion() + 1);
+            // A late report of an ended process does not know its successor, and so cannot supersede it.
+            boolean hasRestarted = registerProcess(
+                    next,
+                    known,
+                    !hasSameAddress || report.getIdentity().getKnownProcessId() == known.getProcessId()
+                            ? report.getProcessId()
+                            : known.getProcessId());
+            next.setDraining(known.getDraining() && (!hasRestarted || busyIds.contains(reported.getNodeId())));
+            members.put(reported.getNodeId(), next.build());
         }
         return List.copyOf(members.values());
+    }
+
+    /** Makes {@code processId} the holder of the node id, and returns whether it supersedes that of {@code known}. */
+    private static boolean registerProcess(Member.Builder next, Member known, long processId) {
+        List<Long> supersededIds = new ArrayList<>(known.getSupersededProcessIdsList());
+        boolean supersedesProcess = known.getProcessId() != 0 && known.getProcessId() != processId;
+        if (supersedesProcess) {
+            supersededIds.add(known.getProcessId());
+        }
+        if (supersededIds.size() > MAX_SUPERSEDED_PROCESS_COUNT) {
+            supersededIds.removeFirst();
+        }
+        next.setProcessId(processId).addAllSupersededProcessIds(supersededIds);
+        return supersedesProcess;
     }
 
     private ClusterState planRoles(ClusterState state, Observation observation) {

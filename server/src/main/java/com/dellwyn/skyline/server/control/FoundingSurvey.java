@@ -1,0 +1,170 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.LocalStateResponse;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.google.common.base.Joiner;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import io.grpc.Status;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks other nodes before this one creates a control group. An empty disk proves neither that the cluster is new nor that
+ * the group is lost. Its calls block. One thread only.
+ */
+final class FoundingSurvey {
+    /**
+     * @param newestState the newest view among the answers, of version 0 if there is none
+     * @param founderIds the initial members with which this node may open a control replica, or empty if it must wait
+     */
+    record Result(ClusterState newestState, List<Integer> founderIds) {}
+
+    /** Each answer can hold a whole state. */
+    private static final int MAX_PARALLEL_CALL_COUNT = 16;
+
+    private static final Logger LOG = LoggerFactory.getLogger(FoundingSurvey.class);
+
+    private final ControlOptions options;
+    private final ControlClient client;
+    private final PeersFile peers;
+    private final Set<Integer> lostNodeIds;
+    private final ThrottledLog waitingLog;
+    private final Map<Integer, String> failures = new HashMap<>();
+    private List<Integer> awaitedIds = List.of();
+
+    FoundingSurvey(
+            ControlOptions options,
+            ControlClient client,
+            PeersFile peers,
+            Set<Integer> lostNodeIds,
+            NodeRuntime runtime) {
+        this.options = options;
+        this.client = client;
+        this.peers = peers;
+        this.lostNodeIds = lostNodeIds;
+        waitingLog = new ThrottledLog(LOG, runtime);
+    }
+
+    /** For a founder without a view. The cluster is new if every founder and every former member has none either. */
+    Result surveyCluster() {
+        List<Integer> founderIds = options.getFounderIds();
+        List<Integer> nodeIds = Stream.concat(options.seedIds().stream(), peers.getPeerIds().stream())
+                .distinct()
+                .toList();
+        Map<Integer, LocalStateResponse> answers = new TreeMap<>();
+        for (List<Integer> batch : Lists.partition(nodeIds, MAX_PARALLEL_CALL_COUNT)) {
+            answers.putAll(fetchAnswers(batch));
+            Result result = createResult(answers, List.of());
+            if (result.newestState().getVersion() > 0) {
+                return result;
+            }
+        }
+        answers.forEach((nodeId, answer) -> {
+            if (founderIds.contains(nodeId) && !answer.getFounderNodeIdsList().equals(founderIds)) {
+                throw new ClusterMismatchException("seeds begins with nodes %s here, but with nodes %s on node %d"
+                        .formatted(founderIds, answer.getFounderNodeIdsList(), nodeId));
+            }
+        });
+        List<Integer> silentFounderIds =
+                founderIds.stream().filter(id -> !answers.containsKey(id)).toList();
+        List<Integer> silentPeerIds = removeLostNodes(peers.getPeerIds()).stream()
+                .filter(id -> !answers.containsKey(id))
+                .toList();
+        if (!silentFounderIds.isEmpty()) {
+            waitingLog.warn("Waiting for seed node %d: %s"
+                    .formatted(silentFounderIds.getFirst(), failures.get(silentFounderIds.getFirst())));
+        } else if (!silentPeerIds.isEmpty()) {
+            waitingLog.warn(
+                    "data_dir has no cluster state, but this node was in a cluster with nodes %s, which do not answer. Start one of them. To create a new cluster instead, delete %s and restart this node"
+                            .formatted(silentPeerIds, options.peersFile()));
+        } else if (options.member().getRolesList().contains(Roles.CONTROL)) {
+            return createResult(answers, founderIds);
+        } else {
+            throw new ClusterMismatchException(
+                    "roles must include control, because seeds makes this node a founder of the control group");
+        }
+        return createResult(answers, List.of());
+    }
+
+    /**
+     * For a host of the control {@code group} that has no replica. It joins the replica of any other host. If no voter has
+     * one, the voters create a new group, since the initial members of the lost one may be gone.
+     */
+    Result surveyControlGroup(GroupPlacement group) {
+        Map<Integer, LocalStateResponse> answers = fetchAnswers(removeLostNodes(StateView.getHostNodeIds(group)));
+        answers.values().removeIf(answer -> answer.getState().getVersion() == 0);
+        for (LocalStateResponse answer : answers.values()) {
+            if (answer.getControlFounderIdsCount() > 0) {
+                return createResult(answers, answer.getControlFounderIdsList());
+            }
+        }
+        List<Integer> voterIds = listRemainingVoters(group);
+        awaitedIds = removeLostNodes(StateView.getPossibleVoterNodeIds(group)).stream()
+                .filter(id -> !voterIds.equals(
+                        listRemainingVoters(answers.getOrDefault(id, LocalStateResponse.getDefaultInstance())
+                                .getState()
+                                .getControlGroup())))
+                .toList();
+        if (!awaitedIds.isEmpty()) {
+            waitingLog.warn(describeAwaitedVoters(options.getNodeId(), awaitedIds));
+        }
+        return createResult(answers, awaitedIds.isEmpty() ? voterIds : List.of());
+    }
+
+    /** Returns the voters that the last {@link #surveyControlGroup} waited for. */
+    List<Integer> getAwaitedIds() {
+        return awaitedIds;
+    }
+
+    static String describeAwaitedVoters(int nodeId, List<Integer> awaitedIds) {
+        return "Node %d has no control state, and nodes %s may have it. Start them. If they are gone for good, restart node %d with --force-recovery-without=%s."
+                .formatted(nodeId, awaitedIds, nodeId, Joiner.on(',').join(awaitedIds));
+    }
+
+    /** Omits the nodes that do not answer. */
+    private Map<Integer, LocalStateResponse> fetchAnswers(List<Integer> nodeIds) {
+        Map<Integer, LocalStateResponse> answers = new TreeMap<>();
+        Maps.toMap(nodeIds, client::startStateFetch).forEach((nodeId, call) -> {
+            try {
+                answers.put(nodeId, Futures.getUnchecked(call));
+            } catch (UncheckedExecutionException e) {
+                failures.put(nodeId, Status.fromThrowable(e).asException().getMessage());
+            }
+        });
+        return answers;
+    }
+
+    private List<Integer> listRemainingVoters(GroupPlacement group) {
+        return removeLostNodes(StateView.getVoterNodeIds(group));
+    }
+
+    private List<Integer> removeLostNodes(List<Integer> nodeIds) {
+        return nodeIds.stream()
+                .filter(id -> id == options.getNodeId() || !lostNodeIds.contains(id))
+                .sorted()
+                .toList();
+    }
+
+    private static Result createResult(Map<Integer, LocalStateResponse> answers, List<Integer> founderIds) {
+        return new Result(
+                answers.values().stream()
+                        .map(LocalStateResponse::getState)
+                        .max(Comparator.comparingLong(ClusterState::getVersion))
+                        .orElse(ClusterState.getDefaultInstance()),
+                founderIds);
+    }
+}

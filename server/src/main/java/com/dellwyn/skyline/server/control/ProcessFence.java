@@ -1,0 +1,100 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.ProcessIdentity;
+import com.dellwyn.skyline.server.transport.PeerChannels;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.MetadataUtils;
+import java.util.Optional;
+
+/**
+ * Keeps two processes with one node id apart. The cluster state names the process that holds each id. One that has lost
+ * the id exits when any node tells it so, and until then the nodes that know refuse its Raft streams. Thread-safe.
+ */
+public final class ProcessFence {
+    private static final Metadata.Key<ProcessIdentity> IDENTITY_KEY =
+            Metadata.Key.of("skyline-process-bin", ProtoUtils.metadataMarshaller(ProcessIdentity.getDefaultInstance()));
+
+    private final ControlOptions options;
+    private final ViewStore views;
+    private final long processId;
+
+    /** {@code processId} must be random for each process. */
+    public ProcessFence(ControlOptions options, ViewStore views, long processId) {
+        this.options = options;
+        this.views = views;
+        this.processId = processId;
+    }
+
+    /** Returns {@code channels} with this process's identity in each call of the consensus lane. */
+    public PeerChannels addIdentityHeader(PeerChannels channels) {
+        ClientInterceptor writer = new ClientInterceptor() {
+            @Override
+            public <Q, R> ClientCall<Q, R> interceptCall(
+                    MethodDescriptor<Q, R> method, CallOptions callOptions, Channel next) {
+                Metadata headers = new Metadata();
+                headers.put(IDENTITY_KEY, getIdentity());
+                return MetadataUtils.newAttachHeadersInterceptor(headers).interceptCall(method, callOptions, next);
+            }
+        };
+        return (nodeId, lane) -> lane == PeerChannels.Lane.CONSENSUS
+                ? ClientInterceptors.intercept(channels.getChannel(nodeId, lane), writer)
+                : channels.getChannel(nodeId, lane);
+    }
+
+    ProcessIdentity getIdentity() {
+        ProcessIdentity.Builder identity = ProcessIdentity.newBuilder()
+                .setNodeId(options.getNodeId())
+                .setProcessId(processId)
+                .setPeerAddress(options.member().getPeerAddress());
+        views.get().findMember(options.getNodeId()).ifPresent(member -> {
+            identity.setKnownProcessId(member.getProcessId());
+            if (member.getPeerAddress().equals(identity.getPeerAddress())) {
+                identity.setAddressSinceVersion(member.getAddressSinceVersion());
+            }
+        });
+        return identity.build();
+    }
+
+    /** Returns why this node refuses the Raft stream with {@code headers}, which would end that of the id's holder. */
+    Optional<String> findStreamRefusal(Metadata headers) {
+        ProcessIdentity caller = headers.get(IDENTITY_KEY);
+        if (caller == null) {
+            return Optional.empty();
+        }
+        int callerId = caller.getNodeId();
+        return findSupersededReason(caller, views.get().getState())
+                .or(() -> views.get()
+                        .findMember(callerId)
+                        .map(Member::getPeerAddress)
+                        .filter(address -> !address.equals(caller.getPeerAddress())
+                                && address.equals(options.configuredAddresses().getOrDefault(callerId, address)))
+                        .map(address -> "node_id %d is in use at %s".formatted(callerId, address)));
+    }
+
+    /** Returns the message with which {@code process} must exit, if it has lost its node id according to {@code state}. */
+    static Optional<String> findSupersededReason(ProcessIdentity process, ClusterState state) {
+        return StateView.findMember(state, process.getNodeId()).flatMap(holder -> {
+            if (process.hasAddressSinceVersion()
+                    && holder.getAddressSinceVersion() > process.getAddressSinceVersion()
+                    && !holder.getPeerAddress().equals(process.getPeerAddress())) {
+                return Optional.of(
+                        "node_id %d has been taken over by the node at %s. To return it to this data_dir, stop that node, delete the file %s in data_dir, and start this node"
+                                .formatted(holder.getNodeId(), holder.getPeerAddress(), ViewStore.FILE_NAME));
+            }
+            return holder.getSupersededProcessIdsList().contains(process.getProcessId())
+                    ? Optional.of("node_id %d has been taken over by a later process at %s"
+                            .formatted(holder.getNodeId(), holder.getPeerAddress()))
+                    : Optional.empty();
+        });
+    }
+}
