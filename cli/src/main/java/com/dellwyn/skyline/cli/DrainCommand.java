@@ -2,8 +2,12 @@ package com.dellwyn.skyline.cli;
 
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.client.SkylineClient;
+import com.google.common.collect.Iterables;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -28,18 +32,40 @@ final class DrainCommand extends ClientCommand {
         String printedLine = "";
         while (true) {
             StatusResponse status = client.getStatus();
-            long replicaCount = StatusCommand.countReplicas(status, nodeId);
-            long zoneCount = StatusCommand.countZones(status, nodeId);
-            if (replicaCount == 0 && zoneCount == 0) {
+            // A restored control state can lack the drain.
+            if (status.hasControlLeader()
+                    && status.getNodesList().stream().anyMatch(node -> node.getId() == nodeId && !node.getDraining())) {
+                client.drainNode(nodeId);
+            }
+            String line = describeRemainingWork(status, nodeId).orElse(null);
+            if (line == null) {
                 out.println("Node " + nodeId + " has no replicas or zones.");
                 return;
             }
-            String line = replicaCount + " replicas and " + zoneCount + " zones remain.";
             if (!line.equals(printedLine)) {
                 out.println(line);
                 printedLine = line;
             }
             Thread.sleep(POLL_INTERVAL);
         }
+    }
+
+    /** Returns what the drain waits for, or empty if {@code nodeId} may be stopped. */
+    static Optional<String> describeRemainingWork(StatusResponse status, int nodeId) {
+        long replicaCount = StatusCommand.countReplicas(status, nodeId);
+        long zoneCount = StatusCommand.countZones(status, nodeId);
+        List<String> lines = new ArrayList<>();
+        if (replicaCount > 0 || zoneCount > 0) {
+            lines.add(replicaCount + " replicas and " + zoneCount + " zones remain.");
+        }
+        if (status.getControlReplicasList().contains(nodeId)) {
+            lines.add("The control replica remains.");
+        }
+        if (!status.hasControlLeader()) {
+            lines.add("Control has no leader, so the placement is unconfirmed.");
+        }
+        return lines.isEmpty()
+                ? Optional.empty()
+                : Optional.of(String.join("\n", Iterables.concat(lines, status.getProblemsList())));
     }
 }

@@ -20,7 +20,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "status",
         description = "Print the cluster's nodes, partitions and zones.",
-        footer = "%nExits with 1 if a node is unreachable, or if a partition or control has no leader.")
+        footer =
+                "%nExits with 1 if a node is unreachable, if a partition or control has no leader, or if a problem is listed.")
 final class StatusCommand extends ClientCommand {
     @Option(names = "--json", description = "Print JSON, in the form of the HTTP API.")
     boolean json;
@@ -44,7 +45,7 @@ final class StatusCommand extends ClientCommand {
         requireHealthy(status);
     }
 
-    private static void requireHealthy(StatusResponse status) {
+    static void requireHealthy(StatusResponse status) {
         List<Integer> nodeIds = status.getNodesList().stream()
                 .filter(node -> !node.getAlive())
                 .map(NodeStatus::getId)
@@ -61,6 +62,9 @@ final class StatusCommand extends ClientCommand {
         }
         if (!status.hasControlLeader()) {
             faults.add("control has no leader");
+        }
+        if (faults.isEmpty() && status.getProblemsCount() > 0) {
+            faults.add(status.getProblems(0));
         }
         if (!faults.isEmpty()) {
             throw new IllegalStateException("the cluster is degraded: " + String.join("; ", faults));

@@ -119,7 +119,9 @@ final class ClusterBootstrap {
                             .formatted(clusterIdsByNode, options.getNodeId()));
         }
         List<Integer> awaitedIds = StateView.getVoterNodeIds(newestState.getControlGroup()).stream()
-                .filter(id -> !founderIds.contains(id) && liveReports.stream().noneMatch(report -> report.getLostNodeIdsList().contains(id)))
+                .filter(id -> !founderIds.contains(id)
+                        && liveReports.stream()
+                                .noneMatch(report -> report.getLostNodeIdsList().contains(id)))
                 .filter(id -> liveReports.stream()
                         .noneMatch(report -> report.getMember().getNodeId() == id && !hasWorkingControlReplica(report)))
                 .sorted()

@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -43,12 +42,8 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private volatile @Nullable LocalReplica localReplica;
     private volatile @Nullable ControlLeader leader;
 
-    ControlService(
-            ControlOptions options,
-            ViewStore views,
-            GrowthExchange growths,
-            
-            NodeRuntime runtime) {
+    ControlService(ControlOptions options, ViewStore views, GrowthExchange growths, NodeRuntime runtime) {
+
         this.growths = growths;
         this.runtime = runtime;
         leaderThread = runtime.createScheduler("control-leader");
@@ -154,8 +149,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
             leader = null;
             if (term != ControlStateMachine.NOT_LEADER) {
                 LOG.info("This node leads the control group in term {}", term);
-                leader = new ControlLeader(
-                        options, views, local.stateMachine(), local.replica(), term, runtime);
+                leader = new ControlLeader(options, views, local.stateMachine(), local.replica(), term, runtime);
             }
         }
         try {

@@ -29,6 +29,9 @@ final class StatusBuilder {
         }
         state.getMembersList().forEach(member -> status.addNodes(describeNode(member, observation)));
         state.getPartitionsList().forEach(group -> status.addPartitions(describePartition(group, observation)));
+        status.addAllControlReplicas(StateView.getHostNodeIds(state.getControlGroup()).stream()
+                .sorted()
+                .toList());
         status.addAllProblems(GroupProblems.describeProblems(state, observation));
         observation.getLiveReports().stream()
                 .filter(NodeReport::getReplicasFull)

@@ -29,6 +29,8 @@ final class RestoredFounderTest {
             fixture.killNode(1);
             NodeProcess founder = cluster.getNode(1);
             String soleConfiguration = Files.readString(founder.configFile());
+            Path peersFile = founder.configFile().resolveSibling("node-1.peers");
+            String solePeers = Files.readString(peersFile);
             copyDirectory(founder.dataDirectory(), directory.resolve("image"));
 
             cluster.addNode();
@@ -38,6 +40,7 @@ final class RestoredFounderTest {
             Files.move(founder.dataDirectory(), directory.resolve("current"));
             Files.move(directory.resolve("image"), founder.dataDirectory());
             Files.writeString(founder.configFile(), soleConfiguration);
+            Files.writeString(peersFile, solePeers);
             try (SkylineClient client = startFounder(cluster)) {
                 Update update = Update.newBuilder()
                         .setTruckId("diverged")

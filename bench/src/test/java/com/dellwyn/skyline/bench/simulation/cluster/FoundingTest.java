@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.simulation.SimulatedDisk;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,12 +20,24 @@ final class FoundingTest {
 
     @Test
     void emptyFoundersWaitForAFormerMember() {
+        restartEmptyFounders(operator -> operator.eraseDataDirectories(FOUNDER_IDS));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "founders that also lose the files beside their configurations create a second cluster",
+            withExceptions = AssertionError.class)
+    void foundersOnNewMachinesWaitForAFormerMember() {
+        restartEmptyFounders(operator -> operator.eraseNodes(FOUNDER_IDS));
+    }
+
+    private static void restartEmptyFounders(Consumer<OperatedCluster> diskLoss) {
         OperatedCluster.runSeeds(3, operator -> {
             operator.setRoles(FOUNDER_IDS, Roles.CONTROL, Roles.COORDINATOR, Roles.GATEWAY);
             operator.startNodes(List.of(1, 2, 3, 4));
             List<Update> fleet = operator.storeFleet(1);
             operator.killNodes(List.of(4));
-            operator.eraseDataDirectories(FOUNDER_IDS);
+            diskLoss.accept(operator);
             operator.setRoles(FOUNDER_IDS, Roles.ALL.toArray(String[]::new));
 
             operator.startNodes(FOUNDER_IDS);

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.PartitionStatus;
+import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.simulation.SimulatedDisk;
@@ -109,7 +110,7 @@ final class NodeReplacementTest {
             operator.cluster.editSettings(settings -> settings.putSeeds(2, ClusterSettings.formatPeerAddress(4))
                     .putSeeds(3, ClusterSettings.formatPeerAddress(5)));
 
-            operator.cluster.forceRecovery(1, Set.of());
+            List.of(1, 4, 5).forEach(id -> operator.cluster.forceRecovery(id, Set.of()));
             operator.startNodes(List.of(1, 4, 5));
             operator.waitUntilReady(List.of(1, 4, 5));
             assertThat(operator.exportFleet(4)).hasSameElementsAs(fleet);
@@ -129,6 +130,24 @@ final class NodeReplacementTest {
             operator.waitUntil(
                     "the end of the drain",
                     () -> !operator.getStatus(2).getNodes(0).getDraining());
+        });
+    }
+
+    @Test
+    void drainedNodeStaysDrainedAfterAPause() {
+        OperatedCluster.runSeeds(4, operator -> {
+            operator.cluster.start();
+            operator.drainNode(4, 2);
+            operator.getMachine(4).getProcess().setPaused(true);
+            operator.waitUntil(
+                    "the removal of node 4", () -> operator.getStatus(2).getNodesCount() == 3);
+
+            operator.getMachine(4).getProcess().setPaused(false);
+            operator.runFor(30);
+            StatusResponse status = operator.getStatus(2);
+            assertThat(status.getPartitionsList())
+                    .noneMatch(partition -> partition.getReplicasList().contains(4));
+            assertThat(status.getNodes(3).getDraining()).isTrue();
         });
     }
 

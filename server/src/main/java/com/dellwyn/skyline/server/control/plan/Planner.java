@@ -14,9 +14,11 @@ import com.dellwyn.skyline.server.replication.ReplicaHost;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +32,7 @@ public final class Planner {
     public static final int FORMAT_VERSION = 1;
 
     private static final int MAX_SUPERSEDED_PROCESS_COUNT = 16;
+    private static final int MAX_DRAINED_PROCESS_COUNT = 1000;
 
     /** {@code state} has the next version if anything changed, and otherwise equals the current state. */
     public record Decision(ClusterState state, List<LeaderTransfer> transfers) {}
@@ -89,8 +92,12 @@ public final class Planner {
     public Decision planNextState(ClusterState current, Observation observation) {
         history.advanceTo(observation.getNowMs());
         List<Member> members = planMembers(current, observation);
-        ClusterState next =
-                current.toBuilder().clearMembers().addAllMembers(members).build();
+        ClusterState next = current.toBuilder()
+                .clearMembers()
+                .addAllMembers(members)
+                .clearDrainedProcessIds()
+                .addAllDrainedProcessIds(listDrainedProcessIds(current, members))
+                .build();
         List<LeaderTransfer> transfers = List.of();
         // A new leader would mistake the zones and groups of a node that it has not heard yet for idle ones.
         if (members.stream()
@@ -142,10 +149,23 @@ public final class Planner {
                     !hasSameAddress || report.getIdentity().getKnownProcessId() == known.getProcessId()
                             ? report.getProcessId()
                             : known.getProcessId());
-            next.setDraining(known.getDraining() && (!hasRestarted || busyIds.contains(reported.getNodeId())));
+            next.setDraining(state.getDrainedProcessIdsList().contains(report.getProcessId())
+                    || (known.getDraining() && (!hasRestarted || busyIds.contains(reported.getNodeId()))));
             members.put(reported.getNodeId(), next.build());
         }
         return List.copyOf(members.values());
+    }
+
+    /** Adds the process of each draining member of {@code state} that {@code nextMembers} lacks. Its silence may end. */
+    private static List<Long> listDrainedProcessIds(ClusterState state, List<Member> nextMembers) {
+        SequencedSet<Long> processIds = new LinkedHashSet<>(state.getDrainedProcessIdsList());
+        state.getMembersList().stream()
+                .filter(member -> member.getDraining() && member.getProcessId() != 0)
+                .filter(member -> nextMembers.stream().noneMatch(next -> next.getNodeId() == member.getNodeId()))
+                .forEach(member -> processIds.addLast(member.getProcessId()));
+        return processIds.stream()
+                .skip(Math.max(0, processIds.size() - MAX_DRAINED_PROCESS_COUNT))
+                .toList();
     }
 
     /** Makes {@code processId} the holder of the node id, and returns whether it supersedes that of {@code known}. */
