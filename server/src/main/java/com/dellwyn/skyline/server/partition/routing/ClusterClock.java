@@ -34,7 +34,10 @@ public final class ClusterClock {
         this.peers = peers;
         this.views = views;
         runtime = peers.getRuntime();
-        TaskGuard.repeatTask(executor, CHECK_INTERVAL, () -> selectDueNodeIds().forEach(this::requestSample));
+        Runnable sampler = () -> selectDueNodeIds().forEach(this::requestSample);
+        // A gateway can be ready within the first interval.
+        TaskGuard.scheduleTask(executor, 0, sampler);
+        TaskGuard.repeatTask(executor, CHECK_INTERVAL, sampler);
     }
 
     public synchronized long getTimeMs() {
