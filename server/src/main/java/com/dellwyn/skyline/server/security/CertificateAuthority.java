@@ -71,7 +71,7 @@ final class CertificateAuthority {
                         Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_clientAuth)));
     }
 
-    private Identity issueIdentity(X500Name subject, KeyPair keys, Extension... extensions) throws IOException {
+    Identity issueIdentity(X500Name subject, KeyPair keys, Extension... extensions) throws IOException {
         Instant now = Instant.now();
         X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(
                 NAME,
@@ -109,7 +109,7 @@ final class CertificateAuthority {
         return new GeneralName(GeneralName.dNSName, host);
     }
 
-    private static KeyPair generateKeys() {
+    static KeyPair generateKeys() {
         try {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));

@@ -110,7 +110,7 @@ public final class Credentials {
         }
     }
 
-    private static void writeIdentity(Path directory, String name, Identity identity) throws IOException {
+    static void writeIdentity(Path directory, String name, Identity identity) throws IOException {
         writePrivateFile(directory.resolve(name + ".pem"), encodePem(identity.certificate()));
         writePrivateFile(
                 directory.resolve(name + "-key.pem"), encodePem(new JcaPKCS8Generator(identity.privateKey(), null)));

@@ -11,10 +11,19 @@ import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 import javax.net.ssl.X509TrustManager;
+import org.bouncycastle.asn1.x509.GeneralName;
 
 /** Finds the faults in a node's TLS files that would fail every handshake, which gRPC reports as "io exception". */
 public final class TlsValidator {
+    private static final List<String> MATCHING_DNS_NAMES =
+            List.of(TlsFiles.NODE_NAME, TlsFiles.NODE_NAME.replaceFirst("^[^.]+", "*"));
+
     private TlsValidator() {}
 
     /** Throws an exception whose message names the file and the cause. */
@@ -34,11 +43,26 @@ public final class TlsValidator {
             // A node is both client and server of its own peer port. TLS 1.3 names no key exchange algorithm.
             trustManager.checkClientTrusted(chain, "UNKNOWN");
             trustManager.checkServerTrusted(chain, "UNKNOWN");
+            requireNodeName(tls, chain[0]);
         } catch (CertificateException e) {
             throw new IOException(
                     "the certificate %s is not valid under the authority %s: %s"
                             .formatted(tls.certificate(), tls.authorityCertificate(), Throwables.getRootCause(e)),
                     e);
+        }
+    }
+
+    /** Peers match the subject only if the certificate has no DNS name. */
+    private static void requireNodeName(TlsFiles tls, X509Certificate certificate)
+            throws IOException, CertificateException {
+        List<String> dnsNames = Stream.ofNullable(certificate.getSubjectAlternativeNames())
+                .flatMap(Collection::stream)
+                .filter(name -> name.getFirst().equals(GeneralName.dNSName))
+                .map(name -> name.get(1).toString().toLowerCase(Locale.ROOT))
+                .toList();
+        if (!dnsNames.isEmpty() && Collections.disjoint(dnsNames, MATCHING_DNS_NAMES)) {
+            throw new IOException("the certificate %s has the DNS names %s, but must also have '%s'"
+                    .formatted(tls.certificate(), dnsNames, TlsFiles.NODE_NAME));
         }
     }
 

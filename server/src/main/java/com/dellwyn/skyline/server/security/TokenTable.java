@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
@@ -34,7 +35,16 @@ public final class TokenTable {
                     .findFirst()
                     .orElseThrow(() -> new IOException(
                             "%s has the access level '%s', but the levels are %s".formatted(file, name, levels)));
-            levelsByHash.put(hash, level);
+            if (!hash.matches("\\p{XDigit}{64}")) {
+                // The key may be a token, so the message omits it.
+                throw new IOException(
+                        "%s has a key of %d characters with the level '%s', but a key must be a SHA-256 of 64 hexadecimal digits"
+                                .formatted(file, hash.length(), name));
+            }
+            AccessLevel earlierLevel = levelsByHash.put(hash.toLowerCase(Locale.ROOT), level);
+            if (earlierLevel != null && earlierLevel != level) {
+                throw new IOException("%s has two access levels for the hash %s".formatted(file, hash));
+            }
         }
         return new TokenTable(levelsByHash);
     }

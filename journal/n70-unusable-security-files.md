@@ -1,0 +1,19 @@
+# N70: unusable security files were accepted
+
+Found by an independent tester, a model. A token whose hash was in upper case got 401. A node whose certificate lacked the DNS name `node.skyline.internal` ran, but never became ready.
+
+## Cause
+
+Hashes were compared as text. The validator checked the certificate's subject, but peers match the alternative names if there is a DNS name among them.
+
+## Fix
+
+A hash is read in any letter case. A key that is no SHA-256, a hash with two levels in different letter case, and such a certificate stop the node at its start with the cause.
+
+## Cost
+
+A malformed line, which was ignored, now stops the start.
+
+## Tests
+
+`RotatedFilesTest`.

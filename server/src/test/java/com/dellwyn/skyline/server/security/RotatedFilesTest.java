@@ -1,0 +1,67 @@
+package com.dellwyn.skyline.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Security files that an operator has made with other tools. */
+class RotatedFilesTest {
+    private static final String TOKEN = "new-token";
+    private static final String HASH = TokenTable.computeHash(TOKEN);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void upperCaseHashGrantsItsLevel() throws IOException {
+        assertThat(loadTokens(HASH.toUpperCase(Locale.ROOT) + "=read").findAccessLevel(TOKEN))
+                .contains(AccessLevel.READ);
+    }
+
+    @Test
+    void keyThatIsNoHashIsRefusedAndNotPrinted() {
+        assertThatIOException()
+                .isThrownBy(() -> loadTokens(TOKEN + "=read"))
+                .withMessageContaining("64 hexadecimal digits")
+                .withMessageNotContaining(TOKEN);
+    }
+
+    @Test
+    void hashWithTwoLevelsIsRefused() {
+        assertThatIOException()
+                .isThrownBy(() -> loadTokens(HASH + "=read\n" + HASH.toUpperCase(Locale.ROOT) + "=admin"))
+                .withMessageContaining("two access levels");
+    }
+
+    @Test
+    void certificateWhoseNamesLackTheNodeNameIsRefused() throws IOException {
+        var authority = new CertificateAuthority();
+        var names = new GeneralNames(new GeneralName(GeneralName.dNSName, "a.example.com"));
+        Credentials.writeIdentity(directory, "ca", authority.getIdentity());
+        Credentials.writeIdentity(
+                directory,
+                "node",
+                authority.issueIdentity(
+                        new X500Name("CN=" + TlsFiles.NODE_NAME),
+                        CertificateAuthority.generateKeys(),
+                        Extension.create(Extension.subjectAlternativeName, false, names)));
+
+        assertThatIOException()
+                .isThrownBy(() -> TlsValidator.validateNodeFiles(Credentials.getNodeTlsFiles(directory)))
+                .withMessageContainingAll("a.example.com", TlsFiles.NODE_NAME);
+    }
+
+    private TokenTable loadTokens(String lines) throws IOException {
+        return TokenTable.load(Files.writeString(directory.resolve("token-hashes.properties"), lines));
+    }
+}
