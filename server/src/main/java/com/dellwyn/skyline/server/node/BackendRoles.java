@@ -59,7 +59,13 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         EnginePools pools = resources.addResource(new EnginePools(runtime, poolThreadCount));
         CandidateRole candidateRole =
                 resources.addResource(new CandidateRole(runtime, pools.getPartitionPool(), registry));
-        raftHost = new RaftHost(nodeId, config.getDataDirectory(), channels, registry, environment.storage(), runtime);
+        raftHost = new RaftHost(
+                nodeId,
+                config.getDataDirectory(),
+                channels,
+                registry,
+                environment.storage().withClusterId(views::getClusterId),
+                runtime);
         raftHost.setPlacementHint(
                 groupId -> StateView.getPossibleVoterNodeIds(views.get().getPlacement(groupId)));
         raftHost.setExistenceHint(groupId -> views.get().getPlacement(groupId).getGeneration() > 0);

@@ -3,8 +3,11 @@ package com.dellwyn.skyline.server.replication.log;
 import com.dellwyn.skyline.server.proto.RaftPosition;
 import com.dellwyn.skyline.server.replication.Positions;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Encodes the records inside a frame, and replays them into the state of each group. */
 final class LogRecords implements SegmentScanner.Visitor {
@@ -12,6 +15,7 @@ final class LogRecords implements SegmentScanner.Visitor {
     private static final byte TERM = 2;
     private static final byte REPAIRED = 3;
     private static final byte DELETED = 4;
+    private static final byte CLUSTER = 5;
     private static final int DAMAGED_FLAG = 1;
     private static final int JOINING_FLAG = 2;
     private static final int BLANK_FLAG = 4;
@@ -22,6 +26,7 @@ final class LogRecords implements SegmentScanner.Visitor {
     private final Map<Integer, RaftPosition> unlinkedPositions = new HashMap<>();
 
     private final Map<Integer, RaftPosition> snapshotPositions;
+    private final Map<Long, String> clusterIdsBySegment = new TreeMap<>();
     private boolean corrupt;
 
     LogRecords(Map<Integer, RaftPosition> snapshotPositions) {
@@ -56,6 +61,15 @@ final class LogRecords implements SegmentScanner.Visitor {
         beginRecord(log, DELETED, groupId);
     }
 
+    /** This record has the length of the id instead of a group id. */
+    static void appendClusterId(WriteAheadLog log, String clusterId) {
+        byte[] bytes = clusterId.getBytes(StandardCharsets.UTF_8);
+        log.reserveBytes(MAX_HEADER_BYTES + bytes.length)
+                .put(CLUSTER)
+                .putInt(bytes.length)
+                .put(bytes);
+    }
+
     private static ByteBuffer beginRecord(WriteAheadLog log, byte type, int groupId) {
         return log.reserveBytes(MAX_HEADER_BYTES).put(type).putInt(groupId);
     }
@@ -64,6 +78,13 @@ final class LogRecords implements SegmentScanner.Visitor {
     public void onFrame(ByteBuffer records, long address) {
         while (records.hasRemaining()) {
             byte type = records.get();
+            if (type == CLUSTER) {
+                byte[] bytes = new byte[records.getInt()];
+                records.get(bytes);
+                clusterIdsBySegment.put(
+                        SegmentFormat.getSegmentNumber(address), new String(bytes, StandardCharsets.UTF_8));
+                continue;
+            }
             int groupId = records.getInt();
             GroupState group = getGroup(groupId);
             switch (type) {
@@ -95,6 +116,13 @@ final class LogRecords implements SegmentScanner.Visitor {
     public void onCorruption() {
         corrupt = true;
         groups.values().forEach(group -> group.damaged = true);
+    }
+
+    /** Returns the cluster id of each segment in {@code directory} that names one. */
+    Map<Path, String> getClusterIds(Path directory) {
+        Map<Path, String> clusterIds = new TreeMap<>();
+        clusterIdsBySegment.forEach((number, id) -> clusterIds.put(SegmentFormat.resolveFile(directory, number), id));
+        return clusterIds;
     }
 
     /** Returns whether records were lost, possibly all those of some group. */

@@ -32,6 +32,7 @@ public final class LogStore {
     private long replacementEndAddress;
 
     private long unreadableSegmentEndAddress;
+    private boolean segmentHasClusterId;
 
     /** Replays the log in {@code directory} on top of the snapshots at {@code snapshotPositions}. */
     public LogStore(
@@ -47,6 +48,7 @@ public final class LogStore {
         AtomicFiles.createDirectories(directory);
         LogRecords records = new LogRecords(snapshotPositions);
         NavigableMap<Long, Integer> segmentSizes = SegmentScanner.scanSegments(directory, nodeId, records);
+        options.checkClusterIds(records.getClusterIds(directory));
         log = new WriteAheadLog(
                 directory,
                 segmentSizes,
@@ -87,7 +89,15 @@ public final class LogStore {
 
     /** Starts a sync if one is due. {@code onSynced} runs after it. */
     public void submitWrites(EventLoop loop, Runnable onSynced) {
+        // A founder writes its first records before the cluster has an id.
+        if (!segmentHasClusterId
+                && !groups.isEmpty()
+                && !options.clusterId().get().isEmpty()) {
+            LogRecords.appendClusterId(log, options.clusterId().get());
+            segmentHasClusterId = true;
+        }
         if (log.submitFrame(loop, onSynced)) {
+            segmentHasClusterId = false;
             appendTerms();
         }
     }

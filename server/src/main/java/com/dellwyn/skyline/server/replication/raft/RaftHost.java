@@ -220,6 +220,7 @@ public final class RaftHost implements ReplicaHost {
         EventLoop loop = new EventLoop(runtime, "raft-" + nodeId);
         PeerTimeouts timeouts = new PeerTimeouts();
         SnapshotFiles snapshotFiles = new SnapshotFiles(directory.resolve("snapshots"), options.disk());
+        options.checkClusterIds(snapshotFiles.getClusterIds());
         LogStore logs =
                 new LogStore(directory.resolve("log"), nodeId, snapshotFiles.getPositions(), options, metrics, runtime);
         return new HostContext(

@@ -194,6 +194,7 @@ final class Snapshotter {
         RaftLog log = group.getState().log();
         RaftGroupMembers members = group.getState().committedGroupMembers();
         RaftSnapshotHeader header = RaftSnapshotHeader.newBuilder()
+                .setClusterId(host.options().clusterId().get())
                 .setGroupId(group.getId())
                 .setPosition(Positions.of(group.getEntryTerm(index), index))
                 .setMembers(RaftModels.toMembers(members.getMembers(), members.getVotingMembers()))

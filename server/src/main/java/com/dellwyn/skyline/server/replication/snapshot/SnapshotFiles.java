@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,7 @@ public final class SnapshotFiles {
     private final Path directory;
     private final Disk disk;
     private final Map<Integer, RaftPosition> positions = new HashMap<>();
+    private final Map<Path, String> clusterIds = new TreeMap<>();
 
     public SnapshotFiles(Path directory, Disk disk) throws IOException {
         this.directory = directory;
@@ -58,11 +60,17 @@ public final class SnapshotFiles {
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
                 RaftSnapshotHeader header = readHeader(file, channel);
                 positions.put(header.getGroupId(), header.getPosition());
+                clusterIds.put(file, header.getClusterId());
             } catch (CorruptFileException e) {
                 LOG.error("{}", e.getMessage());
             }
         }
         AtomicFiles.syncPath(directory);
+    }
+
+    /** Returns the cluster id in each file that existed at the start. */
+    public Map<Path, String> getClusterIds() {
+        return clusterIds;
     }
 
     public Map<Integer, RaftPosition> getPositions() {
