@@ -26,7 +26,11 @@ final class GrpcWatchResponse {
     private static final ResponseHeaders HEADERS =
             ResponseHeaders.of(HttpStatus.OK, HttpHeaderNames.CONTENT_TYPE, "application/grpc");
 
+    /** Armeria takes one part at a time, which shows how far a client has read a large message. */
+    private static final int MAX_PART_BYTES = 256 << 10;
+
     private final HttpResponseWriter output = HttpResponse.streaming();
+    private long queuedByteCount;
     private boolean isStarted;
 
     private GrpcWatchResponse() {}
@@ -44,7 +48,7 @@ final class GrpcWatchResponse {
             }
         });
         var _ = response.output.whenComplete().whenComplete((_, _) -> serviceResponse.abort());
-        return response.output;
+        return response.output.peekData(data -> response.queuedByteCount -= data.length());
     }
 
     /** Sends the headers of the call that {@link #serveCall} serves in {@code context}. */
@@ -59,8 +63,15 @@ final class GrpcWatchResponse {
         return output.demand() > 0;
     }
 
-    void writeData(HttpData data) {
-        var _ = output.tryWrite(data);
+    void writeBytes(byte[] message, int startOffset, int endOffset) {
+        queuedByteCount += endOffset - startOffset;
+        for (int offset = startOffset; offset < endOffset; offset += MAX_PART_BYTES) {
+            var _ = output.tryWrite(HttpData.wrap(message, offset, Math.min(MAX_PART_BYTES, endOffset - offset)));
+        }
+    }
+
+    long getQueuedByteCount() {
+        return queuedByteCount;
     }
 
     void abortResponse() {

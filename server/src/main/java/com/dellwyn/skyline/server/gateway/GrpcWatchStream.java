@@ -6,7 +6,6 @@ import com.dellwyn.skyline.server.gateway.watch.ClientStream;
 import com.dellwyn.skyline.server.gateway.watch.MessageEncoder;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.gateway.watch.WatchSession;
-import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -83,7 +82,12 @@ final class GrpcWatchStream implements StreamObserver<WatchCommand>, ClientStrea
     @Override
     public void writeBytes(byte[] message, int startOffset, int endOffset) {
         sendQueue.prepareWrite(endOffset - startOffset);
-        output.writeData(HttpData.wrap(message, startOffset, endOffset - startOffset));
+        output.writeBytes(message, startOffset, endOffset);
+    }
+
+    @Override
+    public long getQueuedByteCount() {
+        return output.getQueuedByteCount();
     }
 
     @Override

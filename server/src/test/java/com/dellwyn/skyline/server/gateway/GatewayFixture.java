@@ -13,6 +13,7 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.transport.Liveness;
 import com.dellwyn.skyline.server.transport.PeerChannels;
+import com.google.common.reflect.Reflection;
 import io.grpc.BindableService;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
@@ -36,6 +37,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 
@@ -148,6 +150,15 @@ final class GatewayFixture implements AutoCloseable {
                 () -> view,
                 admin,
                 registry);
+    }
+
+    /** Replaces only the monotonic clock. Timers keep running on real time. */
+    static NodeRuntime createRuntime(LongSupplier nanoClock) {
+        return Reflection.newProxy(
+                NodeRuntime.class,
+                (_, method, arguments) -> method.getName().equals("getMonotonicNs")
+                        ? nanoClock.getAsLong()
+                        : method.invoke(SystemRuntime.INSTANCE, arguments));
     }
 
     static void waitUntilAsserted(ThrowingRunnable assertion) {

@@ -6,10 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.server.gateway.GatewayOptions.Limits;
-import com.dellwyn.skyline.server.runtime.NodeRuntime;
-import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.security.AccessLevel;
-import com.google.common.reflect.Reflection;
 import io.grpc.ManagedChannel;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthGrpc;
@@ -43,11 +40,7 @@ class PublicPortGuardTest {
                     null,
                     token -> Optional.of(AccessLevel.READ).filter(_ -> token.equals("r")),
                     new Limits(32 << 20, 10, MAX_CONNECTION_COUNT, 64 << 20)),
-            Reflection.newProxy(
-                    NodeRuntime.class,
-                    (_, method, arguments) -> method.getName().equals("getMonotonicNs")
-                            ? nanoClock.getAsLong()
-                            : method.invoke(SystemRuntime.INSTANCE, arguments)));
+            GatewayFixture.createRuntime(() -> nanoClock.getAsLong()));
 
     private final List<RawConnection> connections = new ArrayList<>();
 

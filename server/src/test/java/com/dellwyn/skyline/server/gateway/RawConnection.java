@@ -56,13 +56,7 @@ final class RawConnection implements AutoCloseable {
                         .putInt(windowBytes)
                         .array());
         if (windowBytes > DEFAULT_WINDOW_BYTES) {
-            connection.sendFrame(
-                    WINDOW_UPDATE,
-                    0,
-                    0,
-                    ByteBuffer.allocate(4)
-                            .putInt(windowBytes - DEFAULT_WINDOW_BYTES)
-                            .array());
+            connection.extendWindow(0, windowBytes - DEFAULT_WINDOW_BYTES);
         }
         return connection;
     }
@@ -109,6 +103,14 @@ final class RawConnection implements AutoCloseable {
                         .putInt(bytes.length)
                         .put(bytes)
                         .array());
+    }
+
+    void extendWindow(int streamId, int byteCount) throws IOException {
+        sendFrame(
+                WINDOW_UPDATE,
+                0,
+                streamId,
+                ByteBuffer.allocate(4).putInt(byteCount).array());
     }
 
     void cancelCall(int streamId) throws IOException {

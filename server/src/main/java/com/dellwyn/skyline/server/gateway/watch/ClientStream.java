@@ -23,6 +23,11 @@ public interface ClientStream {
         writeBytes(fragment, 0, fragment.length);
     }
 
+    /** Returns the written bytes that wait behind the part that the transport is sending. */
+    default long getQueuedByteCount() {
+        return 0;
+    }
+
     /** Returns whether the client has asked for blocks. */
     default boolean acceptsBlocks() {
         return false;

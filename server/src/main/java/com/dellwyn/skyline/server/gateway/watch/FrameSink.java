@@ -18,6 +18,11 @@ interface FrameSink {
         return 0;
     }
 
+    /** Returns a total that grows while the client reads, also within one large message. */
+    default long getSentByteCount() {
+        return 0;
+    }
+
     /** Returns whether a write decodes each change and encodes it again, which costs far more than a copy. */
     default boolean expandsChanges() {
         return false;

@@ -53,6 +53,8 @@ final class MessageWriter implements FrameSink {
     /** The bytes of the messages since the socket was last seen without a queue. */
     private long unsentByteCount;
 
+    private long writtenByteCount;
+
     private boolean isCongested;
     private long congestionStartNanos;
     private long pollNanos = MIN_POLL_NANOS;
@@ -89,6 +91,11 @@ final class MessageWriter implements FrameSink {
     @Override
     public long getUnsentByteCount() {
         return unsentByteCount;
+    }
+
+    @Override
+    public long getSentByteCount() {
+        return writtenByteCount - stream.getQueuedByteCount();
     }
 
     @Override
@@ -189,6 +196,7 @@ final class MessageWriter implements FrameSink {
         pollNanos = MIN_POLL_NANOS;
         continuation = message.continuation();
         if (continuation != null) {
+            writtenByteCount += message.bytes().length;
             stream.writeFragment(messages.remove().bytes());
             return;
         }
@@ -202,6 +210,7 @@ final class MessageWriter implements FrameSink {
         } else {
             messageOffset = endOffset;
         }
+        writtenByteCount += endOffset - startOffset;
         stream.writeBytes(message.bytes(), startOffset, endOffset);
     }
 

@@ -20,6 +20,11 @@ final class StreamBudget {
     /** A stream that holds less ends only after twice the delay, when the end of the larger ones has not been enough. */
     static final int MIN_RESET_BYTES = 64 << 10;
 
+    /** Progress protects a stream for this long per message, unless it would keep new streams from their answers. */
+    static final long MAX_READ_NS = TimeUnit.SECONDS.toNanos(60);
+
+    private static final int MIN_PROGRESS_BYTES = 64 << 10;
+
     /** Most changes of an account are smaller, and so do not touch the shared counter. */
     private static final int GRANULE_BYTES = 4 << 10;
 
@@ -73,6 +78,8 @@ final class StreamBudget {
         private int openingCredit;
         private long lastOpeningNs;
         private long lastDrainedNs;
+        private long progressByteCount;
+        private long lastProgressNs;
         private boolean isClosed;
 
         /** For a stream with a connection of its own. */
@@ -84,6 +91,7 @@ final class StreamBudget {
             this.connectionKey = connectionKey;
             lastOpeningNs = nowNs - CREDIT_INTERVAL_NS;
             lastDrainedNs = nowNs;
+            lastProgressNs = nowNs;
         }
 
         long getPendingByteCount() {
@@ -114,6 +122,14 @@ final class StreamBudget {
         /** Must be called after each write. */
         void setUnsentBytes(long byteCount, long nowNs) {
             onFlush(byteCount, false, nowNs);
+        }
+
+        /** {@code byteCount} is the total since the start of the stream. */
+        void setSentBytes(long byteCount, long nowNs) {
+            if (byteCount - progressByteCount >= MIN_PROGRESS_BYTES) {
+                progressByteCount = byteCount;
+                lastProgressNs = nowNs;
+            }
         }
 
         void onFlush(long byteCount, boolean acceptsChanges, long nowNs) {
@@ -163,6 +179,9 @@ final class StreamBudget {
 
         Verdict judgeStream(long nowNs) {
             long stallNs = nowNs - lastDrainedNs;
+            if (stallNs < MAX_READ_NS && heldByteCount.get() - chargedByteCount <= limitBytes * DETAILS_LIMIT_FACTOR) {
+                stallNs = Math.min(stallNs, nowNs - lastProgressNs);
+            }
             if (stallNs < SUSPENSION_DELAY_NS || heldByteCount.get() <= limitBytes) {
                 return Verdict.KEEP;
             }

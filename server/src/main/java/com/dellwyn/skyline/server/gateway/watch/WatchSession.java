@@ -293,6 +293,7 @@ public final class WatchSession {
         boolean isReady = sink.isReady();
         // A stream whose connection has no window left is blocked even if nothing was ever written to it.
         account.onFlush(sink.getUnsentByteCount(), isReady && sink.getSharedWindowBytes() > 0, nowNanos);
+        account.setSentBytes(sink.getSentByteCount(), nowNanos);
         switch (account.judgeStream(nowNanos)) {
             case KEEP -> {}
             case SUSPEND_QUERIES -> queries.forEach(Query::suspend);

@@ -30,6 +30,18 @@ class StreamBudgetTest {
     }
 
     @Test
+    void progressProtectsAStreamWithinLimits() {
+        stalled.setUnsentBytes(3 * LIMIT_BYTES, 0);
+        long nowNs = StreamBudget.MAX_READ_NS - 1;
+        stalled.setSentBytes(LIMIT_BYTES, nowNs);
+
+        assertThat(stalled.judgeStream(nowNs)).isEqualTo(Verdict.KEEP);
+        assertThat(stalled.judgeStream(nowNs + 1)).isEqualTo(Verdict.RESET_STREAM);
+        budget.new Account(0).setUnsentBytes(3 * LIMIT_BYTES, 0);
+        assertThat(stalled.judgeStream(nowNs)).isEqualTo(Verdict.RESET_STREAM);
+    }
+
+    @Test
     void smallStalledStreamEndsIfTheBudgetStaysExceeded() {
         budget.new Account(0).setUnsentBytes(2 * LIMIT_BYTES, 0);
         stalled.setUnsentBytes(StreamBudget.MIN_RESET_BYTES / 2, 0);
