@@ -143,6 +143,28 @@ class DiskFaultTest {
     }
 
     @Test
+    void soleMemberNoticesCorruptionOfItsLastAcknowledgedCommandAfterCrash() throws IOException {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.write(1);
+            Path dataDirectory = group.cluster.getDataDirectory(1);
+            Path crashImage = directory.resolve("crash-image");
+            TestFiles.copyDirectory(dataDirectory, crashImage);
+            group.stopNode(1);
+            TestFiles.copyDirectory(crashImage, dataDirectory);
+            Path segment = TestFiles.listSegments(dataDirectory).getLast();
+            TestFiles.flipByte(segment, Files.size(segment) - TestGroup.COMMAND_BYTES / 2);
+
+            group.startNode(1);
+
+            Replica<Long> replica = group.getReplica(1);
+            TestGroup.createWait()
+                    .until(() ->
+                            replica.isCaughtUp() || !replica.getDamagedNodeIds().isEmpty());
+            assertThat(replica.getDamagedNodeIds()).containsExactly(1);
+        }
+    }
+
+    @Test
     void idleAndUnopenedGroupsDoNotKeepSegments() throws IOException {
         try (TestGroup group = new TestGroup(directory, 1)) {
             List<Integer> quietGroupIds = List.of(ReplicaHost.CONTROL_GROUP_ID, 3);

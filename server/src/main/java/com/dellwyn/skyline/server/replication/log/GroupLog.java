@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.LongPredicate;
 
 /**
  * The log of one group, in the shared write-ahead log. No method waits for the disk. Instead, whatever
@@ -59,8 +60,21 @@ public final class GroupLog {
 
     /** Returns an index up to which the log is durable. */
     public long getSyncedIndex() {
+        return findLastIndex(log::isSynced);
+    }
+
+    /** Returns an index up to which a start notices any corruption, and requests the frame that synced entries lack for that. */
+    public long advanceVerifiableIndex() {
+        long index = findLastIndex(log::isVerifiable);
+        if (index < getSyncedIndex()) {
+            log.requestFrame();
+        }
+        return index;
+    }
+
+    private long findLastIndex(LongPredicate endAddressFilter) {
         for (GroupState.Entry entry : state.getEntries().reversed()) {
-            if (log.isSynced(entry.payload().address + entry.payload().length)) {
+            if (endAddressFilter.test(entry.payload().address + entry.payload().length)) {
                 return entry.index();
             }
         }

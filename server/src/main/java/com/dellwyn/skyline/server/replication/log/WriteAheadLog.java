@@ -39,6 +39,11 @@ public final class WriteAheadLog {
     private long openFrameAddress;
     private long syncedAddress;
 
+    /** The end of the last frame that a synced frame follows. */
+    private long verifiableAddress;
+
+    private boolean isFrameRequested;
+
     WriteAheadLog(
             Path directory, NavigableMap<Long, Integer> segmentSizes, SegmentWriter writer, StorageOptions options) {
         this.directory = directory;
@@ -96,6 +101,16 @@ public final class WriteAheadLog {
         return endAddress <= syncedAddress;
     }
 
+    /** Returns whether corruption of the bytes before {@code endAddress} can no longer pass as a torn write. */
+    boolean isVerifiable(long endAddress) {
+        return endAddress <= verifiableAddress;
+    }
+
+    /** Makes the next call of {@link #submitFrame} write a frame, even an empty one. */
+    void requestFrame() {
+        isFrameRequested = true;
+    }
+
     /** Returns why no more entries should be appended now, or null. */
     @Nullable
     public String getRefusal() {
@@ -123,9 +138,10 @@ public final class WriteAheadLog {
      * @return whether the next frame begins a new segment
      */
     boolean submitFrame(EventLoop loop, Runnable onSynced) {
-        if (spareFrame == null || openFrame.position() == SegmentFormat.FRAME_HEADER_BYTES) {
+        if (spareFrame == null || (openFrame.position() == SegmentFormat.FRAME_HEADER_BYTES && !isFrameRequested)) {
             return false;
         }
+        isFrameRequested = false;
         long endAddress = getEndAddress();
         ByteBuffer frame = openFrame.flip();
         openFrame = spareFrame;
@@ -173,6 +189,7 @@ public final class WriteAheadLog {
     }
 
     private void onFrameSynced(ByteBuffer frame, long endAddress) {
+        verifiableAddress = syncedAddress;
         syncedAddress = endAddress;
         spareFrame = frame.capacity() > frameBufferBytes
                 ? allocateFrame(frameBufferBytes)

@@ -157,9 +157,14 @@ public final class RaftGroup {
     void onSynced() {
         log.runSyncedActions();
         LeaderState leader = getState().leaderState();
-        if (leader != null && (announcedTerm == 0 || log.getSyncedIndex() > leader.flushedLogIndex())) {
+        if (leader == null) {
+            return;
+        }
+        // No other replica would restore a corrupt last frame of a sole voter, or notice its loss.
+        long durableIndex = isSoleVoter() ? log.advanceVerifiableIndex() : log.getSyncedIndex();
+        if (announcedTerm == 0 || durableIndex > leader.flushedLogIndex()) {
             runStep(() -> {
-                leader.flushedLogIndex(Math.max(leader.flushedLogIndex(), log.getSyncedIndex()));
+                leader.flushedLogIndex(Math.max(leader.flushedLogIndex(), durableIndex));
                 node.tryAdvanceCommitIndex();
             });
         }
