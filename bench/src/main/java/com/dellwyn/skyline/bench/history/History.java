@@ -127,7 +127,7 @@ public final class History {
                     SkylineResponse.newBuilder().addAllTrucks(members).build().toByteString());
         }
 
-        List<Member> parseMembers() {
+        public List<Member> parseMembers() {
             try {
                 return SkylineResponse.parseFrom(encodedMembers).getTrucksList();
             } catch (InvalidProtocolBufferException e) {
