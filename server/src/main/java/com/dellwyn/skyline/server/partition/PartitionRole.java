@@ -6,7 +6,6 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.routing.ClusterClock;
-import com.dellwyn.skyline.server.partition.routing.Leaders;
 import com.dellwyn.skyline.server.partition.routing.Peers;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
@@ -59,14 +58,14 @@ public final class PartitionRole implements AutoCloseable {
         this.feedDirectory = dataDirectory.resolve("feed");
         this.host = host;
         Peers peers = new Peers(channels, runtime);
-        RemoteLeaders remotes = new RemoteLeaders(new Leaders(peers, views));
+        RemoteLeaders remotes = new RemoteLeaders(nodeId, peers, views);
         feeds = new FeedMaintenance(nodeId, partitions.values(), peers, views);
         proposalExecutor = runtime.createScheduler("proposal-batcher");
         ClusterClock clock = new ClusterClock(peers, views, proposalExecutor);
         environment =
                 new HostedPartition.Environment(observer, remotes, feeds, views, clock, positionTtl, registry, runtime);
         ExportCaptures exports = new ExportCaptures(runtime);
-        service = new PartitionService(partitions, exports, proposalExecutor, host.getExecutor(), runtime);
+        service = new PartitionService(partitions, exports, remotes, proposalExecutor, host.getExecutor(), runtime);
         TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeExpiredExports);
         TaskGuard.repeatTask(
                 proposalExecutor,

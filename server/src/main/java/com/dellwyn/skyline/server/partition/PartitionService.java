@@ -65,10 +65,12 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     private final Executor groupExecutor;
     private final ProposalBatcher batcher;
     private final ExportCaptures exports;
+    private final RemoteLeaders remotes;
 
     PartitionService(
             Map<Integer, HostedPartition> partitions,
             ExportCaptures exports,
+            RemoteLeaders remotes,
             ScheduledExecutorService executor,
             Executor groupExecutor,
             NodeRuntime runtime) {
@@ -77,6 +79,7 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
         this.partitions = partitions;
         this.batcher = new ProposalBatcher(executor, runtime);
         this.exports = exports;
+        this.remotes = remotes;
     }
 
     @Override
@@ -146,6 +149,9 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     @Override
     public void commitStep(StepRequest request, StreamObserver<StepResponse> observer) {
         respondBlocking(observer, () -> {
+            if (request.getRelay()) {
+                return remotes.sendStep(request.toBuilder().clearRelay().build());
+            }
             HostedPartition hosted = getPartition(request.getPartition());
             Command command = request.getCommand();
             hosted.requireRestarted();

@@ -1,7 +1,9 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
 import com.dellwyn.skyline.server.partition.routing.Leaders;
+import com.dellwyn.skyline.server.partition.routing.Peers;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.proto.partition.Claims;
 import com.dellwyn.skyline.server.proto.partition.ClaimsRequest;
@@ -9,13 +11,36 @@ import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.ConfirmRequest;
 import com.dellwyn.skyline.server.proto.partition.ConfirmResponse;
 import com.dellwyn.skyline.server.proto.partition.StepRequest;
+import com.dellwyn.skyline.server.proto.partition.StepResponse;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Reaches other partitions through their leaders' peer service. */
 final class RemoteLeaders implements RemotePartitions {
+    /** After this time without a response, a step is also sent through other nodes. */
+    private static final Duration RELAY_DELAY = Duration.ofMillis(700);
+
+    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(6);
+
+    private final int nodeId;
+    private final NodeRuntime runtime;
+    private final Peers peers;
+    private final Supplier<ClusterView> views;
     private final Leaders leaders;
 
-    RemoteLeaders(Leaders leaders) {
-        this.leaders = leaders;
+    RemoteLeaders(int nodeId, Peers peers, Supplier<ClusterView> views) {
+        this.nodeId = nodeId;
+        this.peers = peers;
+        this.views = views;
+        runtime = peers.getRuntime();
+        leaders = new Leaders(peers, views);
     }
 
     @Override
@@ -37,13 +62,50 @@ final class RemoteLeaders implements RemotePartitions {
                 .setPartition(partition)
                 .setCommand(step)
                 .build();
-        return leaders.callLeader(partition, stub -> stub.commitStep(request))
-                .response()
+        CompletableFuture<StepResponse> direct = Tasks.startBlocking(runtime, () -> sendStep(request));
+        // Trucks are locked until an adoption or a settlement succeeds, so one cut link must not delay those.
+        boolean needsRelay = (step.hasAdopt() || step.hasSettle())
+                && Tasks.collectResults(runtime, List.of(direct), RELAY_DELAY).isEmpty();
+        return Tasks.awaitResult(runtime, needsRelay ? startRelays(request, direct) : direct, STEP_TIMEOUT)
                 .getSequence();
+    }
+
+    /** Sends {@code request} to the leader of its partition. Blocks. */
+    StepResponse sendStep(StepRequest request) {
+        return leaders.callLeader(request.getPartition(), stub -> stub.commitStep(request))
+                .response();
     }
 
     Claims readClaims(ClaimsRequest request) {
         return leaders.callLeader(request.getPartition(), stub -> stub.readClaims(request))
                 .response();
+    }
+
+    /**
+     * Sends {@code request} through the replicas of its source and its target, each of whose leaders reaches a majority of
+     * its own. Returns the first success, or the failure of {@code direct} after all calls have failed.
+     */
+    private CompletableFuture<StepResponse> startRelays(StepRequest request, CompletableFuture<StepResponse> direct) {
+        Command step = request.getCommand();
+        int source =
+                step.hasAdopt() ? step.getAdopt().getSource() : step.getSettle().getSource();
+        StepRequest relayed = request.toBuilder().setRelay(true).build();
+        List<CompletableFuture<StepResponse>> calls = new ArrayList<>(List.of(direct));
+        Stream.of(source, request.getPartition())
+                .flatMap(partition -> views.get().getReplicaNodeIds(partition).stream())
+                .distinct()
+                .filter(relayId -> relayId != nodeId)
+                .forEach(relayId -> calls.add(Tasks.startBlocking(
+                        runtime,
+                        () -> peers.createBlockingStub(relayId, Lane.REQUESTS, STEP_TIMEOUT)
+                                .commitStep(relayed))));
+        CompletableFuture<StepResponse> result = new CompletableFuture<>();
+        AtomicInteger failureCount = new AtomicInteger();
+        calls.forEach(call -> Tasks.observeFuture(call, result::complete, _ -> {
+            if (failureCount.incrementAndGet() == calls.size()) {
+                result.completeExceptionally(direct.exceptionNow());
+            }
+        }));
+        return result;
     }
 }

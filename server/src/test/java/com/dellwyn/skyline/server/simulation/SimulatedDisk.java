@@ -30,6 +30,7 @@ public final class SimulatedDisk implements Disk {
     private final SimulatedProcess process;
     private final Path directory;
     private final Map<FileChannel, Long> firstUnsyncedOffsets = new LinkedHashMap<>();
+    private Duration extraSyncTime = Duration.ZERO;
     private Duration maxSyncTime = Duration.ofMillis(3);
     private boolean full;
     private boolean feedFull;
@@ -63,6 +64,11 @@ public final class SimulatedDisk implements Disk {
         this.feedFull = feedFull;
     }
 
+    /** Adds {@code time} to the random time of every sync. */
+    public void setExtraSyncTime(Duration time) {
+        extraSyncTime = time;
+    }
+
     public void setMaxSyncTime(Duration time) {
         maxSyncTime = time;
     }
@@ -81,7 +87,7 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void sync(FileChannel file) throws IOException {
         try {
-            process.sleepFor(Duration.ofNanos(simulation.getRandom().nextLong(maxSyncTime.toNanos())));
+            process.sleepFor(extraSyncTime.plusNanos(simulation.getRandom().nextLong(maxSyncTime.toNanos())));
         } catch (InterruptedException e) {
             throw new IOException(e);
         }

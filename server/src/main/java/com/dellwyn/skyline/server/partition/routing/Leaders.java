@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc.PartitionsBlock
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TickSchedule;
 import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
+import com.google.common.collect.Comparators;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -131,7 +132,9 @@ public final class Leaders {
         long startNanos = runtime.getMonotonicNs();
         while (true) {
             int nodeId = getLeader(partition);
-            Optional<T> response = attemptCall(partition, nodeId, call);
+            Duration timeout =
+                    Comparators.max(ATTEMPT_TIMEOUT, CALL_TIMEOUT.minusNanos(runtime.getMonotonicNs() - startNanos));
+            Optional<T> response = attemptCall(partition, nodeId, timeout, call);
             if (response.isPresent()) {
                 return new Answer<>(nodeId, response.get());
             }
@@ -151,16 +154,22 @@ public final class Leaders {
 
     /**
      * Returns empty after a failure, or as soon as another node leads. A truck in a handoff takes no update until its
-     * step is answered, so a silent leader must not hold the call until its deadline.
+     * step is answered, so a silent leader must not hold the call until its deadline. A slow one, which still answers polls, may.
      */
-    private <T> Optional<T> attemptCall(int partition, int nodeId, Function<PartitionsBlockingStub, T> call) {
+    private <T> Optional<T> attemptCall(
+            int partition, int nodeId, Duration timeout, Function<PartitionsBlockingStub, T> call) {
+        long startNanos = runtime.getMonotonicNs();
         CompletableFuture<T> attempt = CompletableFuture.supplyAsync(
-                () -> call.apply(peers.createBlockingStub(nodeId, Lane.REQUESTS, ATTEMPT_TIMEOUT)),
+                () -> call.apply(peers.createBlockingStub(nodeId, Lane.REQUESTS, timeout)),
                 runtime::startVirtualThread);
         for (Duration wait = SLOW_CALL; getLeader(partition) == nodeId; wait = RETRY_DELAY) {
             try {
                 return Optional.of(runtime.awaitResult(attempt, wait));
             } catch (TimeoutException exception) {
+                if (isSilent(partition, startNanos)) {
+                    reportFailure(partition, nodeId);
+                    break;
+                }
                 reportDelay(partition);
             } catch (InterruptedException exception) {
                 throw Tasks.restoreInterrupt();
@@ -174,6 +183,16 @@ public final class Leaders {
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns whether no poll has confirmed the leader for {@link #ATTEMPT_TIMEOUT} of a call since {@code startNanos}. */
+    private synchronized boolean isSilent(int partition, long startNanos) {
+        Leadership leadership = getLeadership(partition);
+        long nowNanos = runtime.getMonotonicNs();
+        return nowNanos - startNanos > ATTEMPT_TIMEOUT.toNanos()
+                && leadership.isSuspected
+                && nowNanos - leadership.firstReportNanos
+                        > ATTEMPT_TIMEOUT.minus(SLOW_CALL).toNanos();
     }
 
     private synchronized void onPollEnded(int nodeId, long startNanos, Leaderships claims) {
