@@ -42,7 +42,12 @@ final class GroupProblems {
     private void inspectReplica(int nodeId, ReplicaReport replica) {
         List<Integer> awaitedIds =
                 new TreeSet<>(replica.getAwaitedNodeIdsList()).stream().toList();
-        if (replica.getDamagedNodeIdsCount() > 0) {
+        if (replica.getAbandoned()) {
+            addProblem(
+                    replica.getGroupId(),
+                    "Node %d joined after the copies from which the other nodes were restored, and stays out. Restore their later data directories, or move that of node %d aside and restart it."
+                            .formatted(nodeId, nodeId));
+        } else if (replica.getDamagedNodeIdsCount() > 0) {
             addProblem(
                     replica.getGroupId(),
                     "The disk is corrupt or empty on %s. Restore the data directory, or restart node %d with --force-recovery-without=, which can lose acknowledged updates."

@@ -200,6 +200,7 @@ final class LocalReplicas {
                 .setCaughtUp(replica.isCaughtUp())
                 .addAllAwaitedNodeIds(replica.getAwaitedNodeIds())
                 .addAllDamagedNodeIds(replica.getDamagedNodeIds())
+                .setAbandoned(replica.isAbandoned())
                 .addAllMemberNodeIds(
                         isIdleLeader(groupId, replica) && !needsLeavingReplica(groupId, replica)
                                 ? replica.getMemberNodeIds()

@@ -1,11 +1,11 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
-import com.dellwyn.skyline.server.partition.Fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.proto.partition.StepRequest;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.Simulation;
@@ -85,7 +85,7 @@ final class HandoffAvailabilityTest {
                         .filter(UpdateResult::hasError)
                         .map(UpdateResult::getTruckId))
                 .isEmpty();
-    
+
         // A read waits for the pending syncs of a follower.
         Fleet fleet = cluster.getNode(gatewayId).getFleet();
         simulation.repeat(Duration.ofMillis(400), () -> {
