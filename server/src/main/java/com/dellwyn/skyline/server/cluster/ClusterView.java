@@ -17,6 +17,11 @@ public interface ClusterView {
 
     int getNodeCount();
 
+    /** Returns whether control has marked {@code nodeId} as down. */
+    default boolean isNodeDown(int nodeId) {
+        return false;
+    }
+
     /** Fixed when the cluster is created. */
     int getPartitionCount();
 

@@ -134,6 +134,11 @@ public final class StateView implements ClusterView {
                 .findFirst();
     }
 
+    @Override
+    public boolean isNodeDown(int nodeId) {
+        return findMember(nodeId).map(Member::getDown).orElse(true);
+    }
+
     public Optional<Member> findMember(int nodeId) {
         return Optional.ofNullable(members.get(nodeId));
     }

@@ -13,6 +13,7 @@ import com.dellwyn.skyline.server.replication.HistoryStatus;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
+import com.google.common.collect.Comparators;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -40,6 +41,7 @@ final class FeedMaintenance implements AutoCloseable {
     private static final Duration REPAIR_INTERVAL = Duration.ofMillis(200);
     private static final long RETRY_DELAY_MS = 1_000;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration MAX_READ_TIMEOUT = Duration.ofSeconds(64);
 
     /**
      * The last repair of a feed. It holds while {@code gapCount} and {@code sourceIds} are unchanged.
@@ -68,6 +70,9 @@ final class FeedMaintenance implements AutoCloseable {
     private final ScheduledExecutorService repairer;
 
     private final Map<HostedPartition, RepairResult> results = new ConcurrentHashMap<>();
+
+    /** The longer timeouts of nodes that are up, but did not send a page in time. A quick page ends one. */
+    private final Map<Integer, Duration> readTimeouts = new ConcurrentHashMap<>();
 
     /** {@code partitions} is a live, thread-safe view. */
     FeedMaintenance(int nodeId, Collection<HostedPartition> partitions, Peers peers, Supplier<ClusterView> views) {
@@ -99,7 +104,10 @@ final class FeedMaintenance implements AutoCloseable {
     HistoryStatus getStatus(HostedPartition hosted) {
         RepairResult result = results.get(hosted);
         return result != null && isCurrent(result, hosted)
-                ? new HistoryStatus(false, result.unreachableIds(), result.hasRecentGap())
+                ? new HistoryStatus(
+                        !result.unreachableIds().stream().allMatch(views.get()::isNodeDown),
+                        result.unreachableIds(),
+                        result.hasRecentGap())
                 : HistoryStatus.COPYING;
     }
 
@@ -191,17 +199,27 @@ final class FeedMaintenance implements AutoCloseable {
     /** Fails at once if {@code peerId} is in {@code failedIds}, and adds it after any failure but a missing replica. */
     private FeedPage readPage(
             int peerId, int partition, long after, Set<Integer> failedIds, IntConsumer failureListener) {
+        Duration timeout =
+                views.get().isNodeDown(peerId) ? READ_TIMEOUT : readTimeouts.getOrDefault(peerId, READ_TIMEOUT);
+        long startMs = runtime.getMonotonicMs();
         try {
             if (failedIds.contains(peerId)) {
                 throw Tasks.createUnavailable("node " + peerId + " failed an earlier read");
             }
-            return peers.createBlockingStub(peerId, Lane.BULK, READ_TIMEOUT)
+            FeedPage page = peers.createBlockingStub(peerId, Lane.BULK, timeout)
                     .readFeed(FeedRequest.newBuilder()
                             .setPartition(partition)
                             .setAfter(after)
                             .setRepair(true)
                             .build());
+            if (!page.getBlocks().isEmpty() && runtime.getMonotonicMs() - startMs < READ_TIMEOUT.toMillis() / 2) {
+                readTimeouts.remove(peerId);
+            }
+            return page;
         } catch (StatusRuntimeException exception) {
+            if (exception.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                readTimeouts.put(peerId, Comparators.min(timeout.multipliedBy(2), MAX_READ_TIMEOUT));
+            }
             failureListener.accept(peerId);
             if (exception.getStatus().getCode() != Status.Code.FAILED_PRECONDITION) {
                 failedIds.add(peerId);

@@ -210,12 +210,14 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
                 @SuppressWarnings("unchecked") // The filter keeps the type.
                 R message = (R) network.responseFilter.apply(response);
                 requireNonNull(server).getCpu().startTransfer(message);
-                responses.send(() -> client.runAction(() -> {
-                    ClientCall.Listener<R> listener = clientListener;
-                    if (listener != null) {
-                        getClientExecutor().execute(() -> listener.onMessage(message));
-                    }
-                }));
+                responses.send(
+                        network.responseDelay.apply(message),
+                        () -> client.runAction(() -> {
+                            ClientCall.Listener<R> listener = clientListener;
+                            if (listener != null) {
+                                getClientExecutor().execute(() -> listener.onMessage(message));
+                            }
+                        }));
             }
         }
 
@@ -258,8 +260,12 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
         }
 
         void send(Runnable delivery) {
+            send(Duration.ZERO, delivery);
+        }
+
+        void send(Duration transferTime, Runnable delivery) {
             if (!isClosed) {
-                long latencyNs = network.drawLatencyNs();
+                long latencyNs = network.drawLatencyNs() + transferTime.toNanos();
                 packets.add(new Packet(simulation.getTimeNs(), simulation.getTimeNs() + latencyNs, delivery));
                 setTimer(latencyNs);
             }

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class SimulatedNetwork {
     final Set<SimulatedCall<?, ?>> openCalls = new LinkedHashSet<>();
     Observer observer = (_, _, _) -> {};
     UnaryOperator<Object> responseFilter = UnaryOperator.identity();
+    Function<Object, Duration> responseDelay = _ -> Duration.ZERO;
 
     private final Map<Integer, Server> servers = new HashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
@@ -49,6 +51,11 @@ public final class SimulatedNetwork {
     /** Replaces each response with another of its type, to plant a defect. */
     public void setResponseFilter(UnaryOperator<Object> filter) {
         responseFilter = filter;
+    }
+
+    /** Adds a transfer time to each response, as a link of low bandwidth does. */
+    public void setResponseDelay(Function<Object, Duration> delay) {
+        responseDelay = delay;
     }
 
     public void setMaxLatency(Duration latency) {

@@ -67,6 +67,27 @@ final class FeedRetentionTest {
                 .isEmpty();
     }
 
+    @Test
+    void nodeIsReadyOnlyAfterItHasCopiedItsFeedOverASlowLink() {
+        assertThat(SeedRunner.findViolations(1, FeedRetentionTest::replaceEveryDiskOverSlowLinks))
+                .isEmpty();
+    }
+
+    private static void replaceEveryDiskOverSlowLinks(Simulation simulation) {
+        ClusterRun run = startOnePartition(simulation, 3);
+        writeTrucks(run, 80);
+        run.cluster.network.setResponseDelay(message -> Duration.ofSeconds(
+                message instanceof FeedPage page && !page.getBlocks().isEmpty() ? 3 : 0));
+        for (SimulatedMachine machine : run.cluster.machines) {
+            machine.stop(false);
+            machine.emptyDisk();
+            machine.start();
+            simulation.requireWithin(TIMEOUT, "no rejoin", run.cluster::findPendingWork);
+        }
+        run.cluster.network.setResponseDelay(_ -> Duration.ZERO);
+        checkFeeds(run);
+    }
+
     /** Snapshots become due while only the feeds cannot be written, and then every process loses its queue. */
     private static void restartWithUnwrittenFeeds(Simulation simulation) {
         ClusterRun run = startOnePartition(simulation, 3);
