@@ -7,7 +7,7 @@ Found by an independent tester, a model. The truck was still a member after the 
 - A batch that only delegated trucks discarded its changes, although the dense evaluator might not count a member as one.
 - A resume has the same gap: the client's answer comes from another zone, which may have used another method.
 - The discarded batch also left the dense evaluator with a "last sent" value that no client had. Each failover could then hide another
-  change below 2e-10. The tester suspected this, and a test took the error past 1e-9.
+  change below 2e-10. A second tester, also a model, took the error past 1e-9 with six kills of a coordinator.
 
 **Fix.** Every batch sends its changes. A zone tracks trucks 3e-10 below membership and sends their changes as removals, so whatever any zone has sent
 as a member is tracked by every other. A move sends a truck near either cutoff again, and all dense entries if the threshold changes.
