@@ -3,12 +3,14 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.SimulatedDisk;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.Simulation;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The control group loses its log or its latest versions, after every partition has moved to other nodes. */
+/** The control group loses its log or its latest versions, after replicas have moved. */
 final class ControlRestoreTest {
     private static final int SEED_COUNT = 2;
     private static final List<Integer> CONTROL_IDS = List.of(1, 2, 3);
@@ -29,6 +31,13 @@ final class ControlRestoreTest {
     @ValueSource(booleans = {false, true})
     void partitionsSurviveAnOldControlState(boolean usesOldDisks) {
         assertThat(SeedRunner.findViolations(SEED_COUNT, simulation -> runScenario(simulation, usesOldDisks)))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lossOfControlDuringADrainKeepsAllPromisesUnderLoad(boolean usesOldDisks) {
+        assertThat(SeedRunner.findViolations(SEED_COUNT, simulation -> runUnderLoad(simulation, usesOldDisks)))
                 .isEmpty();
     }
 
@@ -60,6 +69,33 @@ final class ControlRestoreTest {
             simulation.runFor(Duration.ofSeconds(1));
             assertThat(operator.cluster.getNode(1).getRecoveredGroupIds()).isEmpty();
         });
+    }
+
+    private static void runUnderLoad(Simulation simulation, boolean usesOldDisks) {
+        Violations violations = new Violations();
+        ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(7), violations);
+        run.cluster.editSettings(settings -> settings.addAllRoles(
+                CONTROL_IDS.contains(settings.getNodeId())
+                        ? List.of(Roles.CONTROL, Roles.GATEWAY)
+                        : List.of(Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY)));
+        run.startLoad(Duration.ofMillis(200));
+        List<SimulatedMachine> controlMachines = run.cluster.machines.subList(0, CONTROL_IDS.size());
+        controlMachines.forEach(machine -> machine.stop(false));
+        Map<SimulatedMachine, SimulatedDisk.Image> disks = Maps.toMap(
+                controlMachines, machine -> usesOldDisks ? machine.getStoredFiles() : SimulatedDisk.Image.EMPTY);
+        controlMachines.forEach(SimulatedMachine::start);
+        run.awaitRecovery();
+
+        run.requests.drainNode(run.cluster.getLatestView().getReplicaNodeIds(0).getFirst());
+        simulation.runFor(simulation.drawDuration(300, 5000));
+        disks.forEach((machine, disk) -> {
+            machine.stop(true);
+            machine.restoreDisk(disk);
+            machine.start();
+        });
+        run.awaitRecovery();
+        run.checkHistory(true);
+        assertThat(violations.getDescriptions()).isEmpty();
     }
 
     private static void runScenario(Simulation simulation, boolean usesOldDisks) {
