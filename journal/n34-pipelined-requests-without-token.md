@@ -11,6 +11,10 @@ the API's routes. `ProbeServer` had no limit, not even on connections. Idle conn
 - Any connection stops being read at 64 unfinished HTTP/1 requests or 16 MiB of unsent bytes.
 - Until its first valid token, a connection is charged to the `AnonymousBudget`, which bounds count, memory and CPU time in sum.
 
+Load on a real node then showed two more costs of the same kind. Armeria's `FileService` opened the jar for each request of a console file, and the node reached
+4,559 descriptors; the console is now served from memory. Plain text sent to the TLS port wrote 3.8 MB of stack traces in 8 s; those warnings are now off.
+The first version also missed that Armeria keeps the requests of a closed HTTP/1 connection for 1 s, and 30,000 accumulated. They now count in a limit of their own.
+
 **Options that were rejected,** from reading Armeria's and Netty's code:
 
 | option | why not |
@@ -28,4 +32,4 @@ any flood, and their idle connections can be closed.
 own address delays that client, since nothing tells them apart. One that fills the kernel's accept queue delays everyone.
 
 **Tests.** `PublicPortGuardTest.closesAnAnonymousConnectionWhoseResponsesAccumulate` and `idleConnectionsDoNotLockOutAClientWithAToken`;
-`AnonymousBudgetTest` on virtual time.
+`AnonymousBudgetTest` on virtual time; `ConsoleRouteTest`.

@@ -9,6 +9,12 @@
   <logger name="com.dellwyn.skyline" level="${skyline.log.level:-INFO}"/>
   <logger name="io.microraft" level="${skyline.raft.log.level:-ERROR}"/>
 
+  <!-- These warn once per malformed connection, so a client without a token could fill the disk. -->
+  <logger name="com.linecorp.armeria.server.HttpServerPipelineConfigurator" level="${skyline.connection.log.level:-ERROR}"/>
+  <logger name="com.linecorp.armeria.server.HttpServerHandler" level="${skyline.connection.log.level:-ERROR}"/>
+  <logger name="com.linecorp.armeria.internal.common.AbstractHttp2ConnectionHandler" level="${skyline.connection.log.level:-ERROR}"/>
+  <logger name="com.linecorp.armeria.internal.common.Http2GoAwayHandler" level="${skyline.connection.log.level:-ERROR}"/>
+
   <root level="WARN">
     <appender-ref ref="console"/>
   </root>

@@ -30,7 +30,7 @@ final class ConnectionGuard extends ChannelDuplexHandler implements AnonymousBud
     private static final int MAX_PAUSED_INPUT_BYTES = 16 << 10;
 
     /** An estimate for a request without a token, with its headers and its response. */
-    private static final int HELD_BYTES_PER_REQUEST = 16 << 10;
+    static final int HELD_BYTES_PER_REQUEST = 16 << 10;
 
     /** Armeria answers some requests of 20 bytes itself, and queues their responses behind an unfinished one. */
     private static final int HELD_BYTES_PER_INPUT_BYTE = 128;

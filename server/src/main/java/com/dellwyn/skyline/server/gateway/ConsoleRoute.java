@@ -1,32 +1,79 @@
 package com.dellwyn.skyline.server.gateway;
 
+import com.google.common.hash.Hashing;
+import com.google.common.io.Resources;
+import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ServerCacheControl;
+import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.HttpStatusException;
 import com.linecorp.armeria.server.ServerBuilder;
-import com.linecorp.armeria.server.file.FileService;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import com.linecorp.armeria.server.file.HttpFile;
+import com.linecorp.armeria.server.file.MediaTypeResolver;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URL;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Serves the files of the web console. */
+/** Serves the web console from memory. Armeria's FileService opens the jar for each request, and leaves it to the GC. */
 final class ConsoleRoute {
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
             + "img-src 'self' data:; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-    private ConsoleRoute() {}
+    private static final Pattern FILE_PATH = Pattern.compile("(/[\\w-]+){1,4}\\.\\w+");
 
-    static void addConsole(ServerBuilder builder) {
-        FileService console = FileService.builder(ConsoleRoute.class.getClassLoader(), "console")
-                .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
-                .cacheControl(ServerCacheControl.REVALIDATED)
-                .build();
+    private final ClassLoader resources;
+    private final Map<String, HttpService> filesByPath = new ConcurrentHashMap<>();
+
+    private ConsoleRoute(ClassLoader resources) {
+        this.resources = resources;
+    }
+
+    static void addConsole(ServerBuilder builder, ClassLoader resources) {
         // The API's paths are excluded so that a wrong method on one stays a 405.
-        builder.route()
-                .path("regex:^/(?!v1/)")
-                .build(console.decorate((delegate, context, request) -> delegate.serve(context, request)
-                        .peekHeaders(headers -> {
-                            if (headers.status().isError()) {
-                                throw HttpStatusException.of(HttpStatus.NOT_FOUND);
-                            }
-                        })));
+        builder.route().path("regex:^/(?!v1/)").build(new ConsoleRoute(resources)::serveFile);
+    }
+
+    private HttpResponse serveFile(ServiceRequestContext context, HttpRequest request) throws Exception {
+        String path = context.path().equals("/") ? "/index.html" : context.path();
+        boolean isRead = request.method() == HttpMethod.GET || request.method() == HttpMethod.HEAD;
+        HttpService file =
+                isRead && FILE_PATH.matcher(path).matches() ? filesByPath.computeIfAbsent(path, this::loadFile) : null;
+        if (file == null) {
+            throw HttpStatusException.of(HttpStatus.NOT_FOUND);
+        }
+        return file.serve(context, request);
+    }
+
+    private @Nullable HttpService loadFile(String path) {
+        URL url = resources.getResource("console" + path);
+        if (url == null) {
+            return null;
+        }
+        try {
+            byte[] content = Resources.toByteArray(url);
+            String entityTag = Hashing.sha256().hashBytes(content).toString();
+            return HttpFile.builder(HttpData.wrap(content))
+                    .contentType(Objects.requireNonNullElse(
+                            MediaTypeResolver.ofDefault().guessFromPath(path, null), MediaType.OCTET_STREAM))
+                    .entityTag((_, _) -> entityTag)
+                    .lastModified(false)
+                    .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+                    .cacheControl(ServerCacheControl.REVALIDATED)
+                    .build()
+                    .asService();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -127,7 +127,7 @@ public final class GatewayRole implements AutoCloseable {
             OperatorRoutes.addProbes(builder, this::checkReadiness);
             OperatorRoutes.addReachability(builder, queries::checkReachability);
             OperatorRoutes.addMetrics(builder, access, registry, workers);
-            ConsoleRoute.addConsole(builder);
+            ConsoleRoute.addConsole(builder, GatewayRole.class.getClassLoader());
             new PublicPortGuard(options, runtime::getMonotonicNs, registry).addTo(builder);
             server = builder.build();
             server.start().join();

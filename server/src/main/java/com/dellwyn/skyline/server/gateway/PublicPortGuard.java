@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Bounds what the connections of a public port cost in sum, whichever routes they call. Thread-safe. */
 public final class PublicPortGuard {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-    static final long MAX_ANONYMOUS_BYTES = Math.min(64 << 20, HEAP_BYTES / 16);
+    private static final long MAX_ANONYMOUS_BYTES = Math.min(64 << 20, HEAP_BYTES / 16);
 
     /** An idle TLS connection takes tens of KiB, mostly outside the heap. */
     private static final int MAX_ANONYMOUS_COUNT = Math.clamp(HEAP_BYTES / (512 << 10), 256, 4_096);
@@ -30,7 +30,11 @@ public final class PublicPortGuard {
     /** A request takes about 8 KiB apart from its body, so these take a quarter of the heap. */
     private static final long MAX_REQUEST_COUNT = HEAP_BYTES / 4 / (8 << 10);
 
-    /** A connection with at most this many requests is served also above {@link #MAX_REQUEST_COUNT}. */
+    /** Unlike the budget, this includes the requests of closed HTTP/1 connections, which Armeria keeps for 1 s. */
+    private static final long MAX_ANONYMOUS_REQUEST_COUNT =
+            MAX_ANONYMOUS_BYTES / ConnectionGuard.HELD_BYTES_PER_REQUEST;
+
+    /** A connection with at most this many requests is served also above those two limits. */
     private static final int LIGHT_REQUEST_COUNT = 16;
 
     private static final AttributeKey<ConnectionGuard> GUARD = AttributeKey.valueOf(PublicPortGuard.class, "guard");
@@ -38,7 +42,10 @@ public final class PublicPortGuard {
     private final @Nullable TokenVerifier verifier;
     private final LongSupplier nanoClock;
     private final AnonymousBudget budget;
-    private final AtomicInteger requestCount = new AtomicInteger();
+    private final AtomicInteger authenticatedRequestCount = new AtomicInteger();
+
+    /** Counted apart, so that they never cause the refusal of a client with a token. */
+    private final AtomicInteger anonymousRequestCount = new AtomicInteger();
 
     public PublicPortGuard(GatewayOptions options, LongSupplier nanoClock, MeterRegistry registry) {
         this.verifier = options.tokenVerifier();
@@ -47,7 +54,10 @@ public final class PublicPortGuard {
                 MAX_ANONYMOUS_COUNT, options.limits().maxConnections(), MAX_ANONYMOUS_BYTES, nanoClock);
         registry.gauge("skyline.gateway.anonymous.connections", budget, AnonymousBudget::getConnectionCount);
         registry.gauge("skyline.gateway.anonymous.bytes", budget, AnonymousBudget::getHeldByteCount);
-        registry.gauge("skyline.gateway.open.requests", requestCount);
+        registry.gauge(
+                "skyline.gateway.open.requests",
+                this,
+                guard -> guard.authenticatedRequestCount.get() + guard.anonymousRequestCount.get());
     }
 
     /** Must follow the server's other decorators, so that it sees the requests that they refuse. */
@@ -88,22 +98,24 @@ public final class PublicPortGuard {
                         .isPresent()) {
             guard.onAuthenticated();
         }
+        AtomicInteger requestCount = guard.isAnonymous() ? anonymousRequestCount : authenticatedRequestCount;
         int totalCount = requestCount.incrementAndGet();
         guard.onRequestStart(request.method());
         var _ = context.log().whenComplete().thenRun(() -> {
             requestCount.decrementAndGet();
             guard.onRequestEnd();
         });
-        if (totalCount <= MAX_REQUEST_COUNT || guard.getRequestCount() <= LIGHT_REQUEST_COUNT) {
+        long maxCount = guard.isAnonymous() ? MAX_ANONYMOUS_REQUEST_COUNT : MAX_REQUEST_COUNT;
+        if (totalCount <= maxCount || guard.getRequestCount() <= LIGHT_REQUEST_COUNT) {
             return delegate.serve(context, request);
         }
-        if (totalCount > 2 * MAX_REQUEST_COUNT) {
-            // The refusals are not being read.
+        // Unread refusals take memory too.
+        if (guard.isAnonymous() || totalCount > 2 * maxCount) {
             guard.closeConnection();
         }
         return Errors.createRefusal(
                 request,
                 Status.RESOURCE_EXHAUSTED.withDescription(
-                        "the gateway already has the maximum of %d requests in progress".formatted(MAX_REQUEST_COUNT)));
+                        "the gateway already has the maximum of %d requests in progress".formatted(maxCount)));
     }
 }
