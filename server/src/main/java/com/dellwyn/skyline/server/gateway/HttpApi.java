@@ -222,7 +222,7 @@ final class HttpApi {
                 workers));
     }
 
-    private static ResponseHeaders createExportHeaders(ExportPage page) {
+    static ResponseHeaders createExportHeaders(ExportPage page) {
         return ResponseHeaders.builder(HttpStatus.OK)
                 .contentType(JSON_LINES)
                 .add(
