@@ -8,7 +8,7 @@ import java.util.Map;
  * The exact answer of a query at {@code cut}. Immutable.
  *
  * @param revision 1 for the subscription plus the number of moves that the answer reflects
- * @param stale whether the gateway marked the answer stale, or the connection has been lost since
+ * @param stale whether the gateway marked the answer stale, its next frame is overdue, or the connection has been lost
  * @param members the members by truck id
  */
 public record AnswerSnapshot(int revision, List<Long> cut, boolean stale, Map<String, Member> members) {}

@@ -5,6 +5,7 @@ import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Settings of a {@link SkylineClient}, which copies them when it is constructed. */
@@ -25,6 +26,10 @@ public final class ClientOptions {
     Duration batchInterval = Duration.ofMillis(5);
     int maxPendingUpdates = 100_000;
 
+    // The clocks that measure the age of frames and answers.
+    LongSupplier monotonicClockNanos = System::nanoTime;
+    LongSupplier systemClockMs = System::currentTimeMillis;
+
     /** Takes the URLs of one or more gateways, such as {@code http://127.0.0.1:7400}. */
     public ClientOptions(List<String> urls) {
         if (urls.isEmpty()) {
@@ -44,6 +49,8 @@ public final class ClientOptions {
         maxFrameDelay = other.maxFrameDelay;
         batchInterval = other.batchInterval;
         maxPendingUpdates = other.maxPendingUpdates;
+        monotonicClockNanos = other.monotonicClockNanos;
+        systemClockMs = other.systemClockMs;
     }
 
     /** Sets the PEM file of the authority to trust for https URLs. Null selects the JVM's trust store. */
@@ -88,7 +95,10 @@ public final class ClientOptions {
         return this;
     }
 
-    /** Sets how long a frame may take from the gateway to its listener. One that may have taken longer is stale. */
+    /**
+     * Sets how long a frame may take from the gateway to its listener. One that may have taken longer is stale. So is an
+     * answer whose latest frame is 1 s older than that, because its next frame is overdue.
+     */
     public ClientOptions setMaxFrameDelay(Duration maxFrameDelay) {
         this.maxFrameDelay = requirePositive("maxFrameDelay", maxFrameDelay);
         return this;

@@ -6,6 +6,7 @@ import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
@@ -31,12 +32,15 @@ final class GatewayPool implements AutoCloseable {
     // Each probe of an unresponsive gateway delays a request by a whole attempt timeout.
     private static final long TIMEOUT_EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final int MAX_ALTERNATIVE_COUNT = 2;
-    private static final long KEEP_ALIVE_SECONDS = 20;
+
+    /** The minimum of gRPC. Only a ping reveals a dead connection to a call that has no attempt timeout. */
+    private static final long KEEP_ALIVE_SECONDS = 10;
 
     private final List<Gateway> gateways;
     private final Metadata headers = new Metadata();
     private final @Nullable SslContext sslContext;
-    private final Map<Gateway, ManagedChannel> sharedChannels = new HashMap<>();
+    private final long pingTimeoutMs;
+    private final Map<Gateway, SharedChannel> sharedChannels = new HashMap<>();
     private final Map<Gateway, Long> exclusionEndsNanos = new HashMap<>();
     private final EventLoops eventLoops = new EventLoops();
     private final Thread monitor;
@@ -49,6 +53,7 @@ final class GatewayPool implements AutoCloseable {
         gateways = options.urls.stream().map(Gateway::new).toList();
         streamIndex = ThreadLocalRandom.current().nextInt(gateways.size());
         requestIndex = streamIndex;
+        pingTimeoutMs = 2 * Math.clamp(options.attemptTimeout.toMillis(), 1L, Integer.MAX_VALUE);
         if (options.token != null) {
             headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + options.token);
         }
@@ -98,17 +103,19 @@ final class GatewayPool implements AutoCloseable {
     }
 
     synchronized void resetConnectBackoff(Gateway gateway) {
-        ManagedChannel channel = sharedChannels.get(gateway);
-        if (channel != null) {
+        SharedChannel shared = sharedChannels.get(gateway);
+        if (shared != null) {
             // Callers apply their own backoff. That of gRPC grows to two minutes.
-            channel.resetConnectBackoff();
+            shared.channel.resetConnectBackoff();
         }
     }
 
     /** Runs {@code call} on the channel that all requests share. It fails with UNAVAILABLE if the gateway falls silent. */
     <T> T callGateway(Gateway gateway, long timeoutNanos, Function<SkylineBlockingStub, T> call) {
-        SkylineBlockingStub stub = SkylineGrpc.newBlockingStub(getSharedChannel(gateway))
-                .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
+        SharedChannel shared = getSharedChannel(gateway);
+        long startNanos = System.nanoTime();
+        SkylineBlockingStub stub =
+                SkylineGrpc.newBlockingStub(shared.channel).withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
         // The context stays open after a success, because the result can be a stream.
         Context.CancellableContext context = Context.current().withCancellation();
         Consumer<Status> cancelHandler = status -> context.cancel(status.asException());
@@ -117,7 +124,13 @@ final class GatewayPool implements AutoCloseable {
         try {
             T result = call.apply(stub);
             gateway.recordResponse();
+            shared.recordResponse();
             return result;
+        } catch (StatusRuntimeException e) {
+            if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                reconnectSilentChannels(startNanos);
+            }
+            throw e;
         } finally {
             context.detach(previous);
             gateway.removeCall(cancelHandler);
@@ -139,7 +152,7 @@ final class GatewayPool implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         monitor.interrupt();
-        sharedChannels.values().forEach(ManagedChannel::shutdownNow);
+        sharedChannels.values().forEach(shared -> shared.channel.shutdownNow());
         eventLoops.close();
     }
 
@@ -149,21 +162,27 @@ final class GatewayPool implements AutoCloseable {
         }
     }
 
-    private synchronized ManagedChannel getSharedChannel(Gateway gateway) {
+    private synchronized SharedChannel getSharedChannel(Gateway gateway) {
         requireOpen();
         return sharedChannels.computeIfAbsent(
                 gateway,
-                _ -> selectLoop()
+                _ -> new SharedChannel(selectLoop()
                         .configureChannel(configureChannel(gateway.url))
                         .keepAliveTime(KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
-                        .build());
+                        .keepAliveTimeout(pingTimeoutMs, TimeUnit.MILLISECONDS)
+                        .build()));
+    }
+
+    /** One fault can break all connections, and an attempt timeout on each would use up a call's timeout. */
+    private synchronized void reconnectSilentChannels(long startNanos) {
+        sharedChannels.values().forEach(shared -> shared.reconnectIfSilentSince(startNanos));
     }
 
     /** Later calls open a new connection, because TCP retries the old one less and less often. An export continues. */
     private synchronized void abandonConnection(Gateway gateway) {
-        ManagedChannel channel = sharedChannels.get(gateway);
-        if (channel != null) {
-            channel.enterIdle();
+        SharedChannel shared = sharedChannels.get(gateway);
+        if (shared != null) {
+            shared.channel.enterIdle();
         }
     }
 

@@ -27,6 +27,9 @@ public final class PackedStream implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PackedStream.class);
     private static final int MAX_SILENCE_DOUBLING_COUNT = 3;
 
+    /** The gateway ends the whole call at a larger command. */
+    private static final int MAX_COMMAND_BYTES = 64 << 10;
+
     // Listeners run under deliveryLock, which is taken before commandLock. Commands take only commandLock, so a caller
     // may send one while it holds a lock that its listener needs.
     private final Object deliveryLock = new Object();
@@ -34,6 +37,8 @@ public final class PackedStream implements AutoCloseable {
 
     /** Live queries by their id on the wire. Modified under commandLock. */
     final Map<String, Subscription> subscriptions = new ConcurrentHashMap<>();
+
+    final ElapsedClock elapsedClock;
 
     private final GatewayPool gateways;
     private final Executor listenerExecutor;
@@ -58,7 +63,9 @@ public final class PackedStream implements AutoCloseable {
         this.closeHandler = closeHandler;
         silenceNanos = options.silenceTimeout.toNanos();
         frameWaitNanos = options.frameWaitTimeout.toNanos();
-        maxFrameDelayMs = options.maxFrameDelay.toMillis();
+        // The limit keeps deadlines from overflowing.
+        maxFrameDelayMs = Math.min(options.maxFrameDelay.toMillis(), Long.MAX_VALUE / 2);
+        elapsedClock = new ElapsedClock(options.monotonicClockNanos, options.systemClockMs);
         stalenessMonitor = new StalenessMonitor(
                 gateways,
                 silenceNanos,
@@ -115,6 +122,24 @@ public final class PackedStream implements AutoCloseable {
         }
     }
 
+    /** Sends a subscribe or a move, or ends {@code subscription} if the command is too large. Requires commandLock. */
+    void sendQueryCommand(Subscription subscription, WatchCommand command) {
+        if (command.getSerializedSize() <= MAX_COMMAND_BYTES) {
+            sendCommand(command);
+            return;
+        }
+        subscription.unsubscribe();
+        Error error = Failures.toError(Status.INVALID_ARGUMENT.withDescription(
+                "the query has %d bytes, but must have at most %d; check equipment and min_cut"
+                        .formatted(command.getSerializedSize(), MAX_COMMAND_BYTES)));
+        // The caller holds commandLock, so it cannot take deliveryLock.
+        Thread.startVirtualThread(() -> {
+            synchronized (deliveryLock) {
+                failQuery(subscription, error);
+            }
+        });
+    }
+
     private void sendSubscribe(Subscription subscription) {
         subscription.sendSubscribe(Long.toString(nextWireId++, Character.MAX_RADIX));
     }
@@ -125,7 +150,7 @@ public final class PackedStream implements AutoCloseable {
         try {
             while (shouldConnect()) {
                 Gateway gateway = stalenessMonitor.takeFreshGateway().orElseGet(gateways::selectForStream);
-                var clock = new StreamClock(System.nanoTime(), maxFrameDelayMs);
+                var clock = new StreamClock(elapsedClock, maxFrameDelayMs);
                 var current = new WatchConnection(gateways, gateway, clock, listenerExecutor, this::onMessage);
                 resumeQueries(current);
                 // A first answer can take longer than the timeout, so the timeout grows until one arrives.
@@ -137,6 +162,8 @@ public final class PackedStream implements AutoCloseable {
                     gateways.recordFailure(gateway, status);
                 }
                 endConnection(current, Failures.toError(Failures.describeFailure(gateway.url, status)));
+                // A listener may have set this thread's interrupt status.
+                var _ = Thread.interrupted();
                 if (current.hasReceivedFrame()) {
                     failureCount = 0;
                     silenceCount = 0;
@@ -192,37 +219,44 @@ public final class PackedStream implements AutoCloseable {
             if (source != connection) {
                 return;
             }
+            // Errors come first, because the gateway's revisions do not count a refused move.
+            message.getErrorsList().forEach(error -> onQueryError(source, error));
             source.blockDecoder.addBlocks(message);
+            if (message.getFramesCount() == 0) {
+                source.recordKeepalive(!subscriptions.isEmpty());
+            }
+            long deadlineMs = message.hasSentAtMs()
+                    ? source.clock.computeDeadlineMs(message.getSentAtMs())
+                    : elapsedClock.getTimeMs() + TimeUnit.NANOSECONDS.toMillis(frameWaitNanos);
             for (PackedFrame frame : message.getFramesList()) {
                 long[] cut = source.decodeCut(frame);
                 for (PackedAnswer answer : frame.getAnswersList()) {
-                    long nowNanos = System.nanoTime();
-                    boolean isDelayed = nowNanos - arrivalNanos > frameWaitNanos
-                            || (message.hasSentAtMs() && source.clock.isLate(message.getSentAtMs(), nowNanos));
-                    deliverAnswer(source.blockDecoder.expandAnswer(answer), cut, frame.getStale(), isDelayed);
+                    boolean isDelayed =
+                            System.nanoTime() - arrivalNanos > frameWaitNanos || elapsedClock.getTimeMs() > deadlineMs;
+                    deliverAnswer(
+                            source.blockDecoder.expandAnswer(answer), cut, frame.getStale(), isDelayed, deadlineMs);
                 }
             }
-            if (message.hasSentAtMs() && source.clock.shouldSync(message.getSentAtMs(), System.nanoTime())) {
+            if (message.hasSentAtMs() && source.clock.shouldSync(message.getSentAtMs())) {
                 source.syncClock();
             }
-            message.getErrorsList().forEach(error -> onQueryError(source, error));
         }
     }
 
-    private void deliverAnswer(PackedAnswer answer, long[] cut, boolean stale, boolean isDelayed) {
+    private void deliverAnswer(PackedAnswer answer, long[] cut, boolean stale, boolean isDelayed, long deadlineMs) {
         Subscription subscription = subscriptions.get(answer.getQueryId());
-        if (subscription != null) {
+        if (subscription != null && !subscription.isInterrupted) {
             subscription.lastCut = cut;
-            String resumeToken = answer.hasResumeToken() ? answer.getResumeToken() : subscription.resumeToken;
-            // If the listener throws an Error, it holds an unknown part of the changes.
-            subscription.resumeToken = "";
+            subscription.nextFrameDeadlineMs = deadlineMs + WatchConnection.MAX_FRAME_INTERVAL_MS;
+            if (answer.hasResumeToken()) {
+                subscription.resumeToken = answer.getResumeToken();
+            }
             int revision = subscription.revisionOffset + answer.getRevision();
             if (!stale && isDelayed) {
                 callListener(subscription, () -> subscription.listener.onDelayedAnswer(answer, revision, cut));
             } else {
                 callListener(subscription, () -> subscription.listener.onAnswer(answer, revision, cut, stale));
             }
-            subscription.resumeToken = resumeToken;
         }
     }
 
@@ -233,6 +267,7 @@ public final class PackedStream implements AutoCloseable {
         }
         // RESOURCE_EXHAUSTED names a limit of this connection, which a reconnect would reach again.
         if (RetryPolicy.isRetryable(error.getCode()) && !error.getCode().equals("RESOURCE_EXHAUSTED")) {
+            subscription.isInterrupted = true;
             source.endCall(Status.UNAVAILABLE.withDescription(error.getMessage()));
         } else {
             failQuery(subscription, error.toBuilder().clearQueryId().build());
@@ -248,9 +283,21 @@ public final class PackedStream implements AutoCloseable {
     private static void callListener(Subscription subscription, Runnable call) {
         try {
             call.run();
-        } catch (RuntimeException e) {
-            LOGGER.error("A listener threw an exception, so its query is unsubscribed", e);
+        } catch (Throwable e) {
             subscription.unsubscribe();
+            subscription.closeHandler.run();
+            logListenerFailure(e);
+        }
+    }
+
+    private static void logListenerFailure(Throwable failure) {
+        try {
+            LOGGER.error("A listener threw an exception, so its query is unsubscribed", failure);
+        } catch (Throwable e) {
+            // The failure's getMessage is the listener's code too.
+            LOGGER.error(
+                    "A listener threw a {}, so its query is unsubscribed",
+                    failure.getClass().getName());
         }
     }
 }

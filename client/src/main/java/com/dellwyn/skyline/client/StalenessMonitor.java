@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a gateway to replace one that sends a stream only stale frames. It asks with a one-shot query, because a
+ * Finds a gateway to replace one that sends a stream only stale frames, or none. It asks with a one-shot query, because a
  * reconnect during an outage of the whole cluster would gain nothing and add the load of every first answer. For the same
  * reason it does not leave a gateway that is only slow.
  */

@@ -18,13 +18,16 @@ import org.jspecify.annotations.Nullable;
 public final class StandingQuery {
     private final AnswerState state = new AnswerState();
     private final Subscription subscription;
+    private final ElapsedClock clock;
     private int revision;
     private List<Long> cut = List.of();
     private boolean stale;
+    private long freshUntilMs = Long.MIN_VALUE;
     private boolean ended;
     private @Nullable Error failure;
 
     StandingQuery(PackedStream stream, SkylineRequest query, AnswerListener listener) {
+        clock = stream.elapsedClock;
         // Callbacks take this monitor first, so none sees the query before the subscription is assigned.
         synchronized (this) {
             subscription = stream.subscribe(query, new Receiver(listener), this::markEnded);
@@ -42,9 +45,12 @@ public final class StandingQuery {
                     .withDescription(failure.getMessage())
                     .asRuntimeException();
         }
-        return revision == 0
-                ? Optional.empty()
-                : Optional.of(new AnswerSnapshot(revision, cut, stale, state.copyMembers()));
+        if (revision == 0) {
+            return Optional.empty();
+        }
+        // No event reports this: a listener may block the thread that would deliver it.
+        boolean isOverdue = clock.getTimeMs() > freshUntilMs;
+        return Optional.of(new AnswerSnapshot(revision, cut, stale || isOverdue, state.copyMembers()));
     }
 
     /** Waits for an answer that satisfies {@code condition}, and returns it. */
@@ -52,6 +58,7 @@ public final class StandingQuery {
             throws InterruptedException, TimeoutException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
+            long nowMs = clock.getTimeMs();
             Optional<AnswerSnapshot> answer = getAnswer().filter(condition);
             if (answer.isPresent()) {
                 return answer.get();
@@ -60,7 +67,9 @@ public final class StandingQuery {
             if (remainingNanos <= 0) {
                 throw new TimeoutException("no answer satisfied the condition within " + timeout.toMillis() + " ms");
             }
-            TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+            long freshNanos =
+                    nowMs > freshUntilMs ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(freshUntilMs - nowMs + 1);
+            TimeUnit.NANOSECONDS.timedWait(this, Math.min(remainingNanos, freshNanos));
         }
     }
 
@@ -92,6 +101,7 @@ public final class StandingQuery {
         revision = change.revision();
         cut = change.cut();
         stale = change.stale();
+        freshUntilMs = subscription.nextFrameDeadlineMs;
         notifyAll();
         return change;
     }
@@ -124,14 +134,14 @@ public final class StandingQuery {
             AnswerChange change;
             try {
                 change = applyAnswer(answer, revision, cut, stale);
-            } catch (IllegalArgumentException e) {
+            } catch (IllegalArgumentException | VirtualMachineError e) {
                 unsubscribe();
                 onError(Failures.toError(Status.DATA_LOSS.withDescription(e.getMessage())));
                 return;
             }
             try {
                 listener.onChange(StandingQuery.this, change);
-            } catch (RuntimeException e) {
+            } catch (Throwable e) {
                 markFailed(Failures.toError(Status.CANCELLED.withDescription("the listener threw " + e)));
                 throw e;
             }

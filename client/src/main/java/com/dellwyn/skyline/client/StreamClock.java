@@ -2,7 +2,6 @@ package com.dellwyn.skyline.client;
 
 import com.dellwyn.skyline.api.SyncClock;
 import com.dellwyn.skyline.api.WatchCommand;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The clock in which a gateway stamps the frames of one connection. A stamp is early by the delay of the fastest {@code
@@ -12,29 +11,32 @@ final class StreamClock {
     private static final long MIN_SYNC_INTERVAL_MS = 1_000;
     private static final long MAX_SYNC_INTERVAL_MS = 16_000;
 
-    private final long startNs;
+    private final ElapsedClock elapsedClock;
+    private final long startMs;
     private final long maxDelayMs;
     private long nextSyncMs;
     private long syncIntervalMs = MIN_SYNC_INTERVAL_MS;
 
-    StreamClock(long startNs, long maxDelayMs) {
-        this.startNs = startNs;
+    StreamClock(ElapsedClock elapsedClock, long maxDelayMs) {
+        this.elapsedClock = elapsedClock;
+        startMs = elapsedClock.getTimeMs();
         this.maxDelayMs = maxDelayMs;
     }
 
-    WatchCommand createSyncCommand(long nowNs) {
+    WatchCommand createSyncCommand() {
         return WatchCommand.newBuilder()
-                .setSyncClock(SyncClock.newBuilder().setClientTimeMs(toMs(nowNs)))
+                .setSyncClock(SyncClock.newBuilder().setClientTimeMs(getTimeMs()))
                 .build();
     }
 
-    boolean isLate(long sentAtMs, long nowNs) {
-        return toMs(nowNs) - sentAtMs > maxDelayMs;
+    /** Returns the time of the {@link ElapsedClock} after which a message stamped {@code sentAtMs} is late. */
+    long computeDeadlineMs(long sentAtMs) {
+        return startMs + sentAtMs + maxDelayMs;
     }
 
     /** Returns whether to synchronize again after a message stamped {@code sentAtMs}. Calls must not overlap. */
-    boolean shouldSync(long sentAtMs, long nowNs) {
-        long nowMs = toMs(nowNs);
+    boolean shouldSync(long sentAtMs) {
+        long nowMs = getTimeMs();
         if (nowMs < nextSyncMs) {
             return false;
         }
@@ -47,7 +49,7 @@ final class StreamClock {
         return true;
     }
 
-    private long toMs(long nowNs) {
-        return TimeUnit.NANOSECONDS.toMillis(nowNs - startNs);
+    private long getTimeMs() {
+        return elapsedClock.getTimeMs() - startMs;
     }
 }

@@ -17,7 +17,7 @@ public final class Subscription {
 
     final PackedListener listener;
 
-    /** Runs when the stream is closed. It can overlap a call of the listener. */
+    /** Runs when the stream is closed or the listener has thrown. It can overlap a call of the listener. */
     final Runnable closeHandler;
 
     private final PackedStream stream;
@@ -30,6 +30,12 @@ public final class Subscription {
     // Guarded by the stream's delivery lock.
     long[] lastCut = {};
     int revisionOffset;
+
+    /** The time of the stream's {@link ElapsedClock} after which the next frame is overdue. */
+    long nextFrameDeadlineMs;
+
+    /** Whether a command has failed since the last subscribe, so that the gateway's revisions may lack a move. */
+    boolean isInterrupted;
 
     /** Names the query of the listener's answer. Empty if that answer is absent or unknown. */
     String resumeToken = "";
@@ -82,9 +88,11 @@ public final class Subscription {
                     .addAllMinCut(query.getMinCutList())
                     .build();
             if (stream.subscriptions.containsKey(wireId)) {
-                stream.sendCommand(WatchCommand.newBuilder()
-                        .setMove(move.setQueryId(wireId))
-                        .build());
+                stream.sendQueryCommand(
+                        this,
+                        WatchCommand.newBuilder()
+                                .setMove(move.setQueryId(wireId))
+                                .build());
             }
             return ++revision;
         }
@@ -120,6 +128,7 @@ public final class Subscription {
         stream.subscriptions.remove(wireId);
         wireId = newWireId;
         revisionOffset = revision - 1;
+        isInterrupted = false;
         stream.subscriptions.put(wireId, this);
 
         Subscribe.Builder subscribe =
@@ -133,7 +142,8 @@ public final class Subscription {
                 subscribe.addAllMinCut(cut);
             }
         }
-        stream.sendCommand(WatchCommand.newBuilder().setSubscribe(subscribe).build());
+        stream.sendQueryCommand(
+                this, WatchCommand.newBuilder().setSubscribe(subscribe).build());
     }
 
     private static void requireInRange(String field, double value, double min, double max) {

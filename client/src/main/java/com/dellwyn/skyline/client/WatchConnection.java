@@ -21,6 +21,9 @@ import java.util.function.Consumer;
 
 /** One WatchPacked call on a connection of its own. It decodes cuts, and measures silence and the wait of messages. */
 final class WatchConnection extends ClientCall.Listener<PackedFrames> {
+    /** A gateway lists each query at least this often, from its first answer on. */
+    static final long MAX_FRAME_INTERVAL_MS = 1_000;
+
     /** A request passes through two threads. With only one open, a busy process would fall behind without bound. */
     private static final int PREFETCHED_MESSAGE_COUNT = 16;
 
@@ -51,11 +54,13 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     private volatile boolean receivedFrame;
     private volatile long lastFreshNanos = System.nanoTime();
     private volatile boolean lastFrameStale;
+    private volatile boolean isFrameOverdue;
     private volatile long lastAdvanceNanos = System.nanoTime();
 
     // Confined to the receiver's executor.
     private long[] cut = {};
     private long[] highestSequences = {};
+    private long frameWaitStartNanos = System.nanoTime();
     private boolean failed;
 
     // Confined to the event loop.
@@ -92,31 +97,49 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     }
 
     void syncClock() {
-        sendCommand(clock.createSyncCommand(System.nanoTime()));
+        sendCommand(clock.createSyncCommand());
     }
 
     boolean hasReceivedFrame() {
         return receivedFrame;
     }
 
-    /** Returns for how long every frame has been stale. */
+    /** Returns for how long frames have been stale or absent. */
     long getStaleNanos() {
-        return lastFrameStale ? System.nanoTime() - lastFreshNanos : 0;
+        return lastFrameStale || isFrameOverdue ? System.nanoTime() - lastFreshNanos : 0;
     }
 
-    /** Returns for how long no frame has had a sequence above all earlier ones. */
+    /**
+     * Returns for how long no frame has had a sequence above all earlier ones. It is 0 while frames are absent, because
+     * a first answer can be slow on any gateway.
+     */
     long getStallNanos() {
-        return System.nanoTime() - lastAdvanceNanos;
+        return isFrameOverdue ? 0 : System.nanoTime() - lastAdvanceNanos;
+    }
+
+    /** Records a message without frames. A cut-off gateway sends only those for a query that it cannot open. */
+    void recordKeepalive(boolean hasQueries) {
+        long nowNanos = System.nanoTime();
+        if (!hasQueries) {
+            frameWaitStartNanos = nowNanos;
+            lastFreshNanos = nowNanos;
+        }
+        isFrameOverdue = nowNanos - frameWaitStartNanos > TimeUnit.MILLISECONDS.toNanos(MAX_FRAME_INTERVAL_MS);
+        if (isFrameOverdue) {
+            gateway.needsCutOffCheck = true;
+        }
     }
 
     /** Returns the cut of {@code frame}. Must be called once for each frame, in order. */
     long[] decodeCut(PackedFrame frame) {
         receivedFrame = true;
+        frameWaitStartNanos = System.nanoTime();
+        isFrameOverdue = false;
         lastFrameStale = frame.getStale();
         if (lastFrameStale) {
             gateway.needsCutOffCheck = true;
         } else {
-            lastFreshNanos = System.nanoTime();
+            lastFreshNanos = frameWaitStartNanos;
         }
         if (frame.getCutDeltaCount() > 0) {
             cut = Arrays.copyOf(cut, frame.getCutDeltaCount());
@@ -216,7 +239,7 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
             if (!failed) {
                 receiver.onMessage(this, message, messageArrivalNanos);
             }
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             // The rest of the message is lost, so the queries must resume from their last entries.
             endCall(Status.INTERNAL
                     .withDescription("a message could not be delivered")

@@ -4,15 +4,21 @@ import static com.dellwyn.skyline.client.WatcherTest.sendAnswer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dellwyn.skyline.api.Error;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.Subscribe;
 import com.dellwyn.skyline.client.FakeGateway.WatchCall;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 @Timeout(120)
 final class AnswerListenerTest {
@@ -51,6 +57,65 @@ final class AnswerListenerTest {
         assertThat(healthy.awaitAnswer(_ -> true, TIMEOUT).members()).containsOnlyKeys("B");
         assertThatThrownBy(failing::getAnswer).hasMessageContaining("planted failure");
         assertThat(call.takeCommand().getUnsubscribe().getQueryId()).isEqualTo(failingCommand.getQueryId());
+    }
+
+    static Stream<Named<Throwable>> listFailures() {
+        return Stream.of(
+                Named.of("checked exception", new IOException("planted failure")),
+                Named.of("error", new NoClassDefFoundError("planted failure")),
+                Named.of("failing getMessage", new IllegalStateException() {
+                    @Override
+                    public String getMessage() {
+                        throw new UnsupportedOperationException("planted failure");
+                    }
+                }));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFailures")
+    void anyThrowableInOnChangeEndsOnlyItsQuery(Throwable failure) throws Exception {
+        Watcher watcher = client.openWatcher();
+        StandingQuery healthy = watcher.subscribe(QUERY);
+        WatchCall call = gateway.takeWatchCall();
+        Subscribe healthyCommand = call.takeCommand().getSubscribe();
+        watcher.subscribe(QUERY, (_, _) -> throwUnchecked(failure));
+        Subscribe failingCommand = call.takeCommand().getSubscribe();
+
+        sendAnswer(call, failingCommand, 1, true, List.of(1L), "+A");
+        assertThat(call.takeCommand().getUnsubscribe().getQueryId()).isEqualTo(failingCommand.getQueryId());
+
+        sendAnswer(call, healthyCommand, 1, true, List.of(1L), "+B");
+        assertThat(healthy.awaitAnswer(_ -> true, TIMEOUT).members()).containsOnlyKeys("B");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFailures")
+    void anyThrowableAndAnInterruptInOnDisconnectEndOnlyTheirQuery(Throwable failure) throws Exception {
+        Watcher watcher = client.openWatcher();
+        watcher.subscribe(QUERY, new AnswerListener() {
+            @Override
+            public void onChange(StandingQuery query, AnswerChange change) {}
+
+            @Override
+            public void onDisconnect(Error cause) {
+                Thread.currentThread().interrupt();
+                throwUnchecked(failure);
+            }
+        });
+        StandingQuery healthy = watcher.subscribe(QUERY);
+
+        gateway.takeWatchCall().frames().onCompleted();
+
+        WatchCall nextCall = gateway.takeWatchCall();
+        sendAnswer(nextCall, nextCall.takeCommand().getSubscribe(), 1, true, List.of(1L), "+B");
+        assertThat(healthy.awaitAnswer(_ -> true, TIMEOUT).members()).containsOnlyKeys("B");
+        assertThat(nextCall.commands()).isEmpty();
+    }
+
+    /** Throws a checked exception too, as other JVM languages do. */
+    @SuppressWarnings("unchecked")
+    private static <T extends Throwable> void throwUnchecked(Throwable failure) throws T {
+        throw (T) failure;
     }
 
     @Test

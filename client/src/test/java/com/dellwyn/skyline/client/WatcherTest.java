@@ -203,6 +203,92 @@ final class WatcherTest {
         assertThat(nextCall.gateway()).isNotSameAs(call.gateway());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavesACutOffGatewayThatSendsOnlyKeepalives(boolean hadEarlierQuery) throws Exception {
+        client.close();
+        client = createClient(Duration.ofHours(1));
+        Watcher watcher = client.openWatcher();
+        StandingQuery query = watcher.subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        if (hadEarlierQuery) {
+            sendAnswer(call, call.takeCommand().getSubscribe(), 1, true, List.of(1L, 2L));
+            query.awaitAnswer(_ -> true, TIMEOUT);
+            query.unsubscribe();
+            watcher.subscribe(QUERY);
+        }
+        call.gateway().partitionsHealth = HealthCheck.NOT_SERVING;
+
+        assertThat(sendKeepalivesUntilReconnect(call).gateway()).isNotSameAs(call.gateway());
+    }
+
+    @Test
+    void waitsForAFirstAnswerOnlyWhileItsGatewayIsReady() throws Exception {
+        client.close();
+        client = createClient(Duration.ofSeconds(2));
+        var healthCheckCount = new AtomicInteger();
+        for (FakeGateway gateway : List.of(firstGateway, secondGateway)) {
+            gateway.queryHandler = _ -> SkylineResponse.getDefaultInstance();
+        }
+        client.openWatcher().subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        call.gateway().healthHandler =
+                () -> healthCheckCount.getAndIncrement() == 0 ? HealthCheck.SERVING : HealthCheck.NOT_SERVING;
+
+        assertThat(sendKeepalivesUntilReconnect(call).gateway()).isNotSameAs(call.gateway());
+        assertThat(healthCheckCount).hasValueGreaterThan(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INVALID_ARGUMENT", "UNAVAILABLE"})
+    void answerAfterARefusedMoveDoesNotGetThatMovesRevision(String code) throws Exception {
+        Watcher watcher = client.openWatcher();
+        StandingQuery moved = watcher.subscribe(QUERY, (_, change) -> changes.add(change));
+        WatchCall call = firstGateway.takeWatchCall();
+        String movedId = call.takeCommand().getSubscribe().getQueryId();
+        StandingQuery other = watcher.subscribe(QUERY);
+        String otherId = call.takeCommand().getSubscribe().getQueryId();
+        int refusedRevision =
+                moved.move(QUERY.toBuilder().setEquipment("refused").build());
+        moved.move(QUERY);
+
+        call.frames()
+                .onNext(PackedFrames.newBuilder()
+                        .addErrors(Error.newBuilder().setQueryId(movedId).setCode(code))
+                        .addFrames(PackedFrame.newBuilder()
+                                .addAnswers(PackedAnswer.newBuilder()
+                                        .setQueryId(movedId)
+                                        .setRevision(refusedRevision))
+                                .addAnswers(PackedAnswer.newBuilder()
+                                        .setQueryId(otherId)
+                                        .setRevision(1)))
+                        .build());
+
+        other.awaitAnswer(_ -> true, TIMEOUT);
+        assertThat(changes).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oversizedCommandIsNotSentAndEndsOnlyItsQuery(boolean isMove) throws Exception {
+        SkylineRequest oversized =
+                QUERY.toBuilder().setEquipment("x".repeat(70_000)).build();
+        Watcher watcher = client.openWatcher();
+        watcher.subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        String validId = call.takeCommand().getSubscribe().getQueryId();
+
+        StandingQuery query = watcher.subscribe(isMove ? QUERY : oversized);
+        if (isMove) {
+            call.takeCommand();
+            query.move(oversized);
+        }
+
+        assertThat(call.takeCommand().getUnsubscribe().getQueryId()).isNotIn("", validId);
+        assertThatThrownBy(() -> query.awaitAnswer(_ -> true, TIMEOUT))
+                .hasMessageStartingWith("INVALID_ARGUMENT: the query has 700");
+    }
+
     @Test
     void keepsAStaleGatewayWhoseCutsAdvanceUntilItLosesAPartition() throws Exception {
         client.close();
@@ -389,6 +475,14 @@ final class WatcherTest {
 
         call.frames().onNext(message.setSentAtMs(TIMEOUT.toMillis()).build());
         query.awaitAnswer(held -> !held.stale(), TIMEOUT);
+    }
+
+    private WatchCall sendKeepalivesUntilReconnect(WatchCall call) throws InterruptedException {
+        while (calls.isEmpty()) {
+            call.frames().onNext(PackedFrames.getDefaultInstance());
+            Thread.sleep(20);
+        }
+        return calls.remove();
     }
 
     private SkylineClient createClient(Duration silenceTimeout) {

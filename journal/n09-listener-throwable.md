@@ -1,0 +1,9 @@
+# A listener's exception damaged other queries
+
+Found by an independent tester, a model. A checked exception in a Java listener made the watcher's other answers wrong. An `Error` lost a change, or ended the reconnects.
+
+**Cause.** `PackedStream` caught only `RuntimeException`, so the rest of the message was dropped, or the reconnecting thread died. That thread also died if a listener set its interrupt status. In JavaScript, a thrown value without a string form escaped from the handler and dropped the rest of the frame, as did a move with a BigInt. A rejected `async` listener did not end its query.
+
+**Fix.** Any throwable or rejection ends only its query. It has no cost.
+
+**Test.** `AnswerListenerTest`, and `watch.test.js`.

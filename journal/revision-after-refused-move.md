@@ -1,0 +1,9 @@
+# Java gave an answer the revision of a refused move
+
+An independent tester, a model, suspected it from the code. A scripted gateway confirmed it.
+
+**Cause.** The gateway does not count a refused move, so the next move gets its revision. The client handled a message's frames before its errors, and kept delivering after a retryable error.
+
+**Fix.** Errors are handled first, and a query with a retryable error gets no frames until it is resubscribed.
+
+**Test.** `WatcherTest.answerAfterARefusedMoveDoesNotGetThatMovesRevision`.
