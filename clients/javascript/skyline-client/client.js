@@ -1,3 +1,4 @@
+/** @import {SkylineError} from "./errors.js" */
 /** @import {ClientOptions} from "./gateways.js" */
 /** @import {ExplainResponse, Query, SkylineRequest, SkylineResponse, StatusResponse} from "./messages.js" */
 /** @import {TruckResponse, Update, UpdateResult} from "./messages.js" */
@@ -75,7 +76,7 @@ export class SkylineClient {
   getTruck(truckId) {
     return this.#gateways
       .callWithRetries("/v1/truck", { truck_id: truckId })
-      .catch((error) => (error.code === "NOT_FOUND" ? undefined : Promise.reject(error)));
+      .catch((error) => (isAbsentTruck(error) ? undefined : Promise.reject(error)));
   }
 
   /** @returns {Promise<StatusResponse>} */
@@ -99,4 +100,12 @@ export class SkylineClient {
     this.#gateways.close();
     this.#watcher.endQueries(createClosedError());
   }
+}
+
+/**
+ * An unknown route, as under a URL with a wrong path, has the same code.
+ * @param {SkylineError} error
+ */
+function isAbsentTruck({ code, message }) {
+  return code === "NOT_FOUND" && message.startsWith("truck_id ");
 }

@@ -25,7 +25,7 @@ const MOVE_TIMEOUT_MS = 2000;
  * @property {string} id
  * @property {number} revision Of the latest command.
  * @property {Map<number, Query>} queriesByRevision
- * @property {number} nextMoveMs
+ * @property {number} nextMoveMs 0 once the latest command is answered.
  */
 
 /** A query and its current answer. `SkylineClient.subscribe` creates it. */
@@ -89,11 +89,19 @@ export class StandingQuery {
   }
 
   /**
-   * Changes the given fields. `undefined` removes a limit. Moves that follow each other quickly are conflated.
+   * Changes the given fields. `undefined` removes a limit, and keeps the pickup or the threshold. Moves that follow each
+   * other quickly are conflated.
    * @param {Partial<Query>} changes
    */
   move(changes) {
-    this.#query = { ...this.#query, ...structuredClone(changes) };
+    const query = { ...this.#query, ...structuredClone(changes) };
+    const fixedField = ["min_cut", "include_details"].find((field) => field in query);
+    if (fixedField) {
+      throw new SkylineError("INVALID_ARGUMENT", `${fixedField} is a field of subscribe, and a move cannot change it`);
+    }
+    query.pickup ??= this.#query.pickup;
+    query.threshold ??= this.#query.threshold;
+    this.#query = query;
     this.sendCommands();
   }
 
@@ -129,6 +137,11 @@ export class StandingQuery {
 
   // The remaining methods are for the watcher.
 
+  /** @internal */
+  get hasUnansweredCommand() {
+    return this.#subscription !== undefined && this.#subscription.nextMoveMs > 0;
+  }
+
   /** @internal Subscribes or moves, if that is due. */
   sendCommands() {
     const subscription = this.#subscription;
@@ -147,13 +160,15 @@ export class StandingQuery {
       const position = this.#resumeToken
         ? { resume: { token: this.#resumeToken, cut: this.cut } }
         : { min_cut: this.cut };
-      this.#watcher.sendCommand({
-        subscribe: { ...this.#query, ...position, query_id: id, include_details: this.#includesDetails },
+      this.#watcher.sendQueryCommand("subscribe", id, {
+        ...this.#query,
+        ...position,
+        include_details: this.#includesDetails,
       });
     } else if (subscription && nowMs >= subscription.nextMoveMs && this.#hasUnsentMove(subscription)) {
       subscription.queriesByRevision.set(++subscription.revision, this.#query);
       subscription.nextMoveMs = nowMs + MOVE_TIMEOUT_MS;
-      this.#watcher.sendCommand({ move: { ...this.#query, query_id: subscription.id, clear_limits: true } });
+      this.#watcher.sendQueryCommand("move", subscription.id, { ...this.#query, clear_limits: true });
     }
   }
 
@@ -244,15 +259,29 @@ export class StandingQuery {
   }
 
   /**
-   * A listener that throws may have missed a change, so its query ends. The other queries continue.
-   * @param {() => void} call
+   * A listener that throws or rejects may have missed a change, so its query ends. The other queries continue.
+   * @param {() => unknown} call
    */
   #callListener(call) {
     try {
-      call();
+      const result = call();
+      if (result instanceof Promise) {
+        result.catch((cause) => this.#handleListenerFailure(cause));
+      }
     } catch (cause) {
-      console.error("A listener threw an exception, so its query is unsubscribed:", cause);
-      this.endQuery(new SkylineError("CANCELLED", `the listener threw ${cause}`, { cause }));
+      this.#handleListenerFailure(cause);
     }
+  }
+
+  /** @param {unknown} cause */
+  #handleListenerFailure(cause) {
+    let description;
+    try {
+      console.error("A listener threw an exception, so its query is unsubscribed:", cause);
+      description = String(cause);
+    } catch {
+      description = "a value without a string form";
+    }
+    this.endQuery(new SkylineError("CANCELLED", `the listener threw ${description}`, { cause }));
   }
 }

@@ -143,7 +143,7 @@ export class UpdateWriter {
       response?.results?.length === batch.length
         ? response.results
         : batch.map(({ truckId }) => ({ truck_id: truckId, error }));
-    if (results.some(({ error }) => error && isOutcomeUnknown(error.code))) {
+    if (results.some((result) => result.error && isOutcomeUnknown(result.error.code))) {
       // The gateway may be cut off from the partitions.
       this.#gateways.recordFailure(url);
     }

@@ -11,6 +11,13 @@ const CUT_OFF_CHECK_INTERVAL_MS = 500;
 const MAX_SILENCE_DOUBLING_COUNT = 4;
 const ACCESS_ERROR_CODES = ["UNAUTHENTICATED", "PERMISSION_DENIED"];
 
+/** The gateway closes the connection at a larger message. */
+const MAX_MESSAGE_BYTES = 1 << 20;
+const TEXT_ENCODER = new TextEncoder();
+
+/** A smaller decrease of the system clock's offset is jitter, which must not accumulate. */
+const MIN_BACKWARD_STEP_MS = 250;
+
 /**
  * @typedef {object} Connection
  * @property {string} url
@@ -38,6 +45,7 @@ export class Watcher {
   #failureCount = 0;
   #silenceCount = 0;
   #sleepMs = 0;
+  #systemOffsetMs = Infinity;
 
   /** @param {Gateways} gateways */
   constructor(gateways) {
@@ -53,7 +61,11 @@ export class Watcher {
   /** Returns a monotonic time. performance.now() may stop while the machine sleeps, which the system clock reveals. */
   getTimeMs() {
     const nowMs = performance.now();
-    this.#sleepMs = Math.max(this.#sleepMs, Date.now() - performance.timeOrigin - nowMs);
+    const offsetMs = Date.now() - nowMs;
+    if (offsetMs > this.#systemOffsetMs || offsetMs < this.#systemOffsetMs - MIN_BACKWARD_STEP_MS) {
+      this.#sleepMs += Math.max(0, offsetMs - this.#systemOffsetMs);
+      this.#systemOffsetMs = offsetMs;
+    }
     return Math.floor(nowMs + this.#sleepMs);
   }
 
@@ -98,6 +110,27 @@ export class Watcher {
   sendCommand(command) {
     if (this.#connection?.isOpen) {
       this.#connection.socket.send(encodeMessage(command));
+    }
+  }
+
+  /**
+   * A command that cannot be sent fails its query as an error frame does.
+   * @param {"subscribe" | "move"} name
+   * @param {string} id
+   * @param {object} fields
+   */
+  sendQueryCommand(name, id, fields) {
+    try {
+      // With query_id first, the gateway can name the query even if it cannot parse the rest.
+      const json = encodeMessage({ [name]: Object.assign({ query_id: id }, fields, { query_id: id }) });
+      const byteCount = TEXT_ENCODER.encode(json).length;
+      if (byteCount > MAX_MESSAGE_BYTES) {
+        throw new RangeError(`it has ${byteCount} bytes, but a message must have at most ${MAX_MESSAGE_BYTES}`);
+      }
+      this.#connection?.socket.send(json);
+    } catch (cause) {
+      const error = new SkylineError("INVALID_ARGUMENT", `the ${name} command cannot be sent: ${cause}`, { cause });
+      queueMicrotask(() => this.#queriesById.get(id)?.handleError(error));
     }
   }
 
@@ -188,8 +221,14 @@ export class Watcher {
     const nowMs = this.getTimeMs();
     connection.lastMessageMs = nowMs;
     if (frame.error) {
-      const { code, message, query_id = "" } = frame.error;
-      this.#queriesById.get(query_id)?.handleError(new SkylineError(code, message));
+      const { code, message, query_id } = frame.error;
+      if (query_id) {
+        this.#queriesById.get(query_id)?.handleError(new SkylineError(code, message));
+      } else {
+        // Any unanswered command may be the refused one, so all of them are repeated.
+        const error = new SkylineError("UNKNOWN", `${connection.url} refused a command with ${code}: ${message}`);
+        [...this.#queries].filter((query) => query.hasUnansweredCommand).forEach((query) => query.handleError(error));
+      }
       return;
     }
     this.#failureCount = 0;

@@ -205,3 +205,15 @@ test("a token that is unknown or too weak is a final error", async (context) => 
   await assert.rejects(stranger.subscribe(createQuery("")).waitForAnswer(), { code: "UNAUTHENTICATED" });
   assert.equal((await reader.submitUpdate(createTruck("js-token", "a"))).error?.code, "PERMISSION_DENIED");
 });
+
+test("a URL with a wrong path is an error, and not an absent truck", async (context) => {
+  const misconfigured = createClient({ urls: [`${NODES[0].url}/v1`] });
+  context.after(() => misconfigured.close());
+  await assert.rejects(misconfigured.getTruck("any"), { code: "NOT_FOUND", message: /matches no route/ });
+});
+
+test("a command that the gateway cannot parse ends its query", async () => {
+  for (const equipment of ["x".repeat(500_000), JSON.parse("[".repeat(40) + "]".repeat(40))]) {
+    await assert.rejects(client.subscribe(createQuery(equipment)).waitForAnswer(), { code: "INVALID_ARGUMENT" });
+  }
+});

@@ -5,6 +5,8 @@ import { connect, createServer } from "node:net";
 /** A TCP proxy on loopback that can delay or lose a gateway's responses. */
 export class Proxy {
   url = "";
+  /** The target of new connections. */
+  gatewayUrl = "";
   delayMs = 0;
   #server = createServer();
   /** @type {Set<{client: Socket, losesResponse: boolean}>} */
@@ -13,8 +15,12 @@ export class Proxy {
   /** @param {string} gatewayUrl */
   static async start(gatewayUrl) {
     const proxy = new Proxy();
-    const { protocol, hostname, port } = new URL(gatewayUrl);
-    proxy.#server.on("connection", (client) => proxy.#forwardBytes(client, connect(Number(port), hostname)));
+    const { protocol } = new URL(gatewayUrl);
+    proxy.gatewayUrl = gatewayUrl;
+    proxy.#server.on("connection", (client) => {
+      const { hostname, port } = new URL(proxy.gatewayUrl);
+      proxy.#forwardBytes(client, connect(Number(port), hostname));
+    });
     await once(proxy.#server.listen(0, "127.0.0.1"), "listening");
     proxy.url = `${protocol}//127.0.0.1:${/** @type {AddressInfo} */ (proxy.#server.address()).port}`;
     return proxy;

@@ -1,13 +1,17 @@
 // Drives the standing query with a scripted WebSocket, for the orders of events that a cluster produces only by chance.
 /** @import {TestContext} from "node:test" */
+/** @import {QueryListener} from "@dellwyn/skyline-client" */
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { SkylineClient } from "@dellwyn/skyline-client";
 
 const QUERY = { pickup: { lat: 1, lon: 2 }, threshold: 0.3 };
 
-/** @param {TestContext} context */
-function startQuery(context) {
+/**
+ * @param {TestContext} context
+ * @param {QueryListener} [listener]
+ */
+function startQuery(context, listener) {
   let nowMs = 0;
   context.mock.timers.enable({ apis: ["setInterval"] });
   context.mock.method(performance, "now", () => nowMs);
@@ -54,7 +58,7 @@ function startQuery(context) {
     WebSocket: /** @type {any} */ (FakeSocket),
   });
   context.after(() => client.close());
-  const query = client.subscribe(QUERY);
+  const query = client.subscribe(QUERY, listener);
   sockets[0].onopen();
 
   /** @param {number} durationMs */
@@ -63,7 +67,7 @@ function startQuery(context) {
     context.mock.timers.tick(100);
   }
 
-  return { query, sockets, advanceTime };
+  return { client, query, sockets, advanceTime };
 }
 
 test("sends only the latest move, once the previous command is answered or overdue", (context) => {
@@ -148,4 +152,67 @@ test("leaves a cut-off gateway at a stale frame, only if another reaches every p
   }
   advanceTime(100);
   assert.notEqual(sockets[1].url, sockets[0].url);
+});
+
+for (const [name, onChange] of Object.entries({
+  "throws a value without a string form": () => {
+    throw Object.create(null);
+  },
+  rejects: () => Promise.reject(new Error("planted")),
+})) {
+  test(`a listener that ${name} ends only its query, and the others get the frame`, async (context) => {
+    context.mock.method(console, "error", () => undefined);
+    const { client, query, sockets } = startQuery(context, { onChange });
+    const other = client.subscribe(QUERY);
+    const answer = { revision: 1, reset: true, upserts: [{ truck_id: "T", probability: 1 }], removals: [] };
+    const answers = ["0", "1"].map((query_id) => ({ ...answer, query_id }));
+    sockets[0].receiveFrame({ cut: [7], stale: false, sent_at_ms: 0, answers });
+    await Promise.resolve();
+    assert.deepEqual([query.state, other.state, other.members.size], ["ended", "live", 1]);
+  });
+}
+
+test("a suspension ages the answer, also after the system clock has stepped back", (context) => {
+  const { query, sockets } = startQuery(context);
+  sockets[0].receiveAnswer();
+  let systemMs = Date.now() - 3_600_000;
+  context.mock.method(Date, "now", () => systemMs);
+  assert.equal(query.state, "live");
+  systemMs += 60_000;
+  assert.equal(query.state, "delayed");
+});
+
+test("a move keeps an undefined pickup and threshold through a reconnect, and refuses min_cut", (context) => {
+  const { query, sockets, advanceTime } = startQuery(context);
+  query.move({ pickup: undefined, threshold: undefined });
+  sockets[0].onclose();
+  advanceTime(100);
+  sockets[1].onopen();
+  const { pickup, threshold } = sockets[1].commands[0].subscribe;
+  assert.deepEqual({ pickup, threshold }, QUERY);
+  assert.throws(() => query.move(/** @type {any} */ ({ min_cut: [9] })), { code: "INVALID_ARGUMENT" });
+});
+
+test("an error without a query_id repeats only the unanswered commands", (context) => {
+  const { client, query, sockets, advanceTime } = startQuery(context);
+  sockets[0].receiveAnswer();
+  const unanswered = client.subscribe(QUERY);
+  sockets[0].receiveFrame({ error: { code: "INVALID_ARGUMENT", message: "too large" } });
+  assert.deepEqual([query.state, unanswered.state], ["live", "disconnected"]);
+  assert.match(String(unanswered.error), /too large/);
+  advanceTime(100);
+  sockets[0].receiveAnswer();
+  assert.ok(unanswered.isCurrent);
+});
+
+test("a move that cannot be sent ends its query, and does not interrupt the frame", async (context) => {
+  const { client, sockets } = startQuery(context);
+  for (const changes of /** @type {object[]} */ ([{ equipment: "x".repeat(1 << 20) }, { min_rating: 4n }])) {
+    const query = client.subscribe(QUERY);
+    query.move(changes);
+    sockets[0].receiveAnswer();
+    await Promise.resolve();
+    assert.deepEqual([query.state, query.error?.code], ["ended", "INVALID_ARGUMENT"]);
+  }
+  assert.ok(!sockets[0].commands.some((command) => command.move));
 });

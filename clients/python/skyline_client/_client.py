@@ -1,7 +1,8 @@
 import asyncio
+import copy
 import ssl
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Self, cast
 
 from ._errors import SkylineError
@@ -86,11 +87,12 @@ class SkylineClient:
     async def query_skyline(
         self, query: Query, *, min_cut: Sequence[int] = (), include_details: bool = False
     ) -> SkylineResponse:
-        request: dict[str, object] = {**query, "min_cut": list(min_cut), "include_details": include_details}
+        request = _create_request(query, min_cut, include_details)
         return cast(SkylineResponse, await self._gateways.call_with_retries("/v1/skyline", request))
 
     async def explain_truck(self, truck_id: str, query: Query, *, min_cut: Sequence[int] = ()) -> ExplainResponse:
-        request: dict[str, object] = {**query, "truck_id": truck_id, "min_cut": list(min_cut)}
+        request = _create_request(query, min_cut, False) | {"truck_id": truck_id}
+        del request["include_details"]
         return cast(ExplainResponse, await self._gateways.call_with_retries("/v1/explain", request))
 
     async def get_truck(self, truck_id: str) -> TruckResponse | None:
@@ -98,7 +100,8 @@ class SkylineClient:
         try:
             return cast(TruckResponse, await self._gateways.call_with_retries("/v1/truck", {"truck_id": truck_id}))
         except SkylineError as error:
-            if error.code == "NOT_FOUND":
+            # An unknown route, as under a URL with a wrong path, has the same code.
+            if error.code == "NOT_FOUND" and error.message.startswith("truck_id "):
                 return None
             raise
 
@@ -107,6 +110,20 @@ class SkylineClient:
 
     def subscribe(self, query: Query, *, min_cut: Sequence[int] = (), include_details: bool = False) -> StandingQuery:
         """Starts a standing query, which resumes on any gateway for as long as that takes."""
-        standing_query = StandingQuery(self._watcher, query, list(min_cut), include_details)
+        request = _create_request(query, min_cut, include_details)
+        cut, include_details = request.pop("min_cut"), request.pop("include_details")
+        standing_query = StandingQuery(self._watcher, cast(Query, request), cut, include_details)
         self._watcher.add_query(standing_query)
         return standing_query
+
+
+def _create_request(query: Mapping[str, Any], min_cut: Sequence[int], include_details: bool) -> dict[str, Any]:
+    """Adds the keyword arguments to query, which may hold the same fields of the API."""
+    request = dict(query)
+    for name, argument in (("min_cut", list(min_cut)), ("include_details", include_details)):
+        value = request.get(name)
+        if argument and value is not None and value != argument:
+            message = f"{name} is {value!r:.100} in the query, but {argument!r:.100} as an argument; pass only one"
+            raise SkylineError("INVALID_ARGUMENT", message)
+        request[name] = argument if value is None else copy.copy(value)
+    return request

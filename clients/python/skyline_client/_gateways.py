@@ -20,6 +20,14 @@ def encode_message(message: Mapping[str, object]) -> str:
         raise SkylineError("INVALID_ARGUMENT", f"{message!r:.300} has no JSON form: {cause}") from cause
 
 
+def _create_session(token: str | None, ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=ssl_context),
+        headers={} if token is None else {"Authorization": f"Bearer {token}"},
+        timeout=aiohttp.ClientTimeout(),
+    )
+
+
 class Gateways:
     """The transport. All traffic goes to one gateway until that fails."""
 
@@ -35,20 +43,19 @@ class Gateways:
             raise ValueError(f"urls is {urls!r}, but must be one or more http or https URLs")
         self.timeout_seconds = timeout_seconds
         self.attempt_timeout_seconds = attempt_timeout_seconds
-        self._urls = [url.rstrip("/") for url in urls]
+        self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
         self.current_url = random.choice(self._urls)
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=ssl_context or ssl.create_default_context()),
-            headers={} if token is None else {"Authorization": f"Bearer {token}"},
-            timeout=aiohttp.ClientTimeout(),
-        )
+        ssl_context = ssl_context or ssl.create_default_context()
+        self._call_session = _create_session(token, ssl_context)
+        # Slow calls can hold every connection of their pool, which must not delay the watcher's socket and probes.
+        self._watch_session = _create_session(token, ssl_context)
 
     @property
     def is_closed(self) -> bool:
-        return self._session.closed
+        return self._call_session.closed
 
     async def close(self) -> None:
-        await self._session.close()
+        await asyncio.gather(self._call_session.close(), self._watch_session.close())
 
     def record_failure(self, url: str) -> None:
         """Selects the next gateway, unless an earlier failure of url has done so."""
@@ -86,13 +93,14 @@ class Gateways:
 
     async def _is_probe_response(self, url: str, path: str, expected: bytes) -> bool:
         try:
-            return (await self.fetch_body(url, path, None, self.attempt_timeout_seconds)).strip() == expected
+            body = await self.fetch_body(self._watch_session, url, path, None, self.attempt_timeout_seconds)
+            return body.strip() == expected
         except SkylineError:
             return False
 
     async def open_socket(self, url: str) -> aiohttp.ClientWebSocketResponse:
         try:
-            return await self._session.ws_connect(f"{url}/v1/watch", max_msg_size=0)
+            return await self._watch_session.ws_connect(f"{url}/v1/watch", max_msg_size=0)
         except aiohttp.WSServerHandshakeError as cause:
             code = {401: "UNAUTHENTICATED", 403: "PERMISSION_DENIED"}.get(cause.status, "UNAVAILABLE")
             raise SkylineError(code, f"{url}/v1/watch failed with HTTP status {cause.status}") from cause
@@ -123,7 +131,9 @@ class Gateways:
         attempt_timeout_seconds = self.attempt_timeout_seconds * 2 ** min(attempt_count - 1, 16)
         try:
             return json.loads(
-                await self.fetch_body(url, path, body, min(attempt_timeout_seconds, deadline - time.monotonic()))
+                await self.fetch_body(
+                    self._call_session, url, path, body, min(attempt_timeout_seconds, deadline - time.monotonic())
+                )
             )
         except ValueError as cause:
             self.record_failure(url)
@@ -133,13 +143,15 @@ class Gateways:
                 self.record_failure(url)
             raise
 
-    async def fetch_body(self, url: str, path: str, body: str | None, timeout_seconds: float) -> bytes:
+    async def fetch_body(
+        self, session: aiohttp.ClientSession, url: str, path: str, body: str | None, timeout_seconds: float
+    ) -> bytes:
         if self.is_closed:
             raise create_closed_error()
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
-                self._session.request("GET" if body is None else "POST", url + path, data=body) as response,
+                session.request("GET" if body is None else "POST", url + path, data=body) as response,
             ):
                 content = await response.read()
         except TimeoutError as cause:

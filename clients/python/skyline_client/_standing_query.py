@@ -5,7 +5,7 @@ import copy
 import math
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Literal, cast
 
 from ._errors import RETRYABLE_CODES, SkylineError, compute_backoff_seconds
 from ._gateways import encode_message
@@ -36,6 +36,7 @@ class _Subscription:
 
     query_id: str
     queries_by_revision: dict[int, Query]
+    # 0 once the latest command is answered.
     next_move_ms: int
     revision: int = 1
 
@@ -51,7 +52,7 @@ class StandingQuery:
     """
 
     def __init__(self, watcher: Watcher, query: Query, min_cut: list[int], include_details: bool) -> None:
-        encode_message(query)
+        encode_message({**query, "min_cut": min_cut, "include_details": include_details})
         self.members: dict[str, Member] = {}
         self.cut = min_cut
         self.answered_query: Query | None = None
@@ -89,10 +90,18 @@ class StandingQuery:
         return self.state == "live" and self.answered_query is self._query
 
     def move(self, changes: Query) -> None:
-        """Changes the given fields. None removes a limit. Moves that follow each other quickly are conflated."""
+        """Changes the given fields. None removes a limit, and keeps the pickup or the threshold.
+
+        Moves that follow each other quickly are conflated.
+        """
         encode_message(changes)
-        self._query = self._query.copy()
-        self._query.update(copy.deepcopy(changes))
+        query = dict(self._query)
+        for name, value in copy.deepcopy(changes).items():
+            if name in ("min_cut", "include_details"):
+                raise SkylineError("INVALID_ARGUMENT", f"{name} is a field of subscribe, and a move cannot change it")
+            if value is not None or name not in ("pickup", "threshold"):
+                query[name] = value
+        self._query = cast(Query, query)
         self._send_commands()
 
     def unsubscribe(self) -> None:
@@ -147,6 +156,9 @@ class StandingQuery:
 
     # The remaining methods are for the watcher.
 
+    def _has_unanswered_command(self) -> bool:
+        return self._subscription is not None and self._subscription.next_move_ms > 0
+
     def _send_commands(self) -> None:
         """Subscribes or moves, if that is due."""
         subscription = self._subscription
@@ -156,19 +168,17 @@ class StandingQuery:
         if not subscription and now_ms >= self._retry_at_ms:
             query_id = self._watcher.register_query(self)
             self._subscription = _Subscription(query_id, {1: self._query}, now_ms + _MOVE_TIMEOUT_MS)
-            options: dict[str, object] = {"query_id": query_id, "include_details": self._include_details}
+            options: dict[str, object] = {"include_details": self._include_details}
             if self._resume_token:
                 options["resume"] = {"token": self._resume_token, "cut": self.cut}
             else:
                 options["min_cut"] = self.cut
-            self._watcher.send_command({"subscribe": {**self._query, **options}})
+            self._watcher.send_query_command("subscribe", query_id, {**self._query, **options})
         elif subscription and now_ms >= subscription.next_move_ms:
             subscription.revision += 1
             subscription.queries_by_revision[subscription.revision] = self._query
             subscription.next_move_ms = now_ms + _MOVE_TIMEOUT_MS
-            self._watcher.send_command(
-                {"move": {**self._query, "query_id": subscription.query_id, "clear_limits": True}}
-            )
+            self._watcher.send_query_command("move", subscription.query_id, {**self._query, "clear_limits": True})
 
     def _apply_answer(self, answer: Answer, frame: WatchFrame) -> None:
         subscription = self._subscription

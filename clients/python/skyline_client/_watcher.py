@@ -17,6 +17,10 @@ _CLOSE_TIMEOUT_SECONDS = 0.1
 _SYNC_INTERVAL_MS = 1000
 _CUT_OFF_CHECK_INTERVAL_SECONDS = 0.5
 _MAX_SILENCE_DOUBLING_COUNT = 4
+# The gateway closes the connection at a larger message.
+_MAX_MESSAGE_BYTES = 1 << 20
+# A smaller decrease of the system clock's offset is jitter, which must not accumulate.
+_MIN_BACKWARD_STEP_SECONDS = 0.25
 
 
 class Watcher:
@@ -37,7 +41,7 @@ class Watcher:
         self._silence_count = 0
         self._last_message_ms = self._last_fresh_ms = self._last_sync_ms = 0
         self._monotonic_origin = time.monotonic()
-        self._system_origin = time.time()
+        self._system_offset_seconds = time.time()
         self._sleep_seconds = 0.0
 
     @property
@@ -46,9 +50,11 @@ class Watcher:
 
     def get_time_ms(self) -> int:
         """Returns a monotonic time. The system clock reveals when time.monotonic stopped in a suspend."""
-        system_seconds = time.time() - self._system_origin
         seconds = time.monotonic() - self._monotonic_origin
-        self._sleep_seconds = max(self._sleep_seconds, system_seconds - seconds)
+        step_seconds = time.time() - seconds - self._system_offset_seconds
+        if not -_MIN_BACKWARD_STEP_SECONDS <= step_seconds <= 0:
+            self._sleep_seconds += max(0, step_seconds)
+            self._system_offset_seconds += step_seconds
         return int(1000 * (seconds + self._sleep_seconds))
 
     def add_query(self, query: StandingQuery) -> None:
@@ -74,6 +80,16 @@ class Watcher:
     def send_command(self, command: Mapping[str, object]) -> None:
         if self._commands is not None:
             self._commands.put_nowait(encode_message(command))
+
+    def send_query_command(self, name: str, query_id: str, fields: Mapping[str, object]) -> None:
+        """Sends a subscribe or a move. One that cannot be sent fails its query as an error frame does."""
+        # With query_id first, the gateway can name the query even if it cannot parse the rest.
+        command = encode_message({name: dict([("query_id", query_id), *fields.items()], query_id=query_id)})
+        if len(command) > _MAX_MESSAGE_BYTES:
+            message = f"the {name} command has {len(command)} bytes, but a message has at most {_MAX_MESSAGE_BYTES}"
+            asyncio.get_running_loop().call_soon(self._dispatch_error, query_id, "INVALID_ARGUMENT", message)
+        elif self._commands is not None:
+            self._commands.put_nowait(command)
 
     async def close(self) -> None:
         for query in list(self._queries):
@@ -169,11 +185,18 @@ class Watcher:
         self._last_sync_ms = self.get_time_ms()
         self.send_command({"sync_clock": {"client_time_ms": self._last_sync_ms}})
 
+    def _dispatch_error(self, query_id: str | None, code: str, message: str) -> None:
+        if not query_id:
+            # Any unanswered command may be the refused one, so all of them are repeated.
+            for query in list(filter(StandingQuery._has_unanswered_command, self._queries)):
+                query._handle_error(SkylineError("UNKNOWN", f"the gateway refused a command with {code}: {message}"))
+        elif query_id in self._queries_by_id:
+            self._queries_by_id[query_id]._handle_error(SkylineError(code, message))
+
     def _apply_frame(self, frame: Any) -> None:
         now_ms = self._last_message_ms = self.get_time_ms()
         if error := frame.get("error"):
-            if query := self._queries_by_id.get(error.get("query_id")):
-                query._handle_error(SkylineError(error["code"], error["message"]))
+            self._dispatch_error(error.get("query_id"), error["code"], error["message"])
             return
         self._failure_count = 0
         if now_ms - frame["sent_at_ms"] <= 1000 * self.max_age_seconds / 8:

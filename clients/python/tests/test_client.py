@@ -61,6 +61,48 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(response and response["truck"]["price_per_mile"], 11.005)
         self.assertIsNone(await self.client.get_truck("absent"))
 
+    async def test_min_cut_and_include_details_apply_in_the_query_too(self) -> None:
+        await self.client.submit_update(create_truck("py-fields", "a"))
+        detailed = create_query("py-fields", include_details=True)
+        answer = await self.client.query_skyline(detailed)
+        query = self.client.subscribe(detailed)
+        await wait_for_trucks(query, "a")
+        self.assertIn("truck", query.members["py-fields/a"])
+        self.assertIn("truck", (await self.client.query_skyline(detailed, min_cut=query.cut))["trucks"][0])
+        self.assertTrue((await self.client.explain_truck("py-fields/a", detailed))["in_answer"])
+
+        short_cut = create_query("py-fields", min_cut=[1])
+        with self.assertRaisesRegex(SkylineError, "min_cut has 1 "):
+            await self.client.query_skyline(short_cut)
+        with self.assertRaisesRegex(SkylineError, "min_cut has 1 "):
+            await self.client.explain_truck("py-fields/a", short_cut)
+        with self.assertRaisesRegex(SkylineError, "min_cut has 1 "):
+            await self.client.subscribe(short_cut).wait_for_answer()
+        with self.assertRaisesRegex(SkylineError, "pass only one"):
+            self.client.subscribe(short_cut, min_cut=answer["cut"])
+        with self.assertRaisesRegex(SkylineError, "a move cannot change it"):
+            query.move(short_cut)
+
+    async def test_move_keeps_a_pickup_and_a_threshold_of_none(self) -> None:
+        query = self.client.subscribe(create_query("py-fields"))
+        query.move(create_query("py-fields", pickup=None, threshold=None))
+        await query.wait_for_answer()
+        self.assertEqual(query.answered_query, create_query("py-fields"))
+
+    async def test_oversized_query_ends(self) -> None:
+        for length in (500_000, 2_000_000):
+            with self.assertRaisesRegex(SkylineError, "^INVALID_ARGUMENT: .* bytes"):
+                await self.client.subscribe(create_query("x" * length)).wait_for_answer()
+
+    async def test_command_holds_the_largest_cut(self) -> None:
+        with self.assertRaisesRegex(SkylineError, "min_cut has 4096 "):
+            await self.client.subscribe(create_query("py-fields"), min_cut=[2**63 - 1] * 4096).wait_for_answer()
+
+    async def test_url_with_a_wrong_path_is_an_error_and_not_an_absent_truck(self) -> None:
+        async with create_client([NODES[0]["url"] + "/v1"]) as client:
+            with self.assertRaisesRegex(SkylineError, "matches no route"):
+                await client.get_truck("any")
+
     async def test_close_waits_for_updates_which_apply_in_order(self) -> None:
         async with create_client() as client:
             for rating in (3, 1, 2):

@@ -27,7 +27,8 @@ import org.reactivestreams.Subscription;
 
 /** Connects a WebSocket to a session. Confined to the connection's event loop. */
 final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientStream {
-    private static final int MAX_COMMAND_BYTES = 64 << 10;
+    /** Holds the largest cut: 4,096 sequences of 19 digits with quotes and separators take 92 KiB. */
+    private static final int MAX_COMMAND_BYTES = 128 << 10;
 
     /** Larger commands end the connection instead of getting an error frame. */
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
@@ -159,18 +160,16 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
     }
 
     private void onCommand(byte[] json) {
-        String queryId = "";
         try {
             if (json.length > MAX_COMMAND_BYTES) {
                 throw Statuses.createInvalidArgument(
                         "the command has %d bytes, but must have at most %d".formatted(json.length, MAX_COMMAND_BYTES));
             }
             JsonNode command = JsonReader.parseTree(json);
-            queryId = command.findPath("query_id").asText("");
             session.onCommand(
                     JsonReader.mergeObject(command, WatchCommand.newBuilder()).build());
         } catch (StatusRuntimeException e) {
-            session.sendError(queryId, e.getStatus());
+            session.sendError(JsonReader.findText(json, "query_id"), e.getStatus());
         }
     }
 

@@ -3,7 +3,9 @@ package com.dellwyn.skyline.server.gateway.json;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
@@ -88,6 +90,21 @@ public final class JsonReader {
             throw Statuses.createInvalidArgument("malformed JSON: " + e.getMessage());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the first value of {@code fieldName} at any depth, even if the rest is malformed, or the empty string. */
+    public static String findText(byte[] json, String fieldName) {
+        try (JsonParser parser = READER.createParser(json)) {
+            while (parser.nextToken() != null) {
+                if (parser.hasToken(JsonToken.FIELD_NAME) && fieldName.equals(parser.currentName())) {
+                    parser.nextToken();
+                    return parser.getValueAsString("");
+                }
+            }
+            return "";
+        } catch (IOException e) {
+            return "";
         }
     }
 
