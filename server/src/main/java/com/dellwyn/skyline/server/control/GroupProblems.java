@@ -74,8 +74,7 @@ final class GroupProblems {
             addProblem(
                     group.getGroupId(),
                     "There is no majority without %s. Start or reconnect it.".formatted(formatNodes(downIds)));
-        }
-        if (group.getSuspendedNodeIdsCount() > 0) {
+        } else if (group.getSuspendedNodeIdsCount() > 0) {
             addProblem(
                     group.getGroupId(),
                     "Writes need both remaining replicas, because %s is silent. Start it, or add a node to replace it."
