@@ -44,6 +44,22 @@ function createTruck(truck_id, price_per_mile, rating, hours_left, equipment, la
   return { truck_id, price_per_mile, rating, hours_left, equipment, fixes };
 }
 
+/**
+ * Runs in the page. Returns the numbers of the table that an edge of `grid` cuts.
+ * @param {Element} grid
+ */
+function listCutNumbers(grid) {
+  const { x } = grid.getBoundingClientRect();
+  return [...grid.querySelectorAll("[role=gridcell]:not(:first-child, :last-child)")]
+    .filter((cell) => {
+      const range = new Range();
+      range.selectNodeContents(cell);
+      const { left, right } = range.getBoundingClientRect();
+      return [x, x + grid.clientWidth].some((edge) => left < edge && edge < right);
+    })
+    .map((cell) => cell.textContent);
+}
+
 const cluster = new Cluster();
 /** Serves an empty page from an origin that the gateways allow. */
 const otherSite = createServer((_, response) => response.setHeader("content-type", "text/html").end("<!doctype html>"));
@@ -339,6 +355,98 @@ function defineTests(browserName) {
     }
   });
 
+  test("names the explained truck, and shows no verdict under another id", async () => {
+    await enterValue("#explain-id", "near");
+    await waitForText(page, "#verdict", /^Qualifies/);
+    await page.fill("#explain-id", "beaten");
+    await page.focus("#lat");
+    await waitForText(page, "#verdict", /^Enter any truck's id/);
+    await page.press("#explain-id", "Enter");
+    await waitForText(page, "#verdict", /^Excluded/);
+    await waitForText(page, "#explained-id", /^beaten$/);
+  });
+
+  test("updates the tooltip under a resting pointer", async (context) => {
+    context.after(() => cluster.applyUpdates([{ truck_id: "cheap", price_per_mile: 1, available: true }]));
+    const map = await getBounds(page, "#map-trucks");
+    await waitForText(page, "#scale-bar", /^[25]0 mi$/);
+    await page.mouse.move(map.centerX, map.y + map.height - 44);
+    await waitForText(page, "#tooltip", /^cheap\$1\.000/);
+    await cluster.applyUpdates([{ truck_id: "cheap", price_per_mile: 1.25 }]);
+    await waitForText(page, "#tooltip", /^cheap\$1\.250/);
+    await cluster.applyUpdates([{ truck_id: "cheap", available: false }]);
+    await page.locator("#tooltip").waitFor({ state: "hidden" });
+  });
+
+  test("explains other equipment, a narrow miss and a booking by their causes", async (context) => {
+    context.after(() => cluster.applyUpdates([{ truck_id: "thirds", remove: true }]));
+    await enterValue("#equipment", "reefer");
+    await enterValue("#explain-id", "split");
+    await waitForText(page, "#rival-note", /^It is not compared/);
+    await enterValue("#explain-id", "beaten");
+    await waitForText(page, "#rival-note", /^No truck with this equipment beats it/);
+
+    await cluster.applyUpdates([createTruck("thirds", 2.1, 4, 8, "", [41.9, 41.91, 42.5])]);
+    await page.goto(`${cluster.url}/#threshold=0.667`);
+    await enterValue("#explain-id", "thirds");
+    await waitForText(page, "#verdict", /^Excluded: its probability 0.6667 is below the threshold 0.667\.$/);
+    await cluster.applyUpdates([{ truck_id: "thirds", available: false }]);
+    await waitForText(page, "#verdict", /^Excluded: it is not available\.$/);
+  });
+
+  test("keeps the valid values and the errors of a link when the pickup moves", async () => {
+    for (const invalidParameter of ["min_rating=6", "min_ratng=4", "equipment=a&equipment=b"]) {
+      await page.goto(`${cluster.url}/#lat=34.05&lon=-118.24&threshold=0.8&${invalidParameter}`);
+      await page.reload();
+      await waitForText(page, "#connection", /^Invalid query$/);
+      await waitForText(page, "#scale-bar", /mi$/);
+      assert.equal(await page.inputValue("#threshold-slider"), "0.8");
+      await page.press("#pickup", "ArrowRight");
+      await waitUntilEqual(() => page.evaluate(() => location.hash.includes("lon=-117.")), true);
+      assert.ok((await page.evaluate(() => location.hash)).endsWith(invalidParameter));
+      assert.equal(await page.textContent("#connection"), "Invalid query");
+    }
+  });
+
+  test("reads a link with a query string", async () => {
+    await page.goto(`${cluster.url}/?lat=34.05&lon=-118.24`);
+    await waitForText(page, "#answer-summary", /for 34.05, -118.24 /);
+  });
+
+  test("centers the map on the pickup of a new link with the same radius", async () => {
+    const map = await getBounds(page, "#map-trucks");
+    for (const lon of [-87.63, -86.9]) {
+      await page.goto(`${cluster.url}/#lon=${lon}&max_distance_miles=50`);
+      await waitForText(page, "#answer-summary", new RegExp(`^\\d+ trucks? for 41.88, ${lon} `));
+      await waitForText(page, "#scale-bar", /^20 mi$/);
+      await waitUntilEqual(async () => Math.abs((await getBounds(page, "#pickup")).centerX - map.centerX) < 2, true);
+    }
+  });
+
+  test("does not advise a decimal point for a thousands separator", async () => {
+    await enterValue("#max_distance_miles", "1,000");
+    await waitForText(page, "#query-error", /1000 is one thousand/);
+  });
+
+  test("cuts neither the badge, a number nor a rival's id at a width of 390", async (context) => {
+    const truckId = "0123456789ABCDEF".repeat(4);
+    context.after(() => cluster.applyUpdates([{ truck_id: truckId, remove: true }]));
+    await page.setViewportSize({ width: 390, height: 800 });
+    await waitForText(page, "#answer-age", /^Answer as of/);
+    const badge = await getBounds(page, "#connection");
+    assert.ok(badge.x + badge.width <= 390);
+    for (let scrollLeft = 0; scrollLeft < 200; scrollLeft += 20) {
+      await page.locator("#table").evaluate((grid, left) => grid.scrollTo({ left }), scrollLeft);
+      await waitUntilEqual(() => page.locator("#table").evaluate(listCutNumbers), []);
+    }
+    await cluster.applyUpdates([createTruck(truckId, 0.5, 5, 12, "", [41.88])]);
+    await enterValue("#explain-id", "beaten");
+    const rival = page.locator("#rivals").getByRole("button", { name: truckId });
+    for (const locator of [rival, page.locator("#explanation")]) {
+      assert.ok(await locator.evaluate((element) => element.scrollWidth <= element.clientWidth));
+    }
+  });
+
   test("is stale while a proxy delays the frames", async (context) => {
     const proxy = await Proxy.start(cluster.url);
     context.after(() => proxy.close());
@@ -386,6 +494,21 @@ function defineTests(browserName) {
     }
     await waitForText(page, "#connection", /^Live$/);
     await page.locator("#banner").waitFor({ state: "hidden" });
+  });
+
+  test("blames the cluster, and not its gateway, for a query that cannot open without a majority", async () => {
+    const pausedNodes = cluster.nodes.slice(1);
+    pausedNodes.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+    try {
+      await waitUntilEqual(async () => (await (await fetch(`${cluster.url}/reachz`)).text()).trim(), "incomplete");
+      // No zone holds this equipment, so there is no stale answer either.
+      await page.goto(`${cluster.url}/#equipment=unused_${browserName}`);
+      await page.reload();
+      await waitForText(page, "#banner", /^Cluster unavailable: The gateway responds/);
+    } finally {
+      pausedNodes.forEach(({ pid }) => process.kill(pid, "SIGCONT"));
+    }
+    await waitForText(page, "#connection", /^Live$/);
   });
 
   test("shows a lost gateway, and resumes", async () => {

@@ -62,6 +62,8 @@ async function logIn(browser, url, readToken) {
   await page.click("#enter-token");
   await enterToken("two words");
   await waitForText(page, "#token-error", /must have only ASCII letters/);
+  await enterToken("x".repeat(9000));
+  await waitForText(page, "#token-error", /has 9000 characters/);
   await enterToken("unknown");
   await waitForText(page, "#token-error", /does not know that token/);
   await enterToken(readToken);

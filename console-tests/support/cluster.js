@@ -34,12 +34,17 @@ export class Cluster {
   /**
    * Starts the nodes that are not running.
    * @param {object} [settings] Node settings for a new cluster.
+   * @param {number} [partitionCount]
    */
-  async startNodes(settings = {}) {
+  async startNodes(settings = {}, partitionCount = 4) {
     const env = { ...process.env, SKYLINE_NODE_SETTINGS: JSON.stringify(settings) };
-    await promisify(execFile)(LAUNCHER, ["cluster", "start", "--data-dir", this.#directory, "--partitions", "4"], {
-      env,
-    });
+    await promisify(execFile)(
+      LAUNCHER,
+      ["cluster", "start", "--data-dir", this.#directory, "--partitions", String(partitionCount)],
+      {
+        env,
+      },
+    );
     this.nodes = JSON.parse(readFileSync(join(this.#directory, "cluster.json"), "utf8")).nodes;
   }
 

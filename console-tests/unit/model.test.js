@@ -85,6 +85,21 @@ test("a verdict names every exclusion", () => {
   );
 });
 
+test("a verdict's probability is on the stated side of its threshold", () => {
+  for (const threshold of [1e-6, 0.000125, 0.3, 0.906, 0.9062, 0.9995, 1]) {
+    for (const factor of [0.5, 0.9996, 1 - 1e-7, 1 - 1e-15, 1, 1.0001]) {
+      const explanation = { ...createExplanation([1, 0, 1]), probability: Math.min(1, threshold * factor) };
+      const in_answer = factor > 1 - 1e-12;
+      const exclusions = in_answer ? [] : ["threshold"];
+      const text = describeVerdict(
+        { ...explanation, in_answer, exclusions },
+        { pickup: { lat: 0, lon: 0 }, threshold },
+      );
+      assert.equal(Number(/probability (\S+)/.exec(text)?.[1]) >= threshold, in_answer, text);
+    }
+  }
+});
+
 test("a parameter is a plain decimal number in its range, or an error", () => {
   /** @param {string} text */
   const parseRating = (text) =>

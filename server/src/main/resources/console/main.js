@@ -23,7 +23,7 @@ const gateway = new Gateway();
 mountQueryForm(store);
 const watch = new Watch(store, gateway);
 mountLegend(store);
-mountConnectionStatus(store);
+mountConnectionStatus(store, gateway);
 mountPlot(store);
 mountEmptyAnswer(store, gateway);
 mountTokenDialog(store, gateway, () => watch.connect());

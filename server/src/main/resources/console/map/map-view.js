@@ -45,6 +45,7 @@ export class MapView {
   #isFitted = false;
   /** @type {number | undefined} */
   #shownRadiusMiles;
+  #shownPickup = { lat: NaN, lon: NaN };
   /** @type {string | null} */
   #followedId = null;
   /** @type {string | null} */
@@ -61,9 +62,12 @@ export class MapView {
     store.observeState(["answeredQuery"], () => this.#surface.requestDraw());
   }
 
+  /** Fits the view to a new radius, and to a pickup that was not set on the map. */
   #followQuery() {
     const { pickup, max_distance_miles } = this.#store.state.query;
-    if (max_distance_miles !== this.#shownRadiusMiles) {
+    const isNewPickup = pickup.lat !== this.#shownPickup.lat || pickup.lon !== this.#shownPickup.lon;
+    if (isNewPickup || max_distance_miles !== this.#shownRadiusMiles) {
+      this.#shownPickup = pickup;
       this.#shownRadiusMiles = max_distance_miles;
       this.#isFitted = false;
     }
@@ -162,6 +166,7 @@ export class MapView {
     // One digit finer than a pixel.
     const digitCount = Math.ceil(Math.log10(this.#viewport.scale / 360)) + 1;
     const pickup = { lat: Number(lat.toFixed(digitCount)), lon: Number(lon.toFixed(digitCount)) };
+    this.#shownPickup = pickup;
     this.#store.updateState({ query: { ...this.#store.state.query, pickup } });
   }
 
@@ -238,6 +243,8 @@ export class MapView {
     const hasExtent = rowsById.size > 0 || query.max_distance_miles !== undefined;
     if (!this.#isFitted && isSameQuery(query, answeredQuery) && hasExtent) {
       this.#fitAnswer();
+    } else if (!this.#isFitted) {
+      this.#revealPoint(projectPosition(query.pickup));
     }
     this.#drawDistanceLimit(context);
     this.#layer.drawTrucks(context);

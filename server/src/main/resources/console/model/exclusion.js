@@ -1,5 +1,9 @@
 /** @import {ExplainResponse, Query} from "../skyline-client/index.js" */
-import { formatProbability } from "./columns.js";
+import { formatInteger, formatProbability } from "./columns.js";
+
+/** With one of these the gateway reports a probability of 0, so the threshold is not a cause. */
+const INELIGIBLE_EXCLUSIONS = ["equipment", "unavailable", "expired"];
+const MAX_DIGIT_COUNT = 17;
 
 /**
  * Puts the gateway's verdict on a truck into words.
@@ -8,7 +12,7 @@ import { formatProbability } from "./columns.js";
  */
 export function describeVerdict({ truck, probability, in_answer, exclusions }, query) {
   const radius = query.max_distance_miles === undefined ? "" : ` within ${query.max_distance_miles} mi`;
-  const probabilityText = `its probability ${formatProbability(probability)}${radius}`;
+  const probabilityText = `its probability ${formatComparedProbability(probability, query.threshold, in_answer === true)}${radius}`;
   if (in_answer) {
     return `Qualifies: ${probabilityText} meets the threshold ${query.threshold}.`;
   }
@@ -23,5 +27,43 @@ export function describeVerdict({ truck, probability, in_answer, exclusions }, q
     unavailable: "it is not available",
     expired: "its position has expired",
   };
-  return `Excluded: ${exclusions.map((exclusion) => reasonsByExclusion[exclusion] ?? exclusion).join("; ")}.`;
+  const isIneligible = exclusions.some((exclusion) => INELIGIBLE_EXCLUSIONS.includes(exclusion));
+  const causes = exclusions.filter((exclusion) => !isIneligible || exclusion !== "threshold");
+  return `Excluded: ${causes.map((exclusion) => reasonsByExclusion[exclusion] ?? exclusion).join("; ")}.`;
+}
+
+/**
+ * @param {ExplainResponse} explanation
+ * @param {Query} query
+ */
+export function describeRivals({ rivals, rival_count, exclusions }, query) {
+  if (exclusions.includes("equipment")) {
+    return "It is not compared with the trucks of this query, because it has other equipment.";
+  }
+  if (rivals.length === 0) {
+    return query.equipment ? "No truck with this equipment beats it." : "No truck beats it.";
+  }
+  const cap =
+    rival_count > rivals.length ? `These are the ${rivals.length} most likely of ${formatInteger(rival_count)}. ` : "";
+  return `${cap}A truck that another rival beats with certainty changes nothing, and may be left out.`;
+}
+
+/**
+ * Adds digits until rounding does not move `probability` to the wrong side of `threshold`.
+ * @param {number} probability
+ * @param {number} threshold
+ * @param {boolean} meetsThreshold
+ */
+function formatComparedProbability(probability, threshold, meetsThreshold) {
+  // The gateway's comparison allows for rounding errors.
+  const value = meetsThreshold ? Math.max(probability, threshold) : probability;
+  let text = formatProbability(value);
+  for (
+    let digitCount = 3;
+    Number(text) >= threshold !== meetsThreshold && digitCount <= MAX_DIGIT_COUNT;
+    digitCount++
+  ) {
+    text = value.toPrecision(digitCount);
+  }
+  return text;
 }

@@ -15,6 +15,8 @@ const NUMERIC_PARAMETERS = {
   min_rating: { label: "Min. rating", minimum: 0, maximum: 5 },
   min_hours_left: { label: "Min. hours", minimum: 0, maximum: 100 },
 };
+const LINK_ADVICE = "Correct it in the address bar.";
+const COMMA_ADVICE = "Write no comma: 1000 is one thousand, and 2.5 is two and a half.";
 const DECIMAL_PATTERN = /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;
 
 /** The names of a query's parameters, both in the URL fragment and as the ids of the form's inputs. */
@@ -48,7 +50,7 @@ export function hasLimits(query) {
 }
 
 /**
- * Returns the query, which is meaningful only without errors. A limit that is absent or empty does not apply.
+ * Returns the query, which lacks the parameters that have errors. A limit that is absent or empty does not apply.
  * @param {URLSearchParams} parameters
  */
 export function parseQuery(parameters) {
@@ -59,7 +61,9 @@ export function parseQuery(parameters) {
   for (const name of new Set([...PARAMETER_NAMES, ...parameters.keys()])) {
     const text = parameters.get(name)?.trim() ?? "";
     const error =
-      parameters.getAll(name).length > 1 ? `The link has "${name}" more than once.` : validateParameter(name, text);
+      parameters.getAll(name).length > 1
+        ? `The link has "${name}" more than once. ${LINK_ADVICE}`
+        : validateParameter(name, text);
     if (error) {
       errorsByName.set(name, error);
     } else if (text) {
@@ -77,7 +81,7 @@ export function parseQuery(parameters) {
  */
 function validateParameter(name, text) {
   if (!PARAMETER_NAMES.includes(name)) {
-    return `The link has "${name}", but the parameters are ${PARAMETER_NAMES.join(", ")}.`;
+    return `The link has "${name}", but the parameters are ${PARAMETER_NAMES.join(", ")}. ${LINK_ADVICE}`;
   }
   if (name === "equipment") {
     return "";
@@ -87,6 +91,6 @@ function validateParameter(name, text) {
   if (text === "" ? !isRequired : isDecimal && Number(text) >= minimum && Number(text) <= maximum) {
     return "";
   }
-  const advice = isDecimal || text === "" ? "" : text.includes(",") ? "Write a decimal point, and no comma." : hint;
+  const advice = isDecimal || text === "" ? "" : text.includes(",") ? COMMA_ADVICE : hint;
   return `${label} is ${text ? `"${text}"` : "empty"}, but must be a number from ${minimum} to ${maximum}. ${advice}`.trim();
 }

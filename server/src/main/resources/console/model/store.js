@@ -5,7 +5,7 @@ import { RATING } from "./columns.js";
 
 /**
  * @typedef {object} State
- * @property {Query} query The latest valid query.
+ * @property {Query} query The form's query. While `formError` is set, it has only the valid values.
  * @property {string} formError Why the form or the link is invalid, or the empty string. There is no answer meanwhile.
  * @property {boolean} isEditing Whether the form has text that is not applied yet.
  * @property {Query | null} answeredQuery What `rowsById` answers. It trails `query` during a move.

@@ -11,6 +11,8 @@ const MIN_ID_WIDTH = 64;
 const MAX_ID_WIDTH = 640;
 /** The indent and the padding of the first cell in dispatch.css. */
 const ID_PADDING = 22;
+/** The right padding of a cell in dispatch.css. */
+const CELL_PADDING = 8;
 const AGE_REFRESH_INTERVAL_MS = 1000;
 
 /** The sortable table. Only the rows near the viewport have elements, and those are reused. */
@@ -97,6 +99,18 @@ export class AnswerTable {
       .map(({ id }) => this.#textMeter.measureText(id).width);
     this.#idWidth = clampValue(Math.ceil(Math.max(0, ...widths)) + ID_PADDING, this.#idWidth, MAX_ID_WIDTH);
     this.#grid.style.setProperty("--id-width", `${this.#idWidth}px`);
+    this.#markClippedCells();
+  }
+
+  /** A number that the table's edge cuts would read as another number. The first and the last column are text. */
+  #markClippedCells() {
+    const gridLeft = this.#grid.getBoundingClientRect().left;
+    const gridRight = gridLeft + this.#grid.clientWidth;
+    const columnBounds = [...this.#header.children].map((cell) => cell.getBoundingClientRect());
+    for (let index = 1; index < columnBounds.length - 1; index++) {
+      const isClipped = columnBounds[index].left < gridLeft || columnBounds[index].right - CELL_PADDING > gridRight;
+      this.#rowElements.forEach((element) => element.children[index].classList.toggle("clipped", isClipped));
+    }
   }
 
   #createRowElement() {

@@ -1,9 +1,12 @@
+/** @import {Gateway} from "../api/gateway.js" */
 /** @import {State, Store} from "../model/store.js" */
+import { Poller } from "../api/poller.js";
 import { formatAge, formatInteger } from "../model/columns.js";
 import { isSameQuery } from "../model/query.js";
 import { getElement, setText } from "./dom.js";
 
 const AGE_REFRESH_INTERVAL_MS = 250;
+const CUT_OFF_POLL_INTERVAL_MS = 2000;
 
 const DESCRIPTIONS = {
   connecting: { label: "Connecting", severity: "none", message: "" },
@@ -22,6 +25,11 @@ const DESCRIPTIONS = {
     message: "The latest answer left the gateway over 2 seconds ago. The network is slow, or the gateway is silent.",
   },
   disconnected: { label: "Disconnected", severity: "error", message: "This answer is not updating. Reconnecting…" },
+  unavailable: {
+    label: "Cluster unavailable",
+    severity: "error",
+    message: "The gateway responds, but too many other nodes are down or unreachable. The Cluster view names them.",
+  },
   unauthenticated: {
     label: "Token required",
     severity: "error",
@@ -33,26 +41,44 @@ const DESCRIPTIONS = {
 /**
  * Shows whether the answer is current: the badge, its age, the banner and the summary above the table.
  * @param {Store} store
+ * @param {Gateway} gateway
  */
-export function mountConnectionStatus(store) {
+export function mountConnectionStatus(store, gateway) {
   const badge = getElement("connection", HTMLElement);
   const banner = getElement("banner", HTMLElement);
   const summary = getElement("answer-summary", HTMLElement);
+  /** @type {Poller<boolean>} */
+  const cutOffPoller = new Poller(CUT_OFF_POLL_INTERVAL_MS, showStatus);
+  let isPolling = false;
 
-  store.observeState(["connection", "error", "formError", "isEditing", "query", "answeredQuery"], () => {
+  function showStatus() {
     const { error, formError } = store.state;
-    const status = selectStatus(store.state);
+    const status = cutOffPoller.result && !cutOffPoller.isOverdue ? "unavailable" : selectStatus(store.state);
     const { label, severity, message } = DESCRIPTIONS[status];
     badge.dataset.severity = banner.dataset.severity = severity;
     setText(badge, label);
-    // The cluster at this address was replaced by one with another history.
-    const advice = error?.code === "OUT_OF_RANGE" ? "Reload the page to start from this cluster's state." : "";
-    const cause = error && status !== "unauthenticated" && `${error.message} (${error.code}).`;
+    // The cluster at this address was replaced by one with another history or another number of partitions.
+    const isReplaced = error?.code === "OUT_OF_RANGE" || /^(resume\.|min_cut )/.test(error?.message ?? "");
+    const advice = isReplaced ? "Another cluster has this address now. Reload the page to start from its state." : "";
+    const cause =
+      error && status !== "unauthenticated" && status !== "unavailable" && `${error.message} (${error.code}).`;
     const details = [message, cause, advice].filter(Boolean).join(" ");
     banner.hidden = details === "";
     setText(banner, `${label}: ${details}`);
     setText(getElement("query-error", HTMLElement), formError && `Not applied. ${formError}`);
     getElement("dispatch", HTMLElement).classList.toggle("outdated", status !== "live");
+  }
+
+  store.observeState(["connection", "error", "formError", "isEditing", "query", "answeredQuery"], () => {
+    // A gateway that cannot open the query sends nothing, like one that has stopped.
+    const isSilent = selectStatus(store.state) === "connecting" || store.state.error?.code === "DEADLINE_EXCEEDED";
+    if (!isSilent) {
+      cutOffPoller.stop();
+    } else if (!isPolling) {
+      cutOffPoller.start(() => gateway.isCutOff(), CUT_OFF_POLL_INTERVAL_MS);
+    }
+    isPolling = isSilent;
+    showStatus();
   });
   store.observeState(["query", "answeredQuery", "rowsById", "isEditing"], () =>
     setText(summary, summarizeAnswer(store.state)),

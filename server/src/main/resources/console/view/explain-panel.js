@@ -3,17 +3,8 @@
 /** @import {Row} from "../model/rows.js" */
 /** @import {Store} from "../model/store.js" */
 import { Poller } from "../api/poller.js";
-import {
-  DISTANCE,
-  HOURS,
-  PRICE,
-  RATING,
-  formatAge,
-  formatCriteria,
-  formatInteger,
-  formatProbability,
-} from "../model/columns.js";
-import { describeVerdict } from "../model/exclusion.js";
+import { DISTANCE, HOURS, PRICE, RATING, formatAge, formatCriteria, formatProbability } from "../model/columns.js";
+import { describeRivals, describeVerdict } from "../model/exclusion.js";
 import { isSameQuery } from "../model/query.js";
 import { createRow } from "../model/rows.js";
 import { createElement, getElement, setText } from "./dom.js";
@@ -33,6 +24,8 @@ export class ExplainPanel {
   #poller = new Poller(POLL_INTERVAL_MS, () => this.#render());
   /** @type {ExplainResponse | undefined} */
   #shownResponse;
+  /** Whether the input holds an id that is not submitted yet. No truck is selected meanwhile. */
+  #isEditing = false;
 
   /**
    * @param {Store} store
@@ -42,7 +35,14 @@ export class ExplainPanel {
     this.#store = store;
     this.#gateway = gateway;
     store.observeState(["selectedId"], () => {
-      this.#input.value = store.state.selectedId ?? "";
+      this.#isEditing &&= store.state.selectedId === null;
+      if (!this.#isEditing) {
+        this.#input.value = store.state.selectedId ?? "";
+      }
+    });
+    this.#input.addEventListener("input", () => {
+      this.#isEditing = true;
+      store.updateState({ selectedId: null });
     });
     store.observeState(["selectedId", "query", "formError"], () => this.#restartPolling());
     store.observeState(["rowsById"], () => this.#render());
@@ -104,7 +104,9 @@ export class ExplainPanel {
 
   /** @param {ExplainResponse | undefined} response */
   #showTrucks(response) {
-    getElement("explained", HTMLElement).hidden = !response;
+    const heading = getElement("explained-id", HTMLElement);
+    heading.hidden = getElement("explained", HTMLElement).hidden = !response;
+    setText(heading, response?.truck.truck_id ?? "");
     if (!response) {
       getElement("explanation", HTMLElement).classList.remove("outdated");
       this.#store.updateState({ explained: null });
@@ -113,23 +115,16 @@ export class ExplainPanel {
     }
     const truck = createRow(response);
     // A rival's own probability is unknown. NaN keeps its marker off a probability axis.
-    const rivals = response.rivals.map((rival) => createRow({ ...rival, probability: NaN }));
+    const rivals = (response.exclusions.includes("equipment") ? [] : response.rivals).map((rival) =>
+      createRow({ ...rival, probability: NaN }),
+    );
     this.#store.updateState({ explained: { truck, rivals } });
     setText(getElement("explained-criteria", HTMLElement), formatCriteria(truck));
     this.#showRivals(
       rivals,
       response.rivals.map((rival) => rival.dominance_probability),
     );
-    const cap =
-      response.rival_count > rivals.length
-        ? `These are the ${rivals.length} most likely of ${formatInteger(response.rival_count)}. `
-        : "";
-    setText(
-      getElement("rival-note", HTMLElement),
-      rivals.length > 0
-        ? `${cap}A truck that another rival beats with certainty changes nothing, and may be left out.`
-        : "No truck beats it.",
-    );
+    setText(getElement("rival-note", HTMLElement), describeRivals(response, this.#store.state.query));
   }
 
   /**

@@ -17,6 +17,8 @@ export function mountQueryForm(store) {
   let appliedQuery = store.state.query;
   let appliedText = "";
   let urlTimer = 0;
+  /** @type {string[][]} The link's unknown and repeated parameters. No input holds them, so only a new link removes them. */
+  let extraParameters = [];
 
   function readInputs() {
     return new URLSearchParams(inputs.map(({ id, value }) => [id, value]).filter(([, value]) => value !== ""));
@@ -26,7 +28,10 @@ export function mountQueryForm(store) {
   function applyParameters(parameters) {
     const { query, errorsByName } = parseQuery(parameters);
     inputs.forEach((input) => (input.ariaInvalid = String(errorsByName.has(input.id))));
-    appliedQuery = errorsByName.size > 0 || isSameQuery(query, store.state.query) ? store.state.query : query;
+    // The map and the slider follow the valid values, also while another is invalid.
+    query.pickup = errorsByName.has("lat") || errorsByName.has("lon") ? store.state.query.pickup : query.pickup;
+    query.threshold ??= store.state.query.threshold;
+    appliedQuery = isSameQuery(query, store.state.query) ? store.state.query : query;
     appliedText = String(readInputs());
     slider.valueAsNumber = appliedQuery.threshold;
     store.updateState({ query: appliedQuery, formError: [...errorsByName.values()].join(" "), isEditing: false });
@@ -37,6 +42,7 @@ export function mountQueryForm(store) {
     const parameters = readInputs();
     // An absent parameter would mean its default.
     encodeQuery(DEFAULT_QUERY).forEach((_, name) => parameters.set(name, parameters.get(name) ?? ""));
+    extraParameters.forEach(([name, value]) => parameters.append(name, value));
     applyParameters(parameters);
     urlTimer = window.setTimeout(() => history.replaceState(null, "", `#${parameters}`), URL_UPDATE_DELAY_MS);
   }
@@ -44,10 +50,15 @@ export function mountQueryForm(store) {
   function applyFragment() {
     const parameters = new URLSearchParams(location.hash.slice(1));
     encodeQuery(DEFAULT_QUERY).forEach((value, name) => parameters.has(name) || parameters.set(name, value));
+    const names = [...parameters.keys()];
+    extraParameters = [...parameters].filter(
+      ([name], index) => !PARAMETER_NAMES.includes(name) || names.indexOf(name) < index,
+    );
     inputs.forEach((input) => (input.value = parameters.get(input.id) ?? ""));
     applyParameters(parameters);
   }
 
+  moveSearchToFragment();
   applyFragment();
   store.observeState(["query"], () => {
     // Only the map changes the query otherwise, and only its pickup.
@@ -66,4 +77,13 @@ export function mountQueryForm(store) {
     getElement("threshold", HTMLInputElement).value = slider.value;
     applyInputs();
   });
+}
+
+/** Reads "?lat=1" as "#lat=1". Before a fragment, a query string without any of the console's parameters is ignored. */
+function moveSearchToFragment() {
+  const search = new URLSearchParams(location.search);
+  if (location.hash ? PARAMETER_NAMES.some((name) => search.has(name)) : search.size > 0) {
+    const parameters = new URLSearchParams([...search, ...new URLSearchParams(location.hash.slice(1))]);
+    history.replaceState(null, "", `${location.pathname}#${parameters}`);
+  }
 }

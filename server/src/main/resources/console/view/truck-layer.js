@@ -17,6 +17,8 @@ export class TruckLayer {
   #surface;
   #store;
   #locateRow;
+  /** @type {PointerEvent | undefined} The latest move, while the pointer is over the canvas. */
+  #pointerEvent;
 
   /**
    * @param {Surface} surface
@@ -27,9 +29,16 @@ export class TruckLayer {
     this.#surface = surface;
     this.#store = store;
     this.#locateRow = locateRow;
-    store.observeState(["rowsById", "colorColumn", "selectedId", "explained"], () => surface.requestDraw());
-    surface.canvas.addEventListener("pointermove", (event) => this.#showTooltip(event));
+    store.observeState(["rowsById", "colorColumn", "selectedId", "explained"], () => {
+      surface.requestDraw();
+      this.#updateTooltip();
+    });
+    surface.canvas.addEventListener("pointermove", (event) => {
+      this.#pointerEvent = event;
+      this.#updateTooltip();
+    });
     surface.canvas.addEventListener("pointerleave", () => {
+      this.#pointerEvent = undefined;
       getElement("tooltip", HTMLElement).hidden = true;
     });
   }
@@ -53,6 +62,8 @@ export class TruckLayer {
     if (selected) {
       drawRing(context, this.#locateRow(selected), 8, "selection");
     }
+    // A new scale moves the markers under a resting pointer.
+    this.#updateTooltip();
   }
 
   /** @param {CanvasRenderingContext2D} context */
@@ -96,7 +107,8 @@ export class TruckLayer {
     let nearestRow = null;
     let nearestSquare = HIT_RADIUS ** 2;
     const { rowsById, explained } = this.#store.state;
-    for (const row of [...rowsById.values(), ...(explained ? [explained.truck, ...explained.rivals] : [])]) {
+    const explainedRows = explained ? [explained.truck, ...explained.rivals] : [];
+    for (const row of [...rowsById.values(), ...explainedRows.filter(({ id }) => !rowsById.has(id))]) {
       const { x, y } = this.#locateRow(row);
       const square = (x - pointer.x) ** 2 + (y - pointer.y) ** 2;
       if (square < nearestSquare) {
@@ -107,8 +119,11 @@ export class TruckLayer {
     return nearestRow;
   }
 
-  /** @param {PointerEvent} event */
-  #showTooltip(event) {
+  #updateTooltip() {
+    const event = this.#pointerEvent;
+    if (!event) {
+      return;
+    }
     const tooltip = getElement("tooltip", HTMLElement);
     const row = event.buttons === 0 ? this.#findRow(event) : null;
     this.#surface.canvas.style.cursor = row ? "pointer" : "";
