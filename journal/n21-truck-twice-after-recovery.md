@@ -23,7 +23,6 @@ Found by an independent tester, a model, with `storage/removal_after_disk_loss.p
 partition; that time was not measured for a large fleet. One attempt must take less than the 5 minutes for which pointers are kept.
 
 **Limits.** Old copies on a majority of a partition's disks look like a restart, so the repair runs only if the operator forces it. It could be started automatically: a new leader
-would ask each peer for its dependency on the partition, and repair if that lies in a skipped range. By the code, a partition that has moved away from its first nodes and then loses
-all its disks elects no leader, even if forced, because empty replicas start from the first membership. That was not run.
+would ask each peer for its dependency on the partition, and repair if that lies in a skipped range.
 
 **Tests.** `OwnershipRepairTest` and `LossyRecoveryTest`.

@@ -14,7 +14,7 @@ public final class Incarnations {
     }
 
     /** Returns the first term of the incarnation after that of {@code term}. */
-    static int computeNextFirstTerm(int term) {
+    public static int computeNextFirstTerm(int term) {
         return Math.multiplyExact(getIncarnation(term) + 1, 1 << TERM_BIT_COUNT);
     }
 }

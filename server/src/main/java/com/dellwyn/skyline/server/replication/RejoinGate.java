@@ -216,18 +216,52 @@ public final class RejoinGate {
 
     private List<Integer> findDamagedMajority() {
         Report best = findBestVoterReport();
-        if (best == null) {
-            return List.of();
-        }
-        boolean countsBlankDisks =
-                !isReconstructible && (hasExisted || best.last().getIndex() > 0);
-        List<Integer> damagedNodeIds = best.voterNodeIds().stream()
+        List<Integer> voterNodeIds =
+                needsNewLog() ? getPlacement(localNodeId) : best == null ? List.of() : best.voterNodeIds();
+        boolean countsBlankDisks = !isReconstructible
+                && (hasExisted || (best != null && best.last().getIndex() > 0));
+        List<Integer> damagedNodeIds = voterNodeIds.stream()
                 .filter(nodeId -> reports.containsKey(nodeId)
                         && (countsBlankDisks
                                 ? reports.get(nodeId).mayHaveLostEntries()
                                 : reports.get(nodeId).damaged()))
                 .toList();
-        return isMajority(damagedNodeIds, best.voterNodeIds()) ? damagedNodeIds : List.of();
+        return isMajority(damagedNodeIds, voterNodeIds) ? damagedNodeIds : List.of();
+    }
+
+    /**
+     * Returns the voters with which a forced recovery must start a new log, or none. An empty log has the group's first
+     * members, which may have left since. Each replica writes the same entries, because their views agree.
+     */
+    public List<Integer> findVotersOfNewLog() {
+        if (!lossAccepted || phase != Phase.FENCED) {
+            return List.of();
+        }
+        List<Integer> placedNodeIds = getPlacement(localNodeId);
+        boolean isDue = needsNewLog()
+                && getAwaitedNodeIds().isEmpty()
+                && reports.keySet().stream()
+                        .allMatch(nodeId -> getPlacement(nodeId).equals(placedNodeIds));
+        return isDue ? placedNodeIds : List.of();
+    }
+
+    private boolean needsNewLog() {
+        Report local = reports.get(localNodeId);
+        List<Integer> placedNodeIds = getPlacement(localNodeId);
+        return local != null
+                && hasLostEveryLog()
+                && placedNodeIds.contains(localNodeId)
+                && !Set.copyOf(local.voterNodeIds()).equals(Set.copyOf(placedNodeIds));
+    }
+
+    private boolean hasLostEveryLog() {
+        return hasExisted
+                && !isReconstructible
+                && reports.values().stream().allMatch(report -> report.last().getIndex() == 0);
+    }
+
+    private List<Integer> getPlacement(int nodeId) {
+        return placements.getOrDefault(nodeId, List.of()).stream().sorted().toList();
     }
 
     /** Returns why the replica must stay fenced, or null. */
@@ -239,6 +273,9 @@ public final class RejoinGate {
         }
         if (history.isAbandoned()) {
             return "the group's other nodes have never had this node as a voter, so its log is from a history that a restore of their disks has abandoned";
+        }
+        if (needsNewLog()) {
+            return "no node has the group's log; restore their data or force recovery";
         }
         return lossAccepted ? null : findDataLoss();
     }

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.PackedRecords;
+import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.bench.measure.Cuts;
 import com.dellwyn.skyline.bench.oracle.Oracle;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -53,6 +55,7 @@ final class LossyRecoveryScenario {
     private final ClientHost clients;
     private final RequestLoad requests;
     private final History history;
+    private final List<WatchClient> watchers = new ArrayList<>();
     private boolean isLoaded = true;
 
     LossyRecoveryScenario(Simulation simulation) {
@@ -66,9 +69,7 @@ final class LossyRecoveryScenario {
 
     void runPhases(Loss loss) {
         cluster.start();
-        List<WatchClient> watchers = cluster.machines.stream()
-                .map(machine -> new WatchClient(clients, machine.getNodeId(), 2, true))
-                .toList();
+        startWatchers(List.of(1, 2, 3));
         simulation.repeat(Duration.ofMillis(200), () -> {
             if (isLoaded) {
                 requests.writeUpdates(Stream.generate(this::drawUpdate).limit(4).toList());
@@ -78,6 +79,8 @@ final class LossyRecoveryScenario {
         int partition = selectPartition();
         long lostSequence = loseEntries(loss, partition);
         simulation.requireWithin(TIMEOUT, "no recovery", cluster::findPendingWork);
+        startWatchers(List.of(4, 5));
+        checkFreshCutsAreCommitted();
         for (int round = 0; round < 2; round++) {
             isLoaded = true;
             simulation.runFor(LOAD_DURATION);
@@ -95,6 +98,10 @@ final class LossyRecoveryScenario {
         watchers.forEach(WatchClient::stop);
         history.queries.forEach(LossyRecoveryScenario::checkMonotonicCuts);
         assertThat(violations.getDescriptions()).isEmpty();
+    }
+
+    private void startWatchers(List<Integer> gatewayIds) {
+        gatewayIds.forEach(gatewayId -> watchers.add(new WatchClient(clients, gatewayId, 3, true)));
     }
 
     /** Returns a full update or a removal, so that a truck's newest update determines it. */
@@ -170,6 +177,21 @@ final class LossyRecoveryScenario {
         return machines.stream().map(SimulatedMachine::getStoredFiles).toList();
     }
 
+    private void checkFreshCutsAreCommitted() {
+        isLoaded = false;
+        simulation.runFor(Duration.ofSeconds(3));
+        List<History.Frame> frames = history.queries.stream()
+                .flatMap(query -> query.frames().reversed().stream().limit(1))
+                .toList();
+        CompletableFuture<long[]> confirmedCut = cluster.getNode(1).getFleet().confirmSequences();
+        waitUntil("a confirmed cut", confirmedCut::isDone);
+        clients.checkPromise(
+                Promise.EXACTNESS,
+                frames.stream()
+                        .allMatch(frame -> frame.isStale() || Cuts.includesCut(confirmedCut.join(), frame.cut())),
+                "a frame with a lost cut is not stale");
+    }
+
     private void checkIdleCluster() {
         isLoaded = false;
         waitUntil("the end of the updates", () -> !clients.hasPendingRequests());
@@ -179,6 +201,18 @@ final class LossyRecoveryScenario {
         requests.exportFleet();
         IntStream.range(0, TRUCK_COUNT).forEach(requests::readTruck);
         waitUntil("the reads", () -> !clients.hasPendingRequests());
+        Set<String> readIds = history.reads.stream().map(History.Read::truckId).collect(Collectors.toSet());
+        for (History.Write write : history.writes) {
+            String truckId = write.parseUpdate().getTruckId();
+            clients.checkPromise(
+                    Promise.DURABILITY,
+                    !write.isAcknowledged() || readIds.contains(truckId),
+                    "%s was acknowledged after the loss, and no partition answers its read",
+                    truckId);
+        }
+        assertThat(violations.getViolatedPromises())
+                .as("%s", violations.getViolatedPromises())
+                .doesNotContain(Promise.DURABILITY, Promise.EXACTNESS);
         assertThat(history.reads.size()).as("answered reads").isEqualTo(TRUCK_COUNT);
         assertThat(history.exports).as("exports").hasSize(1);
         List<Update> trucks = history.exports.remove().packedTrucks().stream()

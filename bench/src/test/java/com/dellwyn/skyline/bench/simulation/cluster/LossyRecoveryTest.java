@@ -2,12 +2,61 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 final class LossyRecoveryTest {
     private static final int SEED_COUNT = 2;
+
+    @ParameterizedTest
+    @CsvSource({"2, 2", "2, 3", "3, 3"})
+    void partitionThatHasLeftItsFirstNodesRecoversOnlyIfForced(int drainedCount, int erasedCount) {
+        assertThat(SeedRunner.findViolations(SEED_COUNT, simulation -> {
+                    OperatedCluster operator = new OperatedCluster(simulation, 6);
+                    operator.setRoles(List.of(1, 2, 3), Roles.CONTROL, Roles.COORDINATOR, Roles.GATEWAY);
+                    operator.setRoles(listNodeIds(4, 6), Roles.PARTITION, Roles.GATEWAY);
+                    operator.cluster.start();
+                    var _ = operator.storeFleet(1);
+                    operator.startNodes(listNodeIds(7, drainedCount));
+                    operator.waitUntilReady(listNodeIds(7, drainedCount));
+                    listNodeIds(4, drainedCount).forEach(nodeId -> operator.drainNode(nodeId, 1));
+                    List<Integer> hostIds = listNodeIds(4 + drainedCount, 3);
+                    operator.killNodes(hostIds);
+                    operator.eraseNodes(hostIds.reversed().subList(0, erasedCount));
+                    operator.startNodes(hostIds);
+                    simulation.runFor(Duration.ofSeconds(5));
+                    assertThat(operator.tryStoreFleet(1))
+                            .as("updates without a forced recovery")
+                            .isFalse();
+                    CompletableFuture<StatusResponse> status =
+                            operator.cluster.getNode(1).agent.getAdmin().getStatus();
+                    operator.waitUntil("the status", status::isDone);
+                    assertThat(status.join().getProblemsList())
+                            .anyMatch(problem ->
+                                    problem.contains("empty on") && problem.contains("--force-recovery-without="));
+
+                    operator.killNodes(hostIds);
+                    hostIds.forEach(nodeId -> operator.cluster.forceRecovery(nodeId, Set.of()));
+                    operator.startNodes(hostIds);
+                    List<Update> fleet = operator.storeFleet(1);
+
+                    operator.killNodes(hostIds);
+                    operator.startNodes(hostIds);
+                    operator.waitUntilReady(hostIds);
+                    assertThat(operator.exportFleet(1)).hasSameElementsAs(fleet);
+                }))
+                .isEmpty();
+    }
 
     @ParameterizedTest
     @EnumSource
@@ -15,5 +64,9 @@ final class LossyRecoveryTest {
         assertThat(SeedRunner.findViolations(
                         SEED_COUNT, SEED_COUNT, simulation -> new LossyRecoveryScenario(simulation).runPhases(loss)))
                 .isEmpty();
+    }
+
+    private static List<Integer> listNodeIds(int firstId, int count) {
+        return IntStream.range(firstId, firstId + count).boxed().toList();
     }
 }

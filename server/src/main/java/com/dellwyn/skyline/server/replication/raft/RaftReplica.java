@@ -4,10 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
+import com.dellwyn.skyline.server.proto.RaftMembers;
 import com.dellwyn.skyline.server.replication.HistoryStatus;
+import com.dellwyn.skyline.server.replication.Incarnations;
 import com.dellwyn.skyline.server.replication.RejoinGate;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.StateMachine;
+import com.dellwyn.skyline.server.replication.log.GroupLog;
+import com.dellwyn.skyline.server.replication.log.GroupState;
 import com.dellwyn.skyline.server.replication.log.Payload;
 import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
 import com.dellwyn.skyline.server.replication.snapshot.SnapshotFiles;
@@ -16,6 +20,7 @@ import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.impl.state.RaftState;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -239,6 +244,10 @@ public final class RaftReplica<R> implements Replica<R> {
             current.onTick();
             removeIdleLearners(current);
             silentNodeIds = current.findSilentVoters();
+            List<Integer> voterNodeIds = current.getGate().findVotersOfNewLog();
+            if (!voterNodeIds.isEmpty() && !closed) {
+                restartWithNewLog(current, voterNodeIds);
+            }
         }
         while (!pendingRequests.isEmpty()
                 && (pendingRequests.element().result().isDone()
@@ -280,6 +289,29 @@ public final class RaftReplica<R> implements Replica<R> {
         created.start();
         started = true;
         created.onTick();
+    }
+
+    /** The membership is appended twice, which shows that it is committed. */
+    private void restartWithNewLog(RaftGroup emptyGroup, List<Integer> voterNodeIds) {
+        LOG.warn("Group {} has lost its log on all nodes, and starts a new one on nodes {}", groupId, voterNodeIds);
+        int term = Incarnations.computeNextFirstTerm(0);
+        byte[] members = RaftMembers.newBuilder()
+                .addAllVoterNodeIds(voterNodeIds)
+                .build()
+                .toByteArray();
+        GroupLog log = emptyGroup.getLog();
+        try {
+            if (log.getState().term < term) {
+                log.appendTerm(term, GroupState.NO_VOTE);
+            }
+            for (int index = 1; index <= 2; index++) {
+                log.appendEntry(new GroupState.Entry(index, term, new Payload(Payload.Kind.MEMBERS, members)));
+            }
+            emptyGroup.stop();
+            startGroup(Optional.empty());
+        } catch (IOException e) {
+            emptyGroup.stopAfterFailure(e);
+        }
     }
 
     private void startMembershipChange(RaftGroup leader, List<Integer> targetNodeIds, CompletableFuture<Void> result) {
