@@ -72,6 +72,9 @@ final class RemoteLeaders implements RemotePartitions {
 
     /** Sends {@code request} to the leader of its partition. Blocks. */
     StepResponse sendStep(StepRequest request) {
+        if (views.get().getReplicaNodeIds(request.getPartition()).isEmpty()) {
+            throw Tasks.createUnavailable("node " + nodeId + " has no view of the cluster yet");
+        }
         return leaders.callLeader(request.getPartition(), stub -> stub.commitStep(request))
                 .response();
     }
