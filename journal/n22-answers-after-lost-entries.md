@@ -13,4 +13,5 @@ every random base, so it also works if all replicas have forgotten theirs. A str
 
 **Cost.** A recovered partition accepts a `min_cut` of another cluster. A second loss of all its disks relies on the wall clock having advanced.
 
-**Test.** `LossyRecoveryTest`.
+**Test.** `LossyRecoveryTest`. Without the new sequences, the repair and the check of adoptions, all 6 seeds of `THREE_DISKS` failed. Three of them had both a
+fresh frame with a lost cut, and trucks that were acknowledged after the loss and could no longer be read (N20).

@@ -11,7 +11,13 @@ Found by an independent tester, a model, with `operator/second_upgrade_loses_upd
 
 **Rejected.** A history id in the log: version 0.1.0 writes the surviving history. Terms from the clock would favor the abandoned one for the same reason.
 
-**Cost.** A replica whose fellow voters all report an earlier membership also waits for that membership's nodes. If only fenced replicas confirm it, it waits for 10 s at most.
+**Cost.** A replica whose fellow voters all report an earlier membership also waits for that membership's nodes. If all of them are fenced and one confirms it, it waits for 10 s at most.
+
+**Failed attempt.** At first that timeout also overruled a running voter. In the cluster simulation, two abandoned replicas then elected a leader.
+
+**Open.** Two abandoned voters still win if they run for 10 s with one restored voter whose peers are down. Their reports equal those for one old disk whose former peers were
+replaced, which must rejoin without an operator. Telling the two apart needs a random id per term in the log, which reports would carry for their last entry.
+`RejoinGateTest.twoAbandonedReplicasDoNotOverruleARestoredVoterWhosePeersAreDown` is expected to fail.
 
 **Limit.** The finding is not stored. Once the others have passed the abandoned log in both term and membership index, it counts as that of a removed voter. It then wins no election,
 but would not be noticed if control assigned the group to that node again.

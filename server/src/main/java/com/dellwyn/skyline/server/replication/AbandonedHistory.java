@@ -46,17 +46,21 @@ public final class AbandonedHistory {
 
     /** Returns the reported memberships from before the local replica was added, unless another replica confirms it. */
     private List<Set<Integer>> listEarlierMemberships(boolean countsFencedReplicas) {
-        boolean isConfirmed = reports.entrySet().stream()
-                .filter(entry -> entry.getKey() != localNodeId)
-                .map(Map.Entry::getValue)
-                .anyMatch(report -> (countsFencedReplicas || !report.fenced())
-                        && report.members().nodeIds().contains(localNodeId));
         return reports.values().stream()
-                .filter(report -> !isConfirmed && precedesLocalReplica(report))
+                // An unfenced replica has verified its membership, which fenced ones cannot overrule.
+                .filter(report -> precedesLocalReplica(report) && !isConfirmed(countsFencedReplicas && report.fenced()))
                 .map(report -> report.members().nodeIds())
                 // The old disk of a sole voter is within the failure model.
                 .filter(nodeIds -> nodeIds.size() > 1)
                 .toList();
+    }
+
+    private boolean isConfirmed(boolean countsFencedReplicas) {
+        return reports.entrySet().stream()
+                .filter(entry -> entry.getKey() != localNodeId)
+                .map(Map.Entry::getValue)
+                .anyMatch(report -> (countsFencedReplicas || !report.fenced())
+                        && report.members().nodeIds().contains(localNodeId));
     }
 
     private boolean precedesLocalReplica(Report report) {

@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.proto.RaftPosition;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RejoinGateTest {
     private static final List<Integer> VOTERS = List.of(1, 2, 3);
@@ -148,6 +149,29 @@ class RejoinGateTest {
         gate.getHistory().trustFencedReplicas();
         gate.acceptLoss(Set.of());
         assertThat(gate.findObstacle()).contains("abandoned");
+    }
+
+    @Test
+    void twoAbandonedReplicasDoNotOverruleARunningVoterWhosePeersTheyCannotReach() {
+        addFencedReport(1, Positions.of(5, 30), List.of(1, 2, 5), 20);
+        addFencedReport(5, Positions.of(5, 30), List.of(1, 2, 5), 20);
+        addReport(2, 2, Positions.of(2, 10), List.of(2, 3, 4));
+        gate.getHistory().trustFencedReplicas();
+
+        assertThat(gate.getAwaitedNodeIds()).containsExactly(3, 4);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restored voter whose peers stay down counts as one old disk",
+            withExceptions = AssertionError.class)
+    void twoAbandonedReplicasDoNotOverruleARestoredVoterWhosePeersAreDown() {
+        addFencedReport(1, Positions.of(5, 30), List.of(1, 2, 5), 20);
+        addFencedReport(5, Positions.of(5, 30), List.of(1, 2, 5), 20);
+        addFencedReport(2, Positions.of(2, 10), List.of(2, 3, 4), 0);
+        gate.getHistory().trustFencedReplicas();
+
+        assertThat(gate.tryUnfence()).isFalse();
     }
 
     @Test

@@ -30,6 +30,10 @@ final class LossyRecoveryTest {
                     operator.startNodes(listNodeIds(7, drainedCount));
                     operator.waitUntilReady(listNodeIds(7, drainedCount));
                     listNodeIds(4, drainedCount).forEach(nodeId -> operator.drainNode(nodeId, 1));
+                    operator.waitUntil(
+                            "the deletions",
+                            () -> listNodeIds(4, drainedCount).stream()
+                                    .allMatch(nodeId -> operator.countStoredPartitions(nodeId) == 0));
                     List<Integer> hostIds = listNodeIds(4 + drainedCount, 3);
                     operator.killNodes(hostIds);
                     operator.eraseNodes(hostIds.reversed().subList(0, erasedCount));
