@@ -15,6 +15,10 @@ The simulation showed the same for control nodes on old disks, once their versio
   state. Without this the data would be kept but unreachable, and drained nodes would found the partitions again.
 - A node opens every stored replica, assigned or not. This also settles the lead that the view is saved before a deletion is synced: the log did stay on disk for ever.
 
+**A bug of the first fix.** Merging every later placement also merged those of a history that a rollback of all disks had abandoned, and the simulation then mixed two logs. `ViewOffers` now replaces only a placement
+whose group does not work, and gives a running majority 30 s to show that it does. A node that claims a move which a working group never made is not admitted, and exits. That also stops two such nodes, which passed
+the rejoin gate together. It does not help if the restored nodes have their addresses in `seeds`, or if three of them form a control group of their own first.
+
 **Rejected.** A longer wait or a larger version gap only moves the limit. The sequence base would identify a log, but a fenced replica has applied nothing and does not know it.
 
 **Cost.** Up to 1.5 s more before a deletion, and one more state version at a cluster's creation. A replica whose other voters are all gone for good stays on disk, unused, until it is assigned again.

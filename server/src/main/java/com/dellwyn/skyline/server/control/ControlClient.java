@@ -124,7 +124,7 @@ final class ControlClient implements ClusterAdmin {
 
     @Override
     public boolean hasRejoined() {
-        return rejoined;
+        return rejoined && !views.isSuspended();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.LoadAssessor;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.control.plan.Planner;
@@ -12,9 +13,7 @@ import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.Status;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,8 +33,7 @@ final class ControlLeader {
     private final ClusterBootstrap bootstrap;
     private volatile ReportTable reports;
 
-    /** By node, a view that the state may not cover. */
-    private final NavigableMap<Integer, ClusterState> offeredViews = new ConcurrentSkipListMap<>();
+    private final ViewOffers offers = new ViewOffers();
 
     private final LoadAssessor assessor = new LoadAssessor();
     private volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
@@ -99,7 +97,11 @@ final class ControlLeader {
                 ? bootstrap.inspectReport(report)
                 : report.getStateVersion() > state.getVersion();
         if (state.getVersion() > 0 && report.hasState()) {
-            offeredViews.put(senderId, report.getState());
+            offers.addOffer(senderId, report.getState());
+        }
+        Optional<ReportResponse> deferral = findAdmissionDeferral(report, state);
+        if (deferral.isPresent()) {
+            return deferral.get();
         }
         ReportResponse.Builder response = reports.acceptReport(report, state, runtime.getMonotonicMs()).toBuilder();
         if (state.getVersion() == 0) {
@@ -136,7 +138,7 @@ final class ControlLeader {
             bootstrap.findFirstState(observation.getLiveReports(), nowMs).ifPresent(this::commitState);
             return;
         }
-        if (mergeOfferedViews(state)) {
+        if (commitMerge(state, offers.mergeOffers(state, observation, nowMs))) {
             return;
         }
         Planner.Decision decision = planner.planNextState(state, observation);
@@ -160,18 +162,42 @@ final class ControlLeader {
         commitChange(state, Planner.planDrain(state, nodeId));
     }
 
-    /** Returns whether the state has changed. */
-    private boolean mergeOfferedViews(ClusterState state) {
-        ClusterState merged = state;
-        for (var offer = offeredViews.pollFirstEntry(); offer != null; offer = offeredViews.pollFirstEntry()) {
-            merged = StateMerge.mergeView(merged, offer.getValue());
+    /**
+     * A node that brings replicas is admitted only once its view fits {@code state}. Until then the members do not know its
+     * address, so a log of an abandoned history cannot pass the rejoin gate.
+     */
+    private Optional<ReportResponse> findAdmissionDeferral(NodeReport report, ClusterState state) {
+        int senderId = report.getMember().getNodeId();
+        if (state.getVersion() == 0
+                || report.getStateVersion() == 0
+                || report.getReplicasCount() == 0
+                || StateView.findMember(state, senderId).isPresent()) {
+            return Optional.empty();
         }
+        ReportResponse.Builder response = ReportResponse.newBuilder().setLeaderNodeId(options.getNodeId());
+        if (!report.hasState()) {
+            return Optional.of(response.setRequestsState(true).build());
+        }
+        if (ViewOffers.listClaimedGroups(senderId, report.getState(), state).isEmpty()) {
+            return Optional.empty();
+        }
+        if (ViewOffers.isAbandoned(
+                senderId,
+                report.getState(),
+                state,
+                reports.createObservation(runtime.getMonotonicMs(), state.getMembersCount()))) {
+            response.setSupersededReason(
+                    "This node joined after the copies from which the other nodes were restored. Restore their later data directories, or move this data_dir aside and start this node again");
+        }
+        return Optional.of(response.build());
+    }
+
+    /** Returns whether the state has changed. */
+    private boolean commitMerge(ClusterState state, ClusterState merged) {
         if (merged.getVersion() == state.getVersion()) {
             return false;
         }
-        commitChange(
-                state,
-                merged.toBuilder().setMergeBaseVersion(state.getVersion()).build());
+        commitChange(state, merged);
         LOG.warn(
                 "State version {} lacked changes of a node's view. Version {} has them",
                 state.getVersion(),

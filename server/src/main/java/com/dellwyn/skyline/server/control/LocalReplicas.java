@@ -207,6 +207,7 @@ final class LocalReplicas {
                                 : List.of())
                 .build()));
         reports.removeIf(report -> !isAssigned(view, report.getGroupId())
+                && !report.getAbandoned()
                 && !(report.getLeader()
                         && belongsToPlacement(view, report.getGroupId(), getReplica(report.getGroupId()))));
         return reports;

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Planner;
 import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.StoredState;
 import java.io.ByteArrayInputStream;
@@ -17,8 +18,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
@@ -40,6 +44,7 @@ public final class ViewStore implements Supplier<ClusterView> {
     private volatile StateView view;
     private volatile List<Integer> controlFounderIds;
     private volatile boolean hasControlReplica;
+    private volatile Set<Integer> suspendedGroupIds = Set.of();
 
     /** Loads the stored view. Throws {@link ClusterMismatchException} if it does not fit the arguments. */
     public ViewStore(Path dataDirectory, int nodeId, int partitionCount) {
@@ -95,6 +100,11 @@ public final class ViewStore implements Supplier<ClusterView> {
         hasControlReplica = true;
     }
 
+    /** Returns whether a group has suspended this node, and has not confirmed its return as a voter. */
+    boolean isSuspended() {
+        return !suspendedGroupIds.isEmpty();
+    }
+
     SoleMemberFence getFence() {
         return fence;
     }
@@ -121,6 +131,14 @@ public final class ViewStore implements Supplier<ClusterView> {
         }
         bindCluster(state.getClusterId());
         view = new StateView(state);
+        // A node that was suspended does not find its removal in its own log.
+        suspendedGroupIds = Stream.concat(Stream.of(state.getControlGroup()), state.getPartitionsList().stream())
+                .filter(group -> group.getSuspendedNodeIdsList().contains(nodeId)
+                        || (suspendedGroupIds.contains(group.getGroupId())
+                                && group.getMovingSinceVersion() != 0
+                                && group.getTargetNodeIdsList().contains(nodeId)))
+                .map(GroupPlacement::getGroupId)
+                .collect(Collectors.toSet());
     }
 
     /** A failure is only logged, because an old copy is as safe as an old view. */

@@ -15,8 +15,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The control group loses its log or its latest versions, after replicas have moved. */
@@ -39,6 +41,48 @@ final class ControlRestoreTest {
     void lossOfControlDuringADrainKeepsAllPromisesUnderLoad(boolean usesOldDisks) {
         assertThat(SeedRunner.findViolations(SEED_COUNT, simulation -> runUnderLoad(simulation, usesOldDisks)))
                 .isEmpty();
+    }
+
+    /** The later nodes have later placements, but of a history that no longer exists. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, false", "2, true", "3, false"})
+    void nodesThatJoinedAfterARestoredCopyDoNotTakeItsPartitions(int replacedCount, boolean startsAllTogether) {
+        OperatedCluster.runSeeds(3, operator -> {
+            List<Integer> firstIds = List.of(1, 2, 3);
+            List<Integer> laterIds = List.of(4, 5, 6).subList(0, replacedCount);
+            operator.cluster.start();
+            operator.storeFleet(1);
+            operator.runFor(2);
+            operator.killNodes(firstIds);
+            Map<Integer, SimulatedDisk.Image> copies =
+                    Maps.toMap(firstIds, id -> operator.getMachine(id).getStoredFiles());
+            operator.startNodes(firstIds);
+            operator.startNodes(laterIds);
+            operator.waitUntilReady(laterIds);
+            firstIds.subList(0, replacedCount).forEach(id -> operator.drainNode(id, 4));
+            operator.storeFleet(4);
+
+            operator.killNodes(firstIds);
+            operator.killNodes(laterIds);
+            copies.forEach((id, copy) -> operator.getMachine(id).restoreDisk(copy));
+            operator.runFor(2);
+            operator.startNodes(firstIds);
+            List<Update> fleet = operator.storeFleet(1);
+            if (startsAllTogether) {
+                operator.killNodes(firstIds);
+                operator.startNodes(firstIds);
+            }
+            List<CompletableFuture<String>> exits =
+                    laterIds.stream().map(operator.cluster::expectExit).toList();
+            operator.startNodes(laterIds);
+            operator.runFor(30);
+
+            assertThat(operator.exportFleet(1)).hasSameElementsAs(fleet);
+            operator.storeFleet(1);
+            assertThat(operator.getStatus(1).getPartitionsList())
+                    .allMatch(partition -> partition.getReplicasList().containsAll(firstIds));
+            assertThat(exits).allMatch(exit -> exit.getNow("").contains("joined after the copies"));
+        });
     }
 
     /** The view no longer assigns the replicas, as after a crash that precedes the sync of their deletion. */

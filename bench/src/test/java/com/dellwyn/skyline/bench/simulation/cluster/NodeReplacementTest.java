@@ -151,6 +151,23 @@ final class NodeReplacementTest {
         });
     }
 
+    @Test
+    void nodeThatReturnsFromAPauseIsReadyOnlyAsAVoter() {
+        OperatedCluster.runSeeds(4, operator -> {
+            startCluster(operator);
+            operator.waitUntilReady(List.of(4));
+            operator.getMachine(4).getProcess().setPaused(true);
+            List.of(2, 3).forEach(id -> operator.cluster.network.blockLink(id, 4));
+            operator.runFor(20);
+
+            operator.getMachine(4).getProcess().setPaused(false);
+            operator.runFor(10);
+            assertThat(operator.cluster.hasRejoined(4)).isFalse();
+            operator.cluster.network.healLinks();
+            operator.waitUntilReady(List.of(4));
+        });
+    }
+
     /** Node 1 has control, and nodes 2 to 4 the partitions. Machine 5 is configured as node 4. */
     private static void startCluster(OperatedCluster operator) {
         operator.setNodeId(5, 4);

@@ -1,0 +1,100 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.plan.Observation;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * The views that nodes have offered to one control leader. A later placement can also be from a history that a restore of
+ * all earlier disks has abandoned. So unless a current host offers it, it replaces only a placement that does not work.
+ * Only {@link #addOffer} is thread-safe.
+ */
+final class ViewOffers {
+    /** How long running voters get to elect a leader and confirm their placement. */
+    private static final long ELECTION_TIMEOUT_MS = 30_000;
+
+    private final NavigableMap<Integer, ClusterState> viewsByNode = new ConcurrentSkipListMap<>();
+    private final Map<Integer, Long> deadlinesMsByGroup = new HashMap<>();
+
+    void addOffer(int nodeId, ClusterState view) {
+        viewsByNode.put(nodeId, view);
+    }
+
+    /** Returns {@code state}, or its successor with the offers since the last call. A node repeats a deferred offer. */
+    ClusterState mergeOffers(ClusterState state, Observation observation, long nowMs) {
+        ClusterState merged = state;
+        for (var offer = viewsByNode.pollFirstEntry(); offer != null; offer = viewsByNode.pollFirstEntry()) {
+            if (isAbandoned(offer.getKey(), offer.getValue(), state, observation)) {
+                continue;
+            }
+            ClusterState.Builder view = offer.getValue().toBuilder();
+            for (GroupPlacement current : merged.getPartitionsList()) {
+                int groupId = current.getGroupId();
+                long generation = view.getPartitions(groupId).getGeneration();
+                if (generation <= current.getGeneration()
+                        || StateView.getHostNodeIds(current).contains(offer.getKey())) {
+                    continue;
+                }
+                if (isConfirmed(current, merged.getVersion(), observation)) {
+                    view.setPartitions(groupId, current.toBuilder().setGeneration(generation));
+                    deadlinesMsByGroup.remove(groupId);
+                } else if (hasRunningMajority(current, merged)
+                        && nowMs < deadlinesMsByGroup.computeIfAbsent(groupId, _ -> nowMs + ELECTION_TIMEOUT_MS)) {
+                    view.setPartitions(groupId, current);
+                }
+            }
+            merged = StateMerge.mergeView(merged, view.build());
+        }
+        return merged.getVersion() == state.getVersion()
+                ? state
+                : merged.toBuilder().setMergeBaseVersion(state.getVersion()).build();
+    }
+
+    /** Returns the placements of {@code state} that {@code view} has since moved to {@code nodeId}, if that is no member. */
+    static List<GroupPlacement> listClaimedGroups(int nodeId, ClusterState view, ClusterState state) {
+        return StateView.findMember(state, nodeId).isPresent()
+                ? List.of()
+                : state.getPartitionsList().stream()
+                        .filter(current -> {
+                            GroupPlacement offered = view.getPartitions(current.getGroupId());
+                            // One generation more can be a move that has only begun.
+                            return offered.getGeneration()
+                                            > current.getGeneration() + (offered.getMovingSinceVersion() == 0 ? 0 : 1)
+                                    && StateView.getHostNodeIds(offered).contains(nodeId);
+                        })
+                        .toList();
+    }
+
+    /** Returns whether a group works without ever having made the move to {@code nodeId} that {@code view} records. */
+    static boolean isAbandoned(int nodeId, ClusterState view, ClusterState state, Observation observation) {
+        return listClaimedGroups(nodeId, view, state).stream()
+                .anyMatch(group -> isConfirmed(group, state.getVersion(), observation));
+    }
+
+    /** A leader with a later placement would have refused {@code stateVersion}. */
+    private static boolean isConfirmed(GroupPlacement group, long stateVersion, Observation observation) {
+        return observation
+                .findLeader(group.getGroupId())
+                .filter(leader -> leader.stateVersion() == stateVersion
+                        && leader.replica().getMemberNodeIdsCount() > 0
+                        && StateView.getHostNodeIds(group).contains(leader.nodeId())
+                        && StateView.getHostNodeIds(group)
+                                .containsAll(leader.replica().getMemberNodeIdsList()))
+                .isPresent();
+    }
+
+    private static boolean hasRunningMajority(GroupPlacement group, ClusterState state) {
+        List<Integer> voterIds = StateView.getVoterNodeIds(group);
+        return 2
+                        * state.getMembersList().stream()
+                                .filter(member -> !member.getDown() && voterIds.contains(member.getNodeId()))
+                                .count()
+                > voterIds.size();
+    }
+}
