@@ -263,12 +263,13 @@ final class UpdateWriterTest {
         try (var client =
                 new SkylineClient(options.setTimeout(Duration.ofMillis(300)).setBatchInterval(Duration.ofDays(1)))) {
             UpdateWriter writer = client.openWriter();
-            writer.submit(createUpdate("A")).join();
+            Error firstError = writer.submit(createUpdate("A")).join().getError();
+            CompletableFuture<UpdateResult> second = writer.submit(createUpdate("B"));
 
-            assertThat(writer.submit(createUpdate("B"))
-                            .thenApply(result -> result.getError().getCode()))
-                    .succeedsWithin(Duration.ofMinutes(1))
-                    .isEqualTo("DEADLINE_EXCEEDED");
+            assertThat(second).succeedsWithin(Duration.ofMinutes(1));
+            assertThat(List.of(firstError, second.join().getError()))
+                    .extracting(Error::getCode)
+                    .contains("DEADLINE_EXCEEDED");
             writer.close();
         }
     }

@@ -150,6 +150,7 @@ public final class Importer {
         public void onUpdate(long lineNumber, int rowCount, Update update) {
             throwClusterError();
             submittedCount++;
+            isBackup |= update.hasFieldTimesMs();
             new Submission(lineNumber, rowCount, update).submitUpdate();
         }
 

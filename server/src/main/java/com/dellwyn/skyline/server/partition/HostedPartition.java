@@ -165,6 +165,11 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             command.setSequenceBase(Sequences.drawBase(runtime.getRandom()));
         }
         if (command.hasUpdates()) {
+            if (!environment.clock().isReady()) {
+                return CompletableFuture.failedFuture(Status.FAILED_PRECONDITION
+                        .withDescription("this node has not yet compared its clock with the others")
+                        .asRuntimeException());
+            }
             command.setPositionTtlMs(environment.positionTtl().toMillis());
         }
         return getReplica()
@@ -354,7 +359,9 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private void publishProgress() {
         ageMeter.onEntryApplied();
         appliedSequence = state.getSequence();
-        rowByteCount = state.getTrucks().getByteCount() + state.getPointers().getByteCount();
+        rowByteCount = state.getTrucks().getByteCount()
+                + state.getPointers().getByteCount()
+                + state.getWriters().getByteCount();
     }
 
     /** Passes the whole state to the observer, unless the leadership of {@code term} has ended. */

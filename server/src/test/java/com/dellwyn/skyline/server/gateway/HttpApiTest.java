@@ -62,7 +62,10 @@ class HttpApiTest {
         assertInvalid(updates, "{\"updates\": []} {}", "malformed JSON");
         assertInvalid(updates, "{\"updates\": [], \"updates\": []}", "Duplicate field 'updates'");
         assertInvalid(updates, "{\"updates\": 3}", "updates is 3, but must be an array");
-        assertInvalid(updates, "{\"update\": []}", "update is an unknown field; the fields are [updates]");
+        assertInvalid(
+                updates,
+                "{\"update\": []}",
+                "update is an unknown field; the fields are [updates, writer_id, first_pending_number]");
         assertInvalid(updates, "[".repeat(1_000), "exceeds the maximum allowed (16)");
         assertInvalid(updates, "{\"updates\": [" + "{},".repeat(10_000) + "{}]}", "updates has 10001 entries");
         assertInvalid(updates, " ".repeat(100_001), "at most 100000 bytes");

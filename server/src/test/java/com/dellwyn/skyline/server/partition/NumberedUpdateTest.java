@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.proto.partition.UpdateId;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An update with a number applies once, and never after a later one of its writer. */
 class NumberedUpdateTest {
@@ -54,6 +55,17 @@ class NumberedUpdateTest {
 
         target.advanceAge(Duration.ofMinutes(61));
         assertThat(target.state.getWriters().getByteCount()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an attempt that is delayed beyond its writer's retention applies again",
+            withExceptions = AssertionError.class)
+    void attemptThatIsDelayedForTwoHoursDoesNotApplyAgain() {
+        applyUpdate(source, "A", 1, 0, 0);
+        source.advanceAge(Duration.ofHours(2));
+
+        assertThat(applyUpdate(source, "A", 1, 0, 0)).isNotEqualTo(Outcome.APPLIED);
     }
 
     private static Outcome applyUpdate(

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
+import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong wall clocks and the expiry of positions, on three nodes. */
 final class ClusterTimeTest {
@@ -23,30 +25,31 @@ final class ClusterTimeTest {
     @ParameterizedTest
     @ValueSource(ints = {30, 86_400, -86_400})
     void oneWrongClockMakesNoTruckIgnoreAnUpdate(int offsetSeconds) {
-        SeedRunner.runSeed(1, simulation -> {
-            SimulatedCluster cluster = startCluster(simulation);
-            for (int nodeId = 1; nodeId <= 3; nodeId++) {
-                ClusterNode node = cluster.getNode(nodeId);
-                node.process.shiftWallClock(Duration.ofSeconds(offsetSeconds));
-                for (int round = 0; round < 2; round++) {
-                    applyUpdate(simulation, node, createTruck("T"));
-                    simulation.runFor(Duration.ofSeconds(6));
-                    long nowMs = cluster.getNode(nodeId % 3 + 1)
-                            .process
-                            .getWallTime()
-                            .toEpochMilli();
-                    applyUpdate(simulation, node, createTruck("T").setObservedAtMs(nowMs));
-                }
-                node.process.shiftWallClock(Duration.ofSeconds(-offsetSeconds));
-                simulation.runFor(Duration.ofSeconds(6));
-            }
-        });
+        assertThat(SeedRunner.findViolations(30, simulation -> {
+                    SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+                    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+                        ClusterNode node = cluster.getNode(nodeId);
+                        node.process.shiftWallClock(Duration.ofSeconds(offsetSeconds));
+                        for (int round = 0; round < 2; round++) {
+                            applyUpdate(simulation, node, createTruck("T"));
+                            simulation.runFor(Duration.ofSeconds(6));
+                            long nowMs = cluster.getNode(nodeId % 3 + 1)
+                                    .process
+                                    .getWallTime()
+                                    .toEpochMilli();
+                            applyUpdate(simulation, node, createTruck("T").setObservedAtMs(nowMs));
+                        }
+                        node.process.shiftWallClock(Duration.ofSeconds(-offsetSeconds));
+                        simulation.runFor(Duration.ofSeconds(6));
+                    }
+                }))
+                .isEmpty();
     }
 
     @Test
     void expiryIsLateByAtMostATenthOfTheTtl() {
         SeedRunner.runSeed(1, simulation -> {
-            SimulatedCluster cluster = startCluster(simulation);
+            SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
             for (int index = 1; index <= 150; index++) {
                 applyUpdate(simulation, cluster.getNode(1), createTruck("T" + index));
                 int truckCount = index;
@@ -67,10 +70,10 @@ final class ClusterTimeTest {
     @Test
     void frequentElectionsDoNotPreventExpiry() {
         SeedRunner.runSeed(1, simulation -> {
-            SimulatedCluster cluster = startCluster(simulation);
+            SimulatedCluster cluster = startCluster(simulation, 200);
             applyUpdate(simulation, cluster.getNode(1), createTruck("T"));
-            // Every node loses its leaderships in each round. There is a leader at least between the pauses.
-            for (int round = 0; round < 22; round++) {
+            // Every node loses its leaderships in each round, which is shorter than the interval of the scans.
+            for (int round = 0; round < 44; round++) {
                 for (int nodeId = 1; nodeId <= 3; nodeId++) {
                     SimulatedProcess process = cluster.getNode(nodeId).process;
                     process.setPaused(true);
@@ -79,15 +82,37 @@ final class ClusterTimeTest {
                     simulation.runFor(Duration.ofSeconds(1));
                 }
             }
-            GetTruckResponse read =
-                    awaitResult(simulation, cluster.getNode(1).getFleet().getTruck("T"));
-            assertThat(read.getTruck().getExpired()).isTrue();
+            assertExpired(simulation, cluster);
         });
     }
 
-    private static SimulatedCluster startCluster(Simulation simulation) {
+    @Test
+    @ExpectedToFail(
+            value = "a restart of all replicas loses an idle partition's age since its last entry",
+            withExceptions = AssertionError.class)
+    void frequentRestartsOfAllNodesDoNotPreventExpiry() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation, 300);
+            applyUpdate(simulation, cluster.getNode(1), createTruck("T"));
+            for (int round = 0; round < 34; round++) {
+                cluster.machines.forEach(machine -> machine.stop(false));
+                cluster.machines.forEach(SimulatedMachine::start);
+                simulation.requireWithin(Duration.ofSeconds(60), "no cluster", cluster::findPendingWork);
+                simulation.runFor(Duration.ofSeconds(10));
+            }
+            assertExpired(simulation, cluster);
+        });
+    }
+
+    private static void assertExpired(Simulation simulation, SimulatedCluster cluster) {
+        GetTruckResponse read =
+                awaitResult(simulation, cluster.getNode(1).getFleet().getTruck("T"));
+        assertThat(read.getTruck().getExpired()).as("expired").isTrue();
+    }
+
+    private static SimulatedCluster startCluster(Simulation simulation, int ttlSeconds) {
         SimulatedCluster cluster = new SimulatedCluster(simulation, ClusterSettings.createSmall(3));
-        cluster.editSettings(settings -> settings.getPolicyBuilder().setPositionTtlSeconds(TTL_SECONDS));
+        cluster.editSettings(settings -> settings.getPolicyBuilder().setPositionTtlSeconds(ttlSeconds));
         cluster.start();
         return cluster;
     }

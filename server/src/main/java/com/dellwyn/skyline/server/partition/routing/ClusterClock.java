@@ -19,6 +19,7 @@ public final class ClusterClock {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
     private static final long SAMPLE_INTERVAL_MS = 5_000;
     private static final long TOLERANCE_MS = 1_000;
+    private static final long START_TIMEOUT_MS = 1_500;
 
     private final Peers peers;
     private final NodeRuntime runtime;
@@ -27,6 +28,7 @@ public final class ClusterClock {
     /** By node, its wall clock minus the local monotonic clock. The sample of a node that is down stays valid. */
     private final Map<Integer, Long> offsetsMs = new HashMap<>();
 
+    private long startDeadlineMs = Long.MAX_VALUE;
     private long nextSampleMs = Long.MIN_VALUE;
     private long sampledLocalOffsetMs;
 
@@ -38,6 +40,13 @@ public final class ClusterClock {
         // A gateway can be ready within the first interval.
         TaskGuard.scheduleTask(executor, 0, sampler);
         TaskGuard.repeatTask(executor, CHECK_INTERVAL, sampler);
+    }
+
+    /** Returns whether the first samples have arrived, or are overdue because their nodes are down. */
+    public synchronized boolean isReady() {
+        return runtime.getMonotonicMs() >= startDeadlineMs
+                || (!offsetsMs.isEmpty()
+                        && offsetsMs.keySet().containsAll(views.get().getReplicaNodeIds(0)));
     }
 
     public synchronized long getTimeMs() {
@@ -60,6 +69,9 @@ public final class ClusterClock {
         List<Integer> nodeIds = view.getPartitionCount() == 0 ? List.of() : view.getReplicaNodeIds(0);
         offsetsMs.keySet().retainAll(nodeIds);
         long nowMs = runtime.getMonotonicMs();
+        if (!nodeIds.isEmpty()) {
+            startDeadlineMs = Math.min(startDeadlineMs, nowMs + START_TIMEOUT_MS);
+        }
         long localOffsetMs = runtime.getWallTime().toEpochMilli() - nowMs;
         if (nowMs < nextSampleMs && Math.abs(localOffsetMs - sampledLocalOffsetMs) <= TOLERANCE_MS) {
             return nodeIds.stream()
