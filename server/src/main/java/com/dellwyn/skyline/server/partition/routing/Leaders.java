@@ -227,8 +227,14 @@ public final class Leaders {
 
     private Leadership getLeadership(int partition) {
         return leaderships.computeIfAbsent(partition, _ -> {
+            List<Integer> nodeIds = views.get().getReplicaNodeIds(partition);
+            if (nodeIds.isEmpty()) {
+                throw Status.UNAVAILABLE
+                        .withDescription("this node does not know the replicas of partition " + partition + " yet")
+                        .asRuntimeException();
+            }
             Leadership leadership = new Leadership();
-            leadership.nodeId = views.get().getReplicaNodeIds(partition).getFirst();
+            leadership.nodeId = nodeIds.getFirst();
             return leadership;
         });
     }
