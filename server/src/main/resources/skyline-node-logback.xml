@@ -6,6 +6,14 @@
     </encoder>
   </appender>
 
+  <!-- If the reader of standard output stalls, INFO entries are dropped once the queue is 80 % full, and then all. -->
+  <appender name="queue" class="ch.qos.logback.classic.AsyncAppender">
+    <queueSize>4096</queueSize>
+    <neverBlock>true</neverBlock>
+    <maxFlushTime>2000</maxFlushTime>
+    <appender-ref ref="console"/>
+  </appender>
+
   <logger name="com.dellwyn.skyline" level="${skyline.log.level:-INFO}"/>
   <logger name="io.microraft" level="${skyline.raft.log.level:-ERROR}"/>
 
@@ -16,6 +24,6 @@
   <logger name="com.linecorp.armeria.internal.common.Http2GoAwayHandler" level="${skyline.connection.log.level:-ERROR}"/>
 
   <root level="WARN">
-    <appender-ref ref="console"/>
+    <appender-ref ref="queue"/>
   </root>
 </configuration>

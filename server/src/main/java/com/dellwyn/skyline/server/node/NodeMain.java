@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.runtime.CompilerThrottle;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.NameResolution;
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -14,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.slf4j.LoggerFactory;
 
 /** The entry point of a node process. SIGTERM shuts the node down cleanly. */
 public final class NodeMain {
@@ -22,13 +22,12 @@ public final class NodeMain {
     private static final String RECOVERY_FLAG = "--force-recovery-without=";
     private static final String USAGE =
             "The arguments are: CONFIG_FILE [%s] [%sID,...]".formatted(INSECURE_FLAG, RECOVERY_FLAG);
-    private static final String LOG_CONFIG_PROPERTY = "logback.configurationFile";
 
     private NodeMain() {}
 
     /** Does not return. */
     public static void main(String[] arguments) {
-        System.setProperty(LOG_CONFIG_PROPERTY, System.getProperty(LOG_CONFIG_PROPERTY, "skyline-node-logback.xml"));
+        NodeLog.configureProcess();
         TaskGuard.logUncaughtFailures();
         NameResolution.configureProcess();
         try {
@@ -59,7 +58,11 @@ public final class NodeMain {
             }
         }
         Node node = new Node(new NodeConfig(settings.build(), configFile.resolveSibling(".")));
-        Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+        Runnable shutdown = () -> {
+            TaskGuard.runLogged(node::close);
+            NodeLog.stopLogging();
+        };
+        Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
         CompilerThrottle.INSTANCE.startIfSupported();
         node.run(lostNodeIds);
     }
@@ -67,20 +70,20 @@ public final class NodeMain {
     private static void exitWithError(Throwable error) {
         switch (error) {
             case ClusterMismatchException _ -> {
-                System.err.println(error.getMessage());
+                NodeLog.printError(error.getMessage());
                 // A clean shutdown would acknowledge further updates while it moves the clients away.
                 Runtime.getRuntime().halt(ConfigException.EXIT_CODE);
             }
             case ConfigException _ -> {
-                System.err.println(error.getMessage());
+                NodeLog.printError(error.getMessage());
                 System.exit(ConfigException.EXIT_CODE);
             }
             case IOException _, UncheckedIOException _ ->
-                System.err.println("The node cannot run: " + error
+                NodeLog.printError("The node cannot run: " + error
                         + (error.getCause() == null
                                 ? ""
                                 : ": " + error.getCause().getMessage()));
-            default -> LoggerFactory.getLogger(NodeMain.class).error("The node cannot go on", error);
+            default -> NodeLog.printError("The node cannot go on: " + Throwables.getStackTraceAsString(error));
         }
         System.exit(1);
     }
