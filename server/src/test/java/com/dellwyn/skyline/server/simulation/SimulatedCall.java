@@ -265,7 +265,7 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
 
         void send(Duration transferTime, Runnable delivery) {
             if (!isClosed) {
-                long latencyNs = network.drawLatencyNs() + transferTime.toNanos();
+                long latencyNs = network.drawLatencyNs(fromNodeId, toNodeId) + transferTime.toNanos();
                 packets.add(new Packet(simulation.getTimeNs(), simulation.getTimeNs() + latencyNs, delivery));
                 setTimer(latencyNs);
             }

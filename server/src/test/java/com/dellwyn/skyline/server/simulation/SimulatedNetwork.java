@@ -38,6 +38,7 @@ public final class SimulatedNetwork {
     private final Map<Integer, Server> servers = new HashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Set<Integer> poweredOffNodeIds = new HashSet<>();
+    private final Map<Integer, Long> delaysNsByNode = new HashMap<>();
     private long maxLatencyNs = 1_000_000;
 
     public SimulatedNetwork(Simulation simulation) {
@@ -56,6 +57,11 @@ public final class SimulatedNetwork {
     /** Adds a transfer time to each response, as a link of low bandwidth does. */
     public void setResponseDelay(Function<Object, Duration> delay) {
         responseDelay = delay;
+    }
+
+    /** Adds {@code delay} to each packet between {@code nodeId} and another node. Of two nodes' delays the larger applies. */
+    public void setNodeDelay(int nodeId, Duration delay) {
+        delaysNsByNode.put(nodeId, delay.toNanos());
     }
 
     public void setMaxLatency(Duration latency) {
@@ -123,7 +129,10 @@ public final class SimulatedNetwork {
         return servers.get(nodeId);
     }
 
-    long drawLatencyNs() {
-        return simulation.getRandom().nextLong(maxLatencyNs / 10, maxLatencyNs);
+    long drawLatencyNs(int fromNodeId, int toNodeId) {
+        long delayNs = fromNodeId == toNodeId
+                ? 0
+                : Math.max(delaysNsByNode.getOrDefault(fromNodeId, 0L), delaysNsByNode.getOrDefault(toNodeId, 0L));
+        return delayNs + simulation.getRandom().nextLong(maxLatencyNs / 10, maxLatencyNs);
     }
 }

@@ -16,20 +16,49 @@ final class PeerTimeouts {
     /** The longest interval between the heartbeats of a healthy leader. */
     private static final long MAX_SEND_INTERVAL_MS = RaftTiming.LEADER_TIMEOUT_MS / 3;
 
+    /** With a longer round trip to a leader, a gateway cannot confirm a cut within the freshness bound. */
+    private static final long SLOW_ROUND_TRIP_MS = 300;
+
+    private static final long MIN_SLOW_DURATION_MS = 5_000;
+
     private static final class Peer {
         final AdaptiveTimeout timeout = new AdaptiveTimeout(RaftTiming.LEADER_TIMEOUT_MS);
         long connectedSinceMs;
         long lastBatchTimeMs;
         long lastSenderTimeMs;
 
+        /** An exponential moving average. */
+        long roundTripMs;
+
+        long sampleTimeMs = -OUTAGE_SILENCE_MS;
+
+        /** Every later sample was slow. */
+        long slowSinceMs;
+
         Peer(long nowMs) {
             connectedSinceMs = nowMs;
             lastBatchTimeMs = nowMs;
+        }
+
+        void recordRoundTrip(long sampleMs, long nowMs) {
+            boolean isFirst = !hasRecentSample(nowMs);
+            if (isFirst || sampleMs < SLOW_ROUND_TRIP_MS) {
+                slowSinceMs = nowMs;
+            }
+            roundTripMs = isFirst ? sampleMs : (7 * roundTripMs + sampleMs) / 8;
+            sampleTimeMs = nowMs;
+            timeout.recordDelay(sampleMs, nowMs);
+        }
+
+        boolean hasRecentSample(long nowMs) {
+            return nowMs - sampleTimeMs < OUTAGE_SILENCE_MS;
         }
     }
 
     /** The peers with an open stream to this node. */
     private final Map<Integer, Peer> peers = new HashMap<>();
+
+    private final Map<Integer, Long> nextProbeTimesMs = new HashMap<>();
 
     void stampBatch(int receiverNodeId, RaftBatch.Builder batch, long nowMs) {
         batch.setSenderTimeMs(nowMs);
@@ -49,7 +78,7 @@ final class PeerTimeouts {
             peer.connectedSinceMs = nowMs;
         }
         if (batch.getEchoTimeMs() > peer.connectedSinceMs) {
-            peer.timeout.recordDelay(nowMs - batch.getEchoTimeMs(), nowMs);
+            peer.recordRoundTrip(nowMs - batch.getEchoTimeMs(), nowMs);
         }
         peer.lastBatchTimeMs = nowMs;
         peer.lastSenderTimeMs = batch.getSenderTimeMs();
@@ -58,6 +87,29 @@ final class PeerTimeouts {
     /** The end of a process closes its stream, so a killed node is always replaced after the minimum timeout. */
     void onStreamEnded(int nodeId) {
         peers.remove(nodeId);
+    }
+
+    /** Returns whether every round trip to {@code nodeId} has been slow for {@link #MIN_SLOW_DURATION_MS}. */
+    boolean isSlow(int nodeId, long nowMs) {
+        Peer peer = peers.get(nodeId);
+        return peer != null
+                && peer.hasRecentSample(nowMs)
+                && peer.sampleTimeMs - peer.slowSinceMs >= MIN_SLOW_DURATION_MS;
+    }
+
+    /** Returns the recent mean round trip to {@code nodeId}, or {@link Long#MAX_VALUE} if it is unknown. */
+    long getRoundTripMs(int nodeId, long nowMs) {
+        Peer peer = peers.get(nodeId);
+        return peer != null && peer.hasRecentSample(nowMs) ? peer.roundTripMs : Long.MAX_VALUE;
+    }
+
+    /** Returns true at most once per {@link #MAX_SEND_INTERVAL_MS} and peer, so that all groups share one probe. */
+    boolean tryStartProbe(int nodeId, long nowMs) {
+        if (nowMs < nextProbeTimesMs.getOrDefault(nodeId, nowMs)) {
+            return false;
+        }
+        nextProbeTimesMs.put(nodeId, nowMs + MAX_SEND_INTERVAL_MS);
+        return true;
     }
 
     long getTimeoutMs(int nodeId, long nowMs) {

@@ -45,6 +45,7 @@ public final class RaftGroup {
     private final RejoinProtocol rejoin;
     private final ReplicaLink link;
     private final Snapshotter snapshotter;
+    private final DelayedVoters delayedVoters;
     private final RaftTiming timing;
     private final RaftNodeImpl node;
     private final Runnable stepListener;
@@ -69,6 +70,7 @@ public final class RaftGroup {
         log = host.logs().openGroup(id);
         rejoin = new RejoinProtocol(this, host);
         link = new ReplicaLink(this, host);
+        delayedVoters = new DelayedVoters(this, host);
         snapshotter = new Snapshotter(this, host, stateMachine, snapshot.orElse(null));
         timing = new RaftTiming(host, this::runTimer, link::hasLiveLeader);
         // The limit also sizes MicroRaft's ring buffer, which must hold every restored entry.
@@ -115,6 +117,12 @@ public final class RaftGroup {
             rejoin.checkCatchUp();
             electSoleVoter();
             snapshotter.onTick();
+            delayedVoters.onTick();
+            if (delayedVoters.shouldStepDown()) {
+                LOG.info("Stepping down in group {}, whose other voters have much shorter round trips", id);
+                link.onSteppedDown();
+                node.toFollower(getState().term());
+            }
         });
     }
 
@@ -223,6 +231,10 @@ public final class RaftGroup {
     /** Thread-safe. */
     HistoryStatus getHistoryStatus(int nodeId) {
         return nodeId == host.nodeId() ? stateMachine.getHistoryStatus() : link.getFollowerHistory(nodeId);
+    }
+
+    DelayedVoters getDelayedVoters() {
+        return delayedVoters;
     }
 
     RejoinProtocol getRejoin() {

@@ -109,6 +109,10 @@ final class ReplicaLink implements Transport {
         return followerHistories.getOrDefault(followerNodeId, HistoryStatus.COPYING);
     }
 
+    void onSteppedDown() {
+        arbiter.onSteppedDown(host.loop().getTimeMs());
+    }
+
     void onLeadershipLost() {
         followerHistories.clear();
     }
@@ -217,7 +221,8 @@ final class ReplicaLink implements Transport {
         HistoryStatus history = group.getHistoryStatus(host.nodeId());
         result.setCopyingHistory(history.isCopying())
                 .addAllUnreachableHistoryNodeIds(history.unreachableNodeIds())
-                .setRecentHistoryGap(history.hasRecentGap());
+                .setRecentHistoryGap(history.hasRecentGap())
+                .setLeaderDelayed(group.getDelayedVoters().isDelayed(leaderNodeId));
         group.sendWhenSynced(
                 leaderNodeId, RaftEnvelope.newBuilder().setTerm(term).setAppendResult(result));
     }
@@ -232,6 +237,7 @@ final class ReplicaLink implements Transport {
         }
         long lastIndex = group.getState().log().lastLogOrSnapshotIndex();
         RaftEnvelope.AppendResult result = envelope.getAppendResult();
+        group.getDelayedVoters().recordReport(followerNodeId, result.getLeaderDelayed());
         followerHistories.put(
                 followerNodeId,
                 new HistoryStatus(
