@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
-/** The two file operations that fail on a full or broken disk. Tests replace them. */
+/** The file operations that fail on a full or broken disk. Tests replace them. */
 public interface Disk {
     Disk SYSTEM = new Disk() {};
 
@@ -24,6 +24,11 @@ public interface Disk {
 
     default void sync(FileChannel file) throws IOException {
         file.force(false);
+    }
+
+    /** Like {@link #readBytes}, for the reads of snapshots. */
+    default byte[] readRange(FileChannel file, long offset, int length) throws IOException {
+        return readBytes(file, offset, length);
     }
 
     static byte[] readBytes(FileChannel file, long offset, int length) throws IOException {

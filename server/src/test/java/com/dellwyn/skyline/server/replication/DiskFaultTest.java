@@ -82,6 +82,21 @@ class DiskFaultTest {
     }
 
     @Test
+    void writeIsRetriedAfterAnError() {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.write(1);
+            group.getDisk(1).lacksDirectMemory = true;
+            var unused = group.propose(1);
+            TestGroup.createWait().until(() -> group.getCount(1, "skyline.raft.disk.errors") > 0);
+
+            group.getDisk(1).lacksDirectMemory = false;
+
+            group.write(10);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
     void leaderWithFullDiskIsReplaced() {
         try (TestGroup group = new TestGroup(directory, 1, 2, 3)) {
             group.write(10);
@@ -120,6 +135,15 @@ class DiskFaultTest {
             List.of(1, 2, 3).forEach(nodeId -> group.getDisk(nodeId).syncDelayMs = 900);
             group.write(5);
             List.of(1, 2, 3).forEach(nodeId -> group.getDisk(nodeId).syncDelayMs = 0);
+            group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void unreadableSnapshotIsReplacedFromOtherReplicas() {
+        try (TestGroup group = new TestGroup(directory, 1, 2, 3)) {
+            restartWithUnreadableSnapshot(group, 3);
+
             group.awaitConvergence();
         }
     }
@@ -193,5 +217,13 @@ class DiskFaultTest {
                 assertThat(stateMachine.getValues()).containsExactly((long) groupId);
             }
         }
+    }
+
+    private static void restartWithUnreadableSnapshot(TestGroup group, int nodeId) {
+        group.write(600);
+        group.awaitConvergence();
+        group.stopNode(nodeId);
+        group.getDisk(nodeId).unreadableOffset = 500;
+        group.startNode(nodeId);
     }
 }

@@ -34,6 +34,7 @@ public final class SimulatedDisk implements Disk {
     private Duration maxSyncTime = Duration.ofMillis(3);
     private boolean full;
     private boolean feedFull;
+    private boolean stalled;
 
     SimulatedDisk(Simulation simulation, SimulatedProcess process, Image image) {
         this.simulation = simulation;
@@ -64,6 +65,11 @@ public final class SimulatedDisk implements Disk {
         this.feedFull = feedFull;
     }
 
+    /** Blocks every sync while {@code stalled}. */
+    public void setStalled(boolean stalled) {
+        this.stalled = stalled;
+    }
+
     /** Adds {@code time} to the random time of every sync. */
     public void setExtraSyncTime(Duration time) {
         extraSyncTime = time;
@@ -88,6 +94,9 @@ public final class SimulatedDisk implements Disk {
     public void sync(FileChannel file) throws IOException {
         try {
             process.sleepFor(extraSyncTime.plusNanos(simulation.getRandom().nextLong(maxSyncTime.toNanos())));
+            while (stalled) {
+                process.sleepFor(Duration.ofMillis(100));
+            }
         } catch (InterruptedException e) {
             throw new IOException(e);
         }

@@ -90,7 +90,8 @@ final class SegmentWriter {
             if (isFirstFrame) {
                 AtomicFiles.syncPath(directory);
             }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | Error e) {
+            // A write copies the frame to direct memory, so it can also fail with an OutOfMemoryError.
             if (failure == null) {
                 LOG.error(
                         "Cannot write the log in {}; refusing writes until that succeeds: {}", directory, e.toString());
@@ -112,7 +113,7 @@ final class SegmentWriter {
     }
 
     private FileChannel openSegment(long segmentNumber) throws IOException {
-        if (file == null || fileSegmentNumber != segmentNumber) {
+        if (file == null || !file.isOpen() || fileSegmentNumber != segmentNumber) {
             closeFile();
             file = FileChannel.open(
                     SegmentFormat.resolveFile(directory, segmentNumber),

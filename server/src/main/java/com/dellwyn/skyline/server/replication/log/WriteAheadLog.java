@@ -12,14 +12,20 @@ import java.util.ArrayDeque;
 import java.util.NavigableMap;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The append-only log that all groups of a node share. Records collect in one frame while the previous frame is being
  * synced. Recent payloads stay on the heap, and older ones are read back from their segment. For the event loop only.
  */
 public final class WriteAheadLog {
+    private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
     private static final int MAX_FRAME_BUFFER_BYTES = 1 << 20;
     private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+    /** A shorter stall may affect all disks of a group at once, and elections would only prolong it. */
+    private static final long SYNC_TIMEOUT_MS = 10_000;
+
     /** Bounds the number of cached payloads when they are tiny. */
     private static final int CACHE_OVERHEAD_BYTES = 64;
 
@@ -43,6 +49,8 @@ public final class WriteAheadLog {
     private long verifiableAddress;
 
     private boolean isFrameRequested;
+    private long submitTimeMs;
+    private volatile boolean isStalled;
 
     WriteAheadLog(
             Path directory, NavigableMap<Long, Integer> segmentSizes, SegmentWriter writer, StorageOptions options) {
@@ -114,21 +122,30 @@ public final class WriteAheadLog {
     /** Returns why no more entries should be appended now, or null. */
     @Nullable
     public String getRefusal() {
-        String failure = writer.getFailure();
+        String failure = getFailure();
         if (failure != null) {
-            return "the log cannot be written: " + failure;
+            return failure;
         }
         return openFrame.position() > MAX_UNSYNCED_BYTES
                 ? "over " + MAX_UNSYNCED_BYTES + " bytes are waiting for the disk"
                 : null;
     }
 
+    /** Returns why the log cannot be written or synced, or null. Thread-safe. */
+    public @Nullable String getFailure() {
+        String failure = writer.getFailure();
+        if (failure != null) {
+            return "the log cannot be written: " + failure;
+        }
+        return isStalled ? "a sync of the log has taken over " + SYNC_TIMEOUT_MS + " ms" : null;
+    }
+
     public boolean isFailing() {
-        return writer.getFailure() != null;
+        return isStalled || writer.getFailure() != null;
     }
 
     public long getRecentSyncMs() {
-        return writer.getRecentSyncMs();
+        return Math.min(writer.getRecentSyncMs(), SYNC_TIMEOUT_MS);
     }
 
     /**
@@ -138,10 +155,15 @@ public final class WriteAheadLog {
      * @return whether the next frame begins a new segment
      */
     boolean submitFrame(EventLoop loop, Runnable onSynced) {
+        if (spareFrame == null && !isStalled && loop.getTimeMs() - submitTimeMs > SYNC_TIMEOUT_MS) {
+            isStalled = true;
+            LOG.warn("The replicas are silent until the disk of {} works: {}", directory, getFailure());
+        }
         if (spareFrame == null || (openFrame.position() == SegmentFormat.FRAME_HEADER_BYTES && !isFrameRequested)) {
             return false;
         }
         isFrameRequested = false;
+        submitTimeMs = loop.getTimeMs();
         long endAddress = getEndAddress();
         ByteBuffer frame = openFrame.flip();
         openFrame = spareFrame;
@@ -189,6 +211,7 @@ public final class WriteAheadLog {
     }
 
     private void onFrameSynced(ByteBuffer frame, long endAddress) {
+        isStalled = false;
         verifiableAddress = syncedAddress;
         syncedAddress = endAddress;
         spareFrame = frame.capacity() > frameBufferBytes

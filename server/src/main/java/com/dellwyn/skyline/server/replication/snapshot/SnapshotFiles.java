@@ -164,7 +164,7 @@ public final class SnapshotFiles {
         disk.write(channel, ByteBuffer.wrap(block), channel.size());
     }
 
-    private static RaftSnapshotHeader readHeader(Path file, FileChannel channel) throws IOException {
+    private RaftSnapshotHeader readHeader(Path file, FileChannel channel) throws IOException {
         ByteBuffer fileHeader = ByteBuffer.wrap(readNextBytes(file, channel, FILE_HEADER_BYTES));
         int version = fileHeader.getInt(4);
         if (fileHeader.getInt(0) != MAGIC || fileHeader.getInt(8) != ~version) {
@@ -176,7 +176,7 @@ public final class SnapshotFiles {
         return RaftSnapshotHeader.parseFrom(readBlock(file, channel));
     }
 
-    private static byte[] readBlock(Path file, FileChannel channel) throws IOException {
+    private byte[] readBlock(Path file, FileChannel channel) throws IOException {
         ByteBuffer blockHeader = ByteBuffer.wrap(readNextBytes(file, channel, BLOCK_HEADER_BYTES));
         byte[] block = readNextBytes(file, channel, blockHeader.getInt());
         if (computeBlockChecksum(block) != blockHeader.getInt()) {
@@ -190,13 +190,13 @@ public final class SnapshotFiles {
         return ~Disk.computeChecksum(ByteBuffer.wrap(block));
     }
 
-    private static byte[] readNextBytes(Path file, FileChannel channel, int length) throws IOException {
+    private byte[] readNextBytes(Path file, FileChannel channel, int length) throws IOException {
         long offset = channel.position();
         if (length < 0 || length > channel.size() - offset) {
             throw new CorruptFileException(file, "no " + length + " bytes at offset " + offset);
         }
         channel.position(offset + length);
-        return Disk.readBytes(channel, offset, length);
+        return disk.readRange(channel, offset, length);
     }
 
     private Path resolveFile(int groupId, String suffix) {
