@@ -30,6 +30,8 @@ public final class EventLoop implements Executor {
     /** A multiple of every period of {@link #scheduleAtTick}. */
     private static final Tick TICK_CYCLE = Tick.ofMillis(200, 0);
 
+    public static final long BLOCKED_TIMEOUT_MS = 10_000;
+
     private record ScheduledTask(long deadlineMs, Runnable task) {}
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -41,12 +43,14 @@ public final class EventLoop implements Executor {
     private volatile boolean idle;
     private volatile boolean stopped;
     private long clockNanos;
+    private volatile long cycleStartNanos;
 
     /** The time of one tick on this loop's clock. */
     private long tickTimeMs;
 
     public EventLoop(NodeRuntime runtime, String threadName) {
         this.runtime = runtime;
+        cycleStartNanos = runtime.getMonotonicNs();
         thread = runtime.createThreadFactory(threadName, Thread.MAX_PRIORITY).newThread(this::runCycles);
     }
 
@@ -93,6 +97,11 @@ public final class EventLoop implements Executor {
                 task));
     }
 
+    /** Returns whether the current cycle began over {@link #BLOCKED_TIMEOUT_MS} ago. Thread-safe. */
+    public boolean isBlocked() {
+        return TimeUnit.NANOSECONDS.toMillis(runtime.getMonotonicNs() - cycleStartNanos) > BLOCKED_TIMEOUT_MS;
+    }
+
     public long getTimeMs() {
         return TimeUnit.NANOSECONDS.toMillis(clockNanos);
     }
@@ -105,11 +114,11 @@ public final class EventLoop implements Executor {
     }
 
     private void runCycles() {
-        long previousStartNanos = runtime.getMonotonicNs();
+        cycleStartNanos = runtime.getMonotonicNs();
         while (!stopped) {
             long startNanos = runtime.getMonotonicNs();
-            clockNanos += Math.min(startNanos - previousStartNanos, MAX_CLOCK_STEP_NANOS);
-            previousStartNanos = startNanos;
+            clockNanos += Math.min(startNanos - cycleStartNanos, MAX_CLOCK_STEP_NANOS);
+            cycleStartNanos = startNanos;
             alignTicks();
             // Batches grow for this long after a busy cycle. See journal/replication-library.md.
             long cycleNanos = runtime.getTickSchedule().raftCycle().toNanos();

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local member of one Raft group. Thread-safe. Futures complete on the group's thread, always within a few seconds.
@@ -29,6 +30,10 @@ public interface Replica<R> {
 
     /** Returns whether this replica has caught up since its start, and so votes. */
     boolean isCaughtUp();
+
+    /** Returns why this replica has stopped, or cannot read its snapshot or store its history, or null. */
+    @Nullable
+    String getFailure();
 
     /** A replica votes without its history, but counts as a copy only with it. Only a leader knows the status of another {@code nodeId} than its own. */
     HistoryStatus getHistoryStatus(int nodeId);

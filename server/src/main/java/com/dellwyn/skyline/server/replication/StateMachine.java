@@ -36,7 +36,7 @@ public interface StateMachine<R> {
      */
     default void syncHistory() throws IOException {}
 
-    /** Returns why the history of further commands cannot be stored, or null. Meanwhile the replica is silent. */
+    /** Returns why the history of further commands cannot be stored, or null. Meanwhile the replica is silent. Called from any thread. */
     default @Nullable String getHistoryFailure() {
         return null;
     }

@@ -122,6 +122,8 @@ class DiskFaultTest {
             group.write(10);
             assertThat(failing.getValues()).isEqualTo(expected);
 
+            assertThat(Stream.of(1, 2, 3).map(nodeId -> group.getReplica(nodeId).getFailure()))
+                    .containsOnlyOnce("No space left on device");
             failing.historyFailure = null;
             group.awaitConvergence();
         }
@@ -145,6 +147,37 @@ class DiskFaultTest {
             restartWithUnreadableSnapshot(group, 3);
 
             group.awaitConvergence();
+        }
+    }
+
+    @Test
+    void soleMemberKeepsItsUnreadableSnapshotAndRetries() {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            restartWithUnreadableSnapshot(group, 1);
+            TestGroup.createWait().until(() -> group.getCount(1, "skyline.raft.disk.errors") > 3);
+            assertThat(group.getReplica(1).getFailure()).contains("Input/output error");
+
+            group.getDisk(1).unreadableOffset = -1;
+
+            group.awaitConvergence();
+            assertThat(group.getReplica(1).getFailure()).isNull();
+        }
+    }
+
+    @Test
+    void replicaThatCannotReadItsLogReportsThat() throws IOException {
+        try (TestGroup group = new TestGroup(directory, 1)) {
+            group.write(20);
+            group.stopNode(1);
+            group.cluster.startNode(1);
+            Files.write(
+                    TestFiles.listSegments(group.cluster.getDataDirectory(1)).getFirst(), new byte[0]);
+
+            group.openReplica(1);
+
+            TestGroup.createWait()
+                    .untilAsserted(
+                            () -> assertThat(group.getReplica(1).getFailure()).contains("has stopped", "file ends"));
         }
     }
 

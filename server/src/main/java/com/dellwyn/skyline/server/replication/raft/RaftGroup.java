@@ -54,6 +54,7 @@ public final class RaftGroup {
 
     private int lastLedTerm;
     private boolean stopped;
+    private volatile @Nullable String stopCause;
 
     /** {@code stepListener} runs after each step, outside MicroRaft. */
     RaftGroup(
@@ -197,7 +198,14 @@ public final class RaftGroup {
 
     void stopAfterFailure(Throwable failure) {
         LOG.error("The replica of group {} stops until the node is restarted", id, failure);
+        stopCause = "the replica has stopped: " + failure;
         stop();
+    }
+
+    /** See {@link RaftReplica#getFailure}. Thread-safe. */
+    @Nullable
+    String getFailure() {
+        return stopCause != null ? stopCause : stateMachine.getHistoryFailure();
     }
 
     void stop() {

@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,6 +101,14 @@ public final class RaftHost implements ReplicaHost {
     /** Returns the services for the node's peer port. */
     public List<BindableService> getServices() {
         return List.of(service);
+    }
+
+    /** Returns why no replica of this node can take part in its group, or null. Thread-safe. */
+    public @Nullable String getFailure() {
+        // Reads of the log, and writes of a change feed whose queue is full, wait for the disk on that thread.
+        return context.loop().isBlocked()
+                ? "the replication thread has been blocked for over " + EventLoop.BLOCKED_TIMEOUT_MS + " ms"
+                : context.getWriteAheadLog().getFailure();
     }
 
     /** Returns the groups that had state on disk when this host started. */

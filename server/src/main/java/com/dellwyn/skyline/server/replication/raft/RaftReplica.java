@@ -14,7 +14,7 @@ import com.dellwyn.skyline.server.replication.log.GroupLog;
 import com.dellwyn.skyline.server.replication.log.GroupState;
 import com.dellwyn.skyline.server.replication.log.Payload;
 import com.dellwyn.skyline.server.replication.snapshot.Snapshot;
-import com.dellwyn.skyline.server.replication.snapshot.SnapshotFiles;
+import com.google.common.base.Throwables;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
@@ -30,7 +30,6 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -52,6 +51,7 @@ public final class RaftReplica<R> implements Replica<R> {
     private final List<Integer> initialNodeIds;
     private final StateMachine<R> stateMachine;
     private final HostContext host;
+    private final SnapshotLoader loader;
     private final Queue<PendingRequest> pendingRequests = new ArrayDeque<>();
     /** Null until the snapshot has been read. */
     private volatile @Nullable RaftGroup group;
@@ -62,6 +62,7 @@ public final class RaftReplica<R> implements Replica<R> {
     private @Nullable MembershipChange membershipChange;
     private long learnerDeadlineMs;
     private volatile List<Integer> silentNodeIds = List.of();
+    private volatile @Nullable String startFailure;
     private volatile boolean started;
     private volatile boolean caughtUp;
     private volatile boolean closed;
@@ -71,6 +72,7 @@ public final class RaftReplica<R> implements Replica<R> {
         this.initialNodeIds = List.copyOf(initialNodeIds);
         this.stateMachine = stateMachine;
         this.host = host;
+        loader = new SnapshotLoader(groupId, this.initialNodeIds, host);
     }
 
     @Override
@@ -117,14 +119,24 @@ public final class RaftReplica<R> implements Replica<R> {
     @Override
     public OptionalInt getLeaderNodeId() {
         RaftGroup current = group;
-        RaftEndpoint leader =
-                current == null || closed ? null : current.getNode().getLeaderEndpoint();
+        RaftEndpoint leader = current == null || closed || host.loop().isBlocked()
+                ? null
+                : current.getNode().getLeaderEndpoint();
         return leader == null ? OptionalInt.empty() : OptionalInt.of(NodeEndpoint.getNodeId(leader));
     }
 
     @Override
     public boolean isCaughtUp() {
         return caughtUp && !closed;
+    }
+
+    @Override
+    public @Nullable String getFailure() {
+        if (startFailure != null) {
+            return startFailure;
+        }
+        RaftGroup current = group;
+        return current == null ? loader.getFailure() : current.getFailure();
     }
 
     @Override
@@ -188,7 +200,9 @@ public final class RaftReplica<R> implements Replica<R> {
         CompletableFuture<Void> result = new CompletableFuture<>();
         return submitRequest(result, leader -> {
             // Writes pause during a transfer, so one that cannot succeed is not begun.
-            if (nodeId == host.nodeId() || leader.isResponsive(nodeId)) {
+            if (nodeId == host.nodeId()
+                    || (leader.isResponsive(nodeId)
+                            && !leader.getDelayedVoters().isDelayed(nodeId))) {
                 forwardOutcome(leader.getNode().transferLeadership(new NodeEndpoint(nodeId)), result);
             } else {
                 result.completeExceptionally(Failures.createUnknownOutcome(
@@ -207,20 +221,19 @@ public final class RaftReplica<R> implements Replica<R> {
     // The remaining methods run on the event loop.
 
     void open() {
-        var unused = host.snapshots()
-                .readSnapshot(groupId)
-                .exceptionally(this::discardCorruptSnapshot)
-                .thenAccept(this::startGroup)
-                .exceptionally(error -> {
-                    LOG.error("Cannot start the replica of group {}", groupId, error);
-                    return null;
-                });
+        var unused = loader.loadSnapshot().thenAccept(this::startGroup).exceptionally(error -> {
+            LOG.error("Cannot start the replica of group {}", groupId, error);
+            startFailure = "the replica cannot start: " + Throwables.getRootCause(error);
+            return null;
+        });
     }
 
     void onMessage(int senderNodeId, RaftEnvelope envelope) {
         RaftGroup current = group;
         if (current != null) {
             current.onMessage(senderNodeId, envelope);
+        } else {
+            loader.onMessage(envelope);
         }
     }
 
@@ -263,6 +276,7 @@ public final class RaftReplica<R> implements Replica<R> {
 
     void close() {
         closed = true;
+        loader.close();
         RaftGroup current = group;
         if (current != null) {
             current.stop();
@@ -270,14 +284,6 @@ public final class RaftReplica<R> implements Replica<R> {
         while (!pendingRequests.isEmpty()) {
             failRequest(pendingRequests.remove(), "stopped on node " + host.nodeId());
         }
-    }
-
-    private Optional<Snapshot> discardCorruptSnapshot(Throwable readFailure) {
-        if (!(readFailure instanceof SnapshotFiles.CorruptFileException) || closed) {
-            throw new CompletionException(readFailure);
-        }
-        host.logs().openGroup(groupId).getState().discardSnapshot();
-        return Optional.empty();
     }
 
     private void startGroup(Optional<Snapshot> snapshot) {
