@@ -6,7 +6,9 @@ import com.dellwyn.skyline.api.PackedFrame;
 import com.dellwyn.skyline.api.PackedFrames;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.WatchCommand;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class PackedStream implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PackedStream.class);
     private static final int MAX_SILENCE_DOUBLING_COUNT = 3;
+    private static final Duration RESUME_RETRY_DELAY = Duration.ofSeconds(1);
 
     /** The gateway ends the whole call at a larger command. */
     private static final int MAX_COMMAND_BYTES = 64 << 10;
@@ -252,6 +255,7 @@ public final class PackedStream implements AutoCloseable {
                 subscription.resumeToken = answer.getResumeToken();
             }
             int revision = subscription.revisionOffset + answer.getRevision();
+            subscription.answeredRevision = revision;
             if (!stale && isDelayed) {
                 callListener(subscription, () -> subscription.listener.onDelayedAnswer(answer, revision, cut));
             } else {
@@ -262,16 +266,38 @@ public final class PackedStream implements AutoCloseable {
 
     private void onQueryError(WatchConnection source, Error error) {
         Subscription subscription = subscriptions.get(error.getQueryId());
-        if (subscription == null) {
+        if (subscription == null || subscription.isInterrupted) {
             return;
         }
-        // RESOURCE_EXHAUSTED names a limit of this connection, which a reconnect would reach again.
-        if (RetryPolicy.isRetryable(error.getCode()) && !error.getCode().equals("RESOURCE_EXHAUSTED")) {
+        // A reconnect would reach the same limit, and interrupt the other queries.
+        boolean isExhausted = error.getCode().equals("RESOURCE_EXHAUSTED");
+        if (isExhausted && subscription.isAnswered()) {
+            retryResume(subscription, error);
+        } else if (RetryPolicy.isRetryable(error.getCode()) && !isExhausted) {
             subscription.isInterrupted = true;
             source.endCall(Status.UNAVAILABLE.withDescription(error.getMessage()));
         } else {
             failQuery(subscription, error.toBuilder().clearQueryId().build());
         }
+    }
+
+    /** Subscribes an admitted query again after a delay, unless it has ended or reconnected by then. */
+    private void retryResume(Subscription subscription, Error error) {
+        subscription.isInterrupted = true;
+        callListener(
+                subscription,
+                () -> subscription.listener.onDisconnect(
+                        error.toBuilder().clearQueryId().build()));
+        Thread.startVirtualThread(() -> {
+            Uninterruptibles.sleepUninterruptibly(RESUME_RETRY_DELAY);
+            synchronized (deliveryLock) {
+                synchronized (commandLock) {
+                    if (subscriptions.containsKey(error.getQueryId())) {
+                        sendSubscribe(subscription);
+                    }
+                }
+            }
+        });
     }
 
     private static void failQuery(Subscription subscription, Error error) {

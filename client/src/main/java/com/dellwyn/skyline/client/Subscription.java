@@ -30,6 +30,7 @@ public final class Subscription {
     // Guarded by the stream's delivery lock.
     long[] lastCut = {};
     int revisionOffset;
+    int answeredRevision;
 
     /** The time of the stream's {@link ElapsedClock} after which the next frame is overdue. */
     long nextFrameDeadlineMs;
@@ -95,6 +96,13 @@ public final class Subscription {
                                 .build());
             }
             return ++revision;
+        }
+    }
+
+    /** Returns whether the listener has had an answer to the latest move. The caller holds the delivery lock. */
+    boolean isAnswered() {
+        synchronized (stream.commandLock) {
+            return answeredRevision == revision;
         }
     }
 

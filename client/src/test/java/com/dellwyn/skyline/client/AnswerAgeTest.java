@@ -15,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,10 +27,16 @@ final class AnswerAgeTest {
 
     private final AtomicLong monotonicMs = new AtomicLong();
     private final AtomicLong systemOffsetMs = new AtomicLong();
+
+    @AutoClose
     private final FakeGateway gateway = new FakeGateway();
+
     private final BlockingQueue<Boolean> staleFlags = new LinkedBlockingQueue<>();
     private final CompletableFuture<Boolean> listenerRelease = new CompletableFuture<>();
+
+    @AutoClose
     private SkylineClient client;
+
     private StandingQuery query;
     private WatchCall call;
     private String queryId;
@@ -53,10 +60,8 @@ final class AnswerAgeTest {
     }
 
     @AfterEach
-    void closeAll() {
+    void releaseListener() {
         listenerRelease.complete(true);
-        client.close();
-        gateway.close();
     }
 
     @Test

@@ -378,6 +378,30 @@ final class WatcherTest {
     }
 
     @Test
+    void resourceExhaustionRepeatsAResumeAndEndsAMove() throws Exception {
+        StandingQuery query = client.openWatcher().subscribe(QUERY);
+        WatchCall call = firstGateway.takeWatchCall();
+        sendAnswer(call, call.takeCommand().getSubscribe(), 1, true, List.of(5L, 9L), "+A");
+        call.frames().onCompleted();
+        WatchCall nextCall = firstGateway.takeWatchCall();
+        Consumer<String> refuseCommand = queryId -> nextCall.frames()
+                .onNext(PackedFrames.newBuilder()
+                        .addErrors(Error.newBuilder().setQueryId(queryId).setCode("RESOURCE_EXHAUSTED"))
+                        .build());
+
+        refuseCommand.accept(nextCall.takeCommand().getSubscribe().getQueryId());
+
+        Subscribe repeated = nextCall.takeCommand().getSubscribe();
+        assertThat(repeated.getMinCutList()).containsExactly(5L, 9L);
+        sendAnswer(nextCall, repeated, 1, true, List.of(6L, 9L), "+B");
+        query.awaitAnswer(answer -> answer.members().containsKey("B"), TIMEOUT);
+
+        query.move(createPickup(42, -88));
+        refuseCommand.accept(repeated.getQueryId());
+        assertThatThrownBy(() -> query.awaitAnswer(_ -> false, TIMEOUT)).hasMessageStartingWith("RESOURCE_EXHAUSTED");
+    }
+
+    @Test
     void refusalOfTheStreamEndsItsQueries() throws Exception {
         StandingQuery query = client.openWatcher().subscribe(QUERY);
         firstGateway.takeWatchCall().frames().onError(Status.UNAUTHENTICATED.asException());
