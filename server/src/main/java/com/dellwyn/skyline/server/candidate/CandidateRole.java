@@ -11,10 +11,10 @@ import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.dellwyn.skyline.server.transport.BacklogBudget;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import io.grpc.BindableService;
 import io.grpc.Status;
-import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
@@ -31,14 +31,12 @@ import org.slf4j.LoggerFactory;
 
 /** Streams the candidates of the partitions that this node leads to the zones that subscribed to this node. */
 public final class CandidateRole implements PartitionObserver, AutoCloseable {
-    /** Large enough for the snapshots of all zones of a coordinator that starts cold. */
-    private static final long MAX_BACKLOG_BYTES = Runtime.getRuntime().maxMemory() / 8;
-
     private static final long MIN_RESTART_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MAX_RESTART_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
     private static final Logger LOG = LoggerFactory.getLogger(CandidateRole.class);
 
     private final Leadership.Services services;
+    private final BacklogBudget backlog;
     private final Map<Integer, Leadership> leaderships = new ConcurrentHashMap<>();
 
     /** Guarded by this, so that every leadership learns of each subscription exactly once. */
@@ -56,6 +54,7 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         // A single thread runs the due ticks of all partitions before the timer, so their batches share one write.
         ScheduledExecutorService timer =
                 runtime.getCoreCount() == 1 ? enginePool : runtime.createScheduler("peer-coalescer");
+        backlog = new BacklogBudget(runtime.getMaxHeapBytes());
         services = new Leadership.Services(runtime, enginePool, timer, registry);
     }
 
@@ -63,9 +62,9 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         return List.of(new CandidatesGrpc.CandidatesImplBase() {
             @Override
             public StreamObserver<SubscriptionCommands> streamCandidates(StreamObserver<SealedBatches> batches) {
-                CommandReceiver receiver = new CommandReceiver(new BoundedSender<>(batches, MAX_BACKLOG_BYTES));
+                CommandReceiver receiver = new CommandReceiver(new BoundedSender<>(batches, backlog));
                 // A call that this side ends gets neither onError nor onCompleted.
-                ((ServerCallStreamObserver<SealedBatches>) batches).setOnCloseHandler(receiver::onCompleted);
+                receiver.sender.setCloseHandler(receiver::onCompleted);
                 return receiver;
             }
         });

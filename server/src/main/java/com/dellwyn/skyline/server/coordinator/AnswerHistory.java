@@ -50,6 +50,7 @@ final class AnswerHistory {
     private final Consumer<Query> queryCloser;
     private final SpecListener specListener;
     private final LongSupplier nanoClock;
+    private final DetailBudget details;
     private final DeltaLog log = new DeltaLog();
     private final List<LoggedCut> cuts = new ArrayList<>();
     private final SetMultimap<QuerySpec, ServedQuery> attached = LinkedHashMultimap.create();
@@ -61,7 +62,9 @@ final class AnswerHistory {
     private int peakAttachedCount;
 
     /** {@code queryCloser} ends the evaluation of a query. */
-    AnswerHistory(Consumer<Query> queryCloser, LongSupplier nanoClock, SpecListener specListener) {
+    AnswerHistory(
+            Consumer<Query> queryCloser, LongSupplier nanoClock, SpecListener specListener, DetailBudget details) {
+        this.details = details;
         this.specListener = specListener;
         this.queryCloser = queryCloser;
         this.nanoClock = nanoClock;
@@ -110,7 +113,7 @@ final class AnswerHistory {
 
     /** Returns an attached query whose history begins at the latest cut. The caller must open it. */
     ServedQuery addQuery(QuerySpec spec) {
-        ServedQuery served = new ServedQuery(spec, log, cuts.getLast().number());
+        ServedQuery served = new ServedQuery(spec, log, details, cuts.getLast().number());
         attached.put(spec, served);
         specListener.onSpecChanged(spec, true);
         peakAttachedCount = Math.max(peakAttachedCount, attached.size());
@@ -167,6 +170,13 @@ final class AnswerHistory {
         detached.remove(served.spec, served);
         specListener.onSpecChanged(served.spec, false);
         queryCloser.accept(served.query);
+    }
+
+    /** Closes the detached queries whose logs lack a delta. */
+    void closeDroppedQueries() {
+        List.copyOf(detached.values()).stream()
+                .filter(served -> served.buffer.hasDroppedDelta())
+                .forEach(this::closeQuery);
     }
 
     /** Drops the cuts and the detached queries that are past their time or their budget. */

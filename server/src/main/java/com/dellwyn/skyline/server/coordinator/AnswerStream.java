@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.proto.QueryCommand;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.transport.BacklogBudget;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -17,18 +18,16 @@ import java.util.Map;
 
 /** One gateway's call to this coordinator. It routes the gateway's commands to the zones. Thread-safe. */
 final class AnswerStream implements StreamObserver<QueryCommands> {
-    private static final long MAX_BACKLOG_BYTES = Runtime.getRuntime().maxMemory() / 8;
-
     private final ZoneRegistry zones;
     private final PartitionLinks links;
     private final BoundedSender<ZoneFrames> sender;
     private final Map<Long, ZoneActor> zonesByQueryKey = new HashMap<>();
     private final Multiset<ZoneActor> usedZones = HashMultiset.create();
 
-    AnswerStream(ZoneRegistry zones, PartitionLinks links, StreamObserver<ZoneFrames> frames) {
+    AnswerStream(ZoneRegistry zones, PartitionLinks links, StreamObserver<ZoneFrames> frames, BacklogBudget backlog) {
         this.links = links;
         this.zones = zones;
-        sender = new BoundedSender<>(frames, MAX_BACKLOG_BYTES);
+        sender = new BoundedSender<>(frames, backlog);
         // The only message that nothing causes. Heartbeats would hide the failure of a node that sends but does not
         // receive.
         sender.send(ZoneFrames.getDefaultInstance());

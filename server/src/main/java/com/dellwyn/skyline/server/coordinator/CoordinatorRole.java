@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.runtime.HeapReserve;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.dellwyn.skyline.server.transport.BacklogBudget;
 import io.grpc.BindableService;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -97,9 +98,12 @@ public final class CoordinatorRole implements AutoCloseable {
     }
 
     private final class Service extends CoordinatorGrpc.CoordinatorImplBase {
+        private final BacklogBudget backlog =
+                new BacklogBudget(services.runtime().getMaxHeapBytes());
+
         @Override
         public StreamObserver<QueryCommands> streamAnswers(StreamObserver<ZoneFrames> frames) {
-            AnswerStream stream = new AnswerStream(zones, links, frames);
+            AnswerStream stream = new AnswerStream(zones, links, frames, backlog);
             streams.add(stream);
             return stream;
         }

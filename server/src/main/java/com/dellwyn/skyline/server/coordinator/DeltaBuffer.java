@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.proto.QueryDelta;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the changes of one query as its client will receive them, and logs those that a cut causes. */
@@ -26,6 +27,7 @@ final class DeltaBuffer implements AnswerSink {
     long lastAddress = DeltaLog.NO_RECORD;
 
     private final DeltaLog log;
+    private final DetailBudget budget;
     private @Nullable FrameBuilder output;
     private boolean acceptsBlocks;
     private long queryKey;
@@ -48,8 +50,19 @@ final class DeltaBuffer implements AnswerSink {
     /** The blocks that the current delta refers to. */
     private List<SharedBlock> blocks = List.of();
 
-    /** The buffer begins without an output, and expects an opening. */
+    private long chargedBytes;
+
+    /** The size at which a delta was dropped, or 0. From then on the buffer discards all changes. */
+    private long droppedBytes;
+
+    /** For a warm-up, which has no memory limit. */
     DeltaBuffer(QueryParameters parameters, DeltaLog log) {
+        this(parameters, log, new DetailBudget(Long.MAX_VALUE, new AtomicLong()));
+    }
+
+    /** The buffer begins without an output, and expects an opening. */
+    DeltaBuffer(QueryParameters parameters, DeltaLog log, DetailBudget budget) {
+        this.budget = budget;
         this.parameters = parameters;
         this.includesDetails = parameters.includesDetails();
         this.log = log;
@@ -66,6 +79,20 @@ final class DeltaBuffer implements AnswerSink {
         isCommandPending = true;
     }
 
+    /** Returns whether a delta did not fit in the budget. The query must then be closed before the next cut is sent. */
+    boolean hasDroppedDelta() {
+        return droppedBytes > 0;
+    }
+
+    /** Returns why the dropped delta would not fit alone either, or null. */
+    @Nullable
+    String findRefusal() {
+        return droppedBytes <= budget.getMaxDeltaBytes()
+                ? null
+                : "include_details is true, but the answer then exceeds the limit of %d MB; omit it or narrow the query"
+                        .formatted(budget.getMaxDeltaBytes() >> 20);
+    }
+
     void detachOutput() {
         output = null;
     }
@@ -80,10 +107,14 @@ final class DeltaBuffer implements AnswerSink {
     @Override
     public void onChangesComplete() {
         ByteString changes = drainChanges();
-        if (!isCommandPending) {
+        if (includesDetails) {
+            chargeDelta(changes);
+        }
+        chargedBytes = 0;
+        if (!isCommandPending && !hasDroppedDelta()) {
             lastAddress = log.appendDelta(lastAddress, changes, blocks);
         }
-        if (output != null) {
+        if (output != null && !hasDroppedDelta()) {
             sendDelta(output, changes);
         }
         if (!blocks.isEmpty()) {
@@ -97,6 +128,9 @@ final class DeltaBuffer implements AnswerSink {
 
     @Override
     public void onUpsert(byte[] truck, double probability) {
+        if (hasDroppedDelta()) {
+            return;
+        }
         if (includesDetails) {
             PackedChanges buffer = borrowBuffer();
             buffer.addDetailedUpsert(
@@ -105,7 +139,9 @@ final class DeltaBuffer implements AnswerSink {
                     TruckRecord.getIdLength(truck),
                     MemberEncoder.encodeMember(truck, probability, parameters.pickup()));
             if (buffer.getByteCount() > MAX_BUFFERED_BYTES) {
-                drainedChanges = drainChanges();
+                ByteString changes = drainChanges();
+                chargeDelta(changes);
+                drainedChanges = hasDroppedDelta() ? null : changes;
             }
         } else {
             borrowBuffer().addUpsert(truck, TruckRecord.ID_OFFSET, TruckRecord.getIdLength(truck), probability);
@@ -128,6 +164,13 @@ final class DeltaBuffer implements AnswerSink {
             blocks = new ArrayList<>();
         }
         blocks.add(block);
+    }
+
+    private void chargeDelta(ByteString changes) {
+        if (!hasDroppedDelta() && changes.size() > chargedBytes) {
+            droppedBytes = budget.tryCharge(chargedBytes, changes.size()) ? 0 : changes.size();
+            chargedBytes = changes.size();
+        }
     }
 
     private void sendDelta(FrameBuilder target, ByteString ownChanges) {

@@ -19,6 +19,7 @@ final class DeltaLog {
     static final long NO_RECORD = -1;
 
     private static final int CHUNK_BYTES = 64 << 10;
+    private static final int MAX_FREE_CHUNK_COUNT = 64;
 
     /**
      * The address of the previous record, and the length of the changes. A negative length is the relative address of another
@@ -72,13 +73,13 @@ final class DeltaLog {
         return UnsafeByteOperations.unsafeWrap(changes);
     }
 
-    /** Frees the chunks that end at or before {@code address}. They are reused until the next call. */
+    /** Frees the chunks that end at or before {@code address}. Some are reused until the next call. */
     synchronized void discardBefore(long address) {
         List<byte[]> discarded = chunks.subList(0, (int) ((address - startAddress) / CHUNK_BYTES));
         if (!discarded.isEmpty()) {
             startAddress += (long) discarded.size() * CHUNK_BYTES;
             freeChunks.clear();
-            freeChunks.addAll(discarded);
+            freeChunks.addAll(discarded.subList(0, Math.min(discarded.size(), MAX_FREE_CHUNK_COUNT)));
             discarded.clear();
         }
     }

@@ -93,6 +93,25 @@ final class GatewayQueries {
         }
     }
 
+    /**
+     * Closes the queries that lack a delta. The notices get a frame of their own at the last published {@code header}, because
+     * a frame's cut holds for all open queries.
+     */
+    void closeDroppedQueries(ZoneFrame header) {
+        ZoneFrame.Builder notices = header.toBuilder();
+        openQueries.forEach((queryKey, served) -> {
+            if (served.buffer.hasDroppedDelta()) {
+                String refusal = served.buffer.findRefusal();
+                QueryDelta.Builder notice = QueryDelta.newBuilder().setQueryKey(queryKey);
+                notices.addDeltas(refusal == null ? notice.setDropped(true) : notice.setRefusal(refusal));
+            }
+        });
+        if (notices.getDeltasCount() > 0) {
+            notices.getDeltasList().forEach(notice -> closeQuery(notice.getQueryKey(), false));
+            sender.send(ZoneFrames.newBuilder().addFrames(notices).build());
+        }
+    }
+
     /** Adds waiting openings whose min_cut {@code isReached} to {@code group} until it is full. */
     void takeOpenings(OpeningGroup group, Predicate<List<Long>> isReached) {
         Iterator<OpenQuery> commands = waitingCommands.values().iterator();

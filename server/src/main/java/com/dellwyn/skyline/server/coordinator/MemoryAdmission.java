@@ -31,15 +31,17 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
     private record Restart(long byteCount, long deadlineNs) {}
 
     private final ZoneServices services;
-    private final long heapBytes = Runtime.getRuntime().maxMemory();
+    private final long heapBytes;
     private final long standbyLimitBytes;
-    private final ZoneMemory memory = new ZoneMemory(heapBytes);
+    private final ZoneMemory memory;
     private final Map<ZoneKey, Restart> restarts = new ConcurrentHashMap<>();
     private final Set<ZoneKey> loadingZones = new HashSet<>();
     private final RateLimiter warningLimiter = RateLimiter.create(0.1);
 
     MemoryAdmission(ZoneServices services, long standbyLimitBytes) {
         this.services = services;
+        heapBytes = services.runtime().getMaxHeapBytes();
+        memory = new ZoneMemory(heapBytes);
         this.standbyLimitBytes = standbyLimitBytes;
     }
 

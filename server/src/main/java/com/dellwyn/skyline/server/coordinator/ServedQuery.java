@@ -16,9 +16,9 @@ final class ServedQuery {
     /** When this query closes, once it is detached. */
     long expiryNs;
 
-    ServedQuery(QuerySpec spec, DeltaLog log, long firstCutNumber) {
+    ServedQuery(QuerySpec spec, DeltaLog log, DetailBudget details, long firstCutNumber) {
         QueryParameters parameters = GatewayQueries.toParameters(spec);
-        this.buffer = new DeltaBuffer(parameters, log);
+        this.buffer = new DeltaBuffer(parameters, log, details);
         this.query = new Query(parameters, buffer);
         this.spec = spec;
         this.firstCutNumber = firstCutNumber;

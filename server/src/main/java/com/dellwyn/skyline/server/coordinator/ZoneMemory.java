@@ -21,6 +21,7 @@ final class ZoneMemory {
 
     private final long heapBytes;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong detailBytes = new AtomicLong();
     private final Set<Account> accounts = ConcurrentHashMap.newKeySet();
 
     ZoneMemory(long heapBytes) {
@@ -44,6 +45,8 @@ final class ZoneMemory {
 
     /** The usage of one zone. Used on that zone's thread. */
     final class Account implements MemoryBudget {
+        final DetailBudget details = new DetailBudget(heapBytes, detailBytes);
+
         private volatile Usage usage = Usage.NONE;
         private boolean hasExceededLimit;
 
@@ -78,6 +81,7 @@ final class ZoneMemory {
 
         void close() {
             accounts.remove(this);
+            details.releaseCharges();
             usedBytes.addAndGet(-usage.getTotalBytes());
             usage = Usage.NONE;
         }

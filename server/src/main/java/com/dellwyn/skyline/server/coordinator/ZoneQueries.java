@@ -38,6 +38,7 @@ final class ZoneQueries {
     private final NodeRuntime runtime;
     private final AnswerHistory history;
     private final QueryBudget budget;
+    private final DetailBudget details;
     /** In the order in which they get their turn at openings. */
     private final SequencedMap<BoundedSender<ZoneFrames>, GatewayQueries> gateways = new LinkedHashMap<>();
 
@@ -58,7 +59,8 @@ final class ZoneQueries {
         this.zone = zone;
         this.executor = executor;
         this.runtime = runtime;
-        history = new AnswerHistory(zone::closeQuery, runtime::getMonotonicNs, specListener);
+        details = memory.details;
+        history = new AnswerHistory(zone::closeQuery, runtime::getMonotonicNs, specListener, details);
         budget = new QueryBudget(zone::estimateExtraCores, memory);
         header = ZoneFrame.newBuilder()
                 .setZoneInstance(runtime.getRandom().nextLong(1, Long.MAX_VALUE))
@@ -92,6 +94,7 @@ final class ZoneQueries {
      */
     void restoreQueries(Set<QuerySpec> specs) {
         zone.resumeQueries(history.replaceDetached(specs));
+        finishEncoding();
     }
 
     /** Opens or moves a query, at the first cut that reaches the command's min_cut. */
@@ -116,6 +119,7 @@ final class ZoneQueries {
 
     /** Sends the changes that led to {@code cut}. */
     void publishCut(long[] cut) {
+        finishEncoding();
         history.addCut(cut);
         header = header.toBuilder()
                 .clearCut()
@@ -187,6 +191,7 @@ final class ZoneQueries {
         }
         if (!moves.isEmpty()) {
             zone.moveQueries(moves);
+            finishEncoding();
         }
         servedGateways.forEach(queries -> queries.publishCut(header));
     }
@@ -210,11 +215,20 @@ final class ZoneQueries {
             first.getValue().takeOpenings(group, this::isReached);
         }
         group.openIn(zone);
+        finishEncoding();
         // An opening that delegates trucks also causes deltas for the queries of other gateways.
         gateways.values().stream()
                 .filter(GatewayQueries::hasUnsentDeltas)
                 .forEach(queries -> queries.publishCut(header));
         return group;
+    }
+
+    /** Must follow each step of the zone that encodes deltas, before they are sent. */
+    private void finishEncoding() {
+        if (details.releaseCharges()) {
+            gateways.values().forEach(queries -> queries.closeDroppedQueries(header));
+            history.closeDroppedQueries();
+        }
     }
 
     private boolean isReached(List<Long> minCut) {

@@ -33,6 +33,10 @@ public interface NodeRuntime {
 
     int getCoreCount();
 
+    default long getMaxHeapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
     /** Returns the schedule of the node's cluster, which changes as the cluster grows. */
     default TickSchedule getTickSchedule() {
         return TickSchedule.selectSchedule(1, 1);

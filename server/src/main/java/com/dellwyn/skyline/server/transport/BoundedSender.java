@@ -10,6 +10,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The thread-safe sending side of a server stream, which it ends when the peer leaves too many bytes unread. */
 public final class BoundedSender<T extends MessageLite> {
@@ -18,18 +19,32 @@ public final class BoundedSender<T extends MessageLite> {
 
     private final Queue<T> heldMessages = new ArrayDeque<>();
     private final ServerCallStreamObserver<T> observer;
-    private final long maxBacklogBytes;
+    private final BacklogBudget budget;
+
+    /** The bytes that gRPC may still hold. It frees them when the peer reads or disconnects, not when the stream is closed. */
+    private final AtomicLong chargedBytes = new AtomicLong();
 
     /** The bytes written since the stream was last ready. gRPC does not report how many of them are still queued. */
     private long backlogBytes;
 
     private volatile boolean isClosed;
+    private volatile boolean hasCallEnded;
 
     /** Must be called in the service method that received {@code observer}. */
-    public BoundedSender(StreamObserver<T> observer, long maxBacklogBytes) {
+    public BoundedSender(StreamObserver<T> observer, BacklogBudget budget) {
         this.observer = (ServerCallStreamObserver<T>) observer;
-        this.maxBacklogBytes = maxBacklogBytes;
-        this.observer.setOnCancelHandler(() -> isClosed = true);
+        this.budget = budget;
+        this.observer.setOnCancelHandler(this::onCallEnded);
+        this.observer.setOnCloseHandler(this::onCallEnded);
+        this.observer.setOnReadyHandler(this::releaseChargeIfSent);
+    }
+
+    /** Runs {@code handler} after this side has ended the call. Must be called in the service method. */
+    public void setCloseHandler(Runnable handler) {
+        observer.setOnCloseHandler(() -> {
+            onCallEnded();
+            handler.run();
+        });
     }
 
     public boolean isClosed() {
@@ -72,11 +87,29 @@ public final class BoundedSender<T extends MessageLite> {
 
     private void writeMessage(T message) {
         backlogBytes = observer.isReady() ? 0 : backlogBytes + message.getSerializedSize();
+        long maxBacklogBytes = budget.getStreamLimit(chargedBytes.get());
         if (backlogBytes > maxBacklogBytes) {
             close(Status.RESOURCE_EXHAUSTED.withDescription("the receiver has not caught up during " + backlogBytes
                     + " bytes, and the limit is " + maxBacklogBytes));
         } else if (!isClosed) {
             observer.onNext(message);
+            if (!observer.isReady()) {
+                budget.addBytes(message.getSerializedSize());
+                chargedBytes.addAndGet(message.getSerializedSize());
+                releaseChargeIfSent();
+            }
+        }
+    }
+
+    private void onCallEnded() {
+        isClosed = true;
+        hasCallEnded = true;
+        releaseChargeIfSent();
+    }
+
+    private void releaseChargeIfSent() {
+        if (hasCallEnded || observer.isReady()) {
+            budget.addBytes(-chargedBytes.getAndSet(0));
         }
     }
 

@@ -50,8 +50,11 @@ final class AnswerHistoryTest {
     @BeforeEach
     void createHistory() {
         evaluated.clear();
-        history =
-                new AnswerHistory(query -> assertThat(evaluated.remove(query)).isNotNull(), () -> nowNs, (_, _) -> {});
+        history = new AnswerHistory(
+                query -> assertThat(evaluated.remove(query)).isNotNull(),
+                () -> nowNs,
+                (_, _) -> {},
+                new ZoneMemory(Long.MAX_VALUE).openAccount().details);
         history.addCut(new long[] {sequence});
     }
 

@@ -47,6 +47,10 @@ class QueryBudgetTest {
     }
 
     private static ServedQuery createQuery() {
-        return new ServedQuery(QuerySpec.getDefaultInstance(), new DeltaLog(), 0);
+        return new ServedQuery(
+                QuerySpec.getDefaultInstance(),
+                new DeltaLog(),
+                new ZoneMemory(Long.MAX_VALUE).openAccount().details,
+                0);
     }
 }

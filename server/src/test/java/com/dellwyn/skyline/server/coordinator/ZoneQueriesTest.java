@@ -22,6 +22,7 @@ import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.proto.ResumePoint;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.runtime.SystemRuntime;
+import com.dellwyn.skyline.server.transport.BacklogBudget;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.dellwyn.skyline.server.transport.WindowedCall;
 import java.util.ArrayDeque;
@@ -36,24 +37,28 @@ import org.junit.jupiter.api.Test;
 class ZoneQueriesTest {
     private static final int QUERY_COUNT = 200;
 
-    private final Zone zone = new Zone(new Tile(0, -1, 1, -1, 1), 1, ZoneAssembler.Settings.DEFAULT, new Upstream() {
-        @Override
-        public void sendFilters(long subscription, byte[] difference) {}
-
-        @Override
-        public void sendInventory(StreamId stream, byte[] inventory) {}
-
-        @Override
-        public void resubscribe(StreamId stream) {}
-    });
+    private final Zone zone = createZone();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final ZoneMemory.Account memory = new ZoneMemory(1 << 30).openAccount();
     private final ZoneQueries queries = new ZoneQueries(zone, memory, tasks::add, SystemRuntime.INSTANCE, (_, _) -> {});
 
     private final WindowedCall<ZoneFrames> call = new WindowedCall<>();
-    private final BoundedSender<ZoneFrames> sender = new BoundedSender<>(call, Long.MAX_VALUE);
+    private final BoundedSender<ZoneFrames> sender = new BoundedSender<>(call, new BacklogBudget(Long.MAX_VALUE));
     private final QuerySpec.Builder spec =
             QuerySpec.newBuilder().setLatE7(400_000_000).setLonE7(-980_000_000).setThreshold(0.5);
+
+    static Zone createZone() {
+        return new Zone(new Tile(0, -1, 1, -1, 1), 1, ZoneAssembler.Settings.DEFAULT, new Upstream() {
+            @Override
+            public void sendFilters(long subscription, byte[] difference) {}
+
+            @Override
+            public void sendInventory(StreamId stream, byte[] inventory) {}
+
+            @Override
+            public void resubscribe(StreamId stream) {}
+        });
+    }
 
     @BeforeEach
     void queueOpeningsAndASnapshot() {

@@ -62,6 +62,14 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
         streams.clear();
     }
 
+    /** Reports all queries as dropped at the current cut, and sends no more changes for them. */
+    synchronized void dropQueries() {
+        streams.forEach(stream -> {
+            stream.queries.values().forEach(query -> query.isDropped = true);
+            stream.publishFrames();
+        });
+    }
+
     synchronized void publishFrames() {
         if (!isSilent) {
             sequence = Math.max(sequence, fleet.getSequence() - lagSequenceCount);
@@ -89,6 +97,7 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
 
     private static final class ServedQuery {
         OpenQuery request;
+        boolean isDropped;
         int answeredRevision;
         long answeredSequence;
         Map<String, Double> answer = Map.of();
@@ -166,7 +175,9 @@ final class FakeCoordinator extends CoordinatorGrpc.CoordinatorImplBase {
                         zone -> ZoneFrame.newBuilder()
                                 .setZoneInstance(zoneInstances.computeIfAbsent(zone, _ -> zoneInstances.size()))
                                 .addAllCut(List.of(sequence, FakeFleet.IDLE_SEQUENCE)));
-                if (open.getSpec().getLatE7() == refusedLatE7) {
+                if (query.isDropped) {
+                    frame.addDeltas(QueryDelta.newBuilder().setQueryKey(key).setDropped(true));
+                } else if (open.getSpec().getLatE7() == refusedLatE7) {
                     frame.addDeltas(QueryDelta.newBuilder().setQueryKey(key).setRefusal("threshold is too low"));
                 } else if (query.answeredRevision != open.getRevision() || query.answeredSequence != sequence) {
                     frame.addDeltas(createDelta(query).setQueryKey(key));

@@ -55,6 +55,22 @@ class WatchResumeTest {
         assertThat(held.resetCount).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void reopensAQueryThatItsZoneDropsForLackOfMemory(Transport transport) {
+        WatchClient client = new WatchClient(fixture, transport);
+        HeldAnswer held = client.subscribe("q", 45);
+        client.waitUntilCurrent();
+
+        preferred.canResume = false;
+        preferred.dropQueries();
+        fleet.commitChanges(Map.of("A", 0.0));
+        client.waitUntilCurrent();
+
+        assertThat(preferred.getQueryCount()).isEqualTo(1);
+        assertThat(held.resetCount).isEqualTo(2);
+    }
+
     @Test
     void continuesAtAFallbackForAClientThatSendsNoToken() {
         WatchClient client = new WatchClient(fixture, Transport.WEB_SOCKET);

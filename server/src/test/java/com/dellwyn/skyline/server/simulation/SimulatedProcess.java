@@ -50,6 +50,8 @@ public final class SimulatedProcess implements NodeRuntime {
     private boolean alive = true;
     private boolean paused;
 
+    private long maxHeapBytes = Runtime.getRuntime().maxMemory();
+
     public SimulatedProcess(Simulation simulation, int nodeId) {
         this.simulation = simulation;
         this.nodeId = nodeId;
@@ -135,6 +137,15 @@ public final class SimulatedProcess implements NodeRuntime {
         unreportedCostNs /= 2;
         cpuClockNs += unreportedCostNs;
         return cpuClockNs;
+    }
+
+    public void setMaxHeapBytes(long byteCount) {
+        maxHeapBytes = byteCount;
+    }
+
+    @Override
+    public long getMaxHeapBytes() {
+        return maxHeapBytes;
     }
 
     @Override

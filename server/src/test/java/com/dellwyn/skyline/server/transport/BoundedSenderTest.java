@@ -11,11 +11,54 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BoundedSenderTest {
+    private static final int HEAP_MB = 1024;
+    private static final StringValue MEGABYTE = StringValue.of("x".repeat((1 << 20) - 4));
+
+    private final BacklogBudget budget = new BacklogBudget((long) HEAP_MB << 20);
+
+    @Test
+    void stalledPeersShareOneLimitAndLeaveRoomForAReadingPeer() {
+        int peerCount = 20;
+        int queuedMb = Stream.generate(this::fillStalledCall)
+                .limit(peerCount)
+                .mapToInt(call -> call.messages.size())
+                .sum();
+
+        assertThat(queuedMb).isBetween(HEAP_MB / 8, HEAP_MB / 4 + peerCount);
+        WindowedCall<StringValue> call = new WindowedCall<>();
+        BoundedSender<StringValue> sender = new BoundedSender<>(call, budget);
+        call.extendWindow(1);
+        for (int round = 0; round < 50; round++) {
+            sender.send(MEGABYTE);
+            sender.send(MEGABYTE);
+            call.extendWindow(2);
+        }
+        assertThat(call.messages).hasSize(100);
+    }
+
+    @Test
+    void backlogIsReleasedWhenItIsReadOrItsCallEnds() {
+        fillStalledCall().cancelHandler.run();
+        fillStalledCall().closeHandler.run();
+        fillStalledCall().extendWindow(HEAP_MB);
+
+        assertThat(fillStalledCall().messages.size()).isEqualTo(HEAP_MB / 8);
+    }
+
+    private WindowedCall<StringValue> fillStalledCall() {
+        WindowedCall<StringValue> call = new WindowedCall<>();
+        BoundedSender<StringValue> sender = new BoundedSender<>(call, budget);
+        while (!sender.isClosed()) {
+            sender.send(MEGABYTE);
+        }
+        return call;
+    }
+
     @Test
     void heldAndImmediateMessagesKeepTheirOrder() {
         WindowedCall<StringValue> call = new WindowedCall<>();
         call.extendWindow(Integer.MAX_VALUE);
-        BoundedSender<StringValue> sender = new BoundedSender<>(call, 0);
+        BoundedSender<StringValue> sender = new BoundedSender<>(call, new BacklogBudget(0));
         List<StringValue> expected = Stream.of("small", "large".repeat(100_000), "held", "immediate", "last")
                 .map(StringValue::of)
                 .toList();

@@ -10,6 +10,8 @@ public final class WindowedCall<T> extends ServerCallStreamObserver<T> {
     public final List<T> messages = new CopyOnWriteArrayList<>();
     public final List<Status.Code> errorCodes = new CopyOnWriteArrayList<>();
     public int completionCount;
+    Runnable cancelHandler = () -> {};
+    Runnable closeHandler = () -> {};
     private int maxMessageCount;
     private Runnable readyHandler = () -> {};
 
@@ -49,7 +51,14 @@ public final class WindowedCall<T> extends ServerCallStreamObserver<T> {
     }
 
     @Override
-    public void setOnCancelHandler(Runnable handler) {}
+    public void setOnCancelHandler(Runnable handler) {
+        cancelHandler = handler;
+    }
+
+    @Override
+    public void setOnCloseHandler(Runnable handler) {
+        closeHandler = handler;
+    }
 
     @Override
     public void setCompression(String compression) {}

@@ -294,6 +294,10 @@ final class CoordinatorLink {
             opening.query.onRefusal(delta.getRefusal());
             return;
         }
+        if (delta.getDropped()) {
+            router.onOpeningsLost(List.of(opening));
+            return;
+        }
         if (delta.getDeferred()) {
             opening.window.onAnswered(opening, 0);
             router.repeatRelocation(opening);
