@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.proto.ClusterState;
@@ -10,6 +11,7 @@ import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ProcessIdentity;
+import com.dellwyn.skyline.server.proto.ReplicaMemory;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
 import com.dellwyn.skyline.server.proto.ReplicationGrpc;
 import com.dellwyn.skyline.server.proto.ReportResponse;
@@ -299,10 +301,12 @@ public final class ControlAgent implements AutoCloseable {
                     .build());
         }
         OptionalDouble lateCutShare = roles.measureLateCutShare();
-        boolean areReplicasFull = roles.areReplicasFull();
+        ReplicaMemory memory = roles.getReplicaMemory();
+        boolean areReplicasFull = RowLimits.refusesNewTrucks(memory);
         boolean hasNews = stopping
                 || offersView
                 || areReplicasFull != acceptedReport.getReplicasFull()
+                || RowLimits.refusesGrowth(memory) != RowLimits.refusesGrowth(acceptedReport.getMemory())
                 || (lateCutShare.orElse(0) > 0) != (acceptedReport.getLateCutShare() > 0)
                 || (state.getVersion() == 0 && reporterCount <= MAX_EAGER_REPORTER_COUNT)
                 || state.getVersion() != acceptedReport.getStateVersion()
@@ -323,6 +327,7 @@ public final class ControlAgent implements AutoCloseable {
                 .addAllZoneLoads(roles.getZoneLoads())
                 .setWarmingUp(roles.isWarmingUp())
                 .setReplicasFull(areReplicasFull)
+                .setMemory(memory)
                 .putAllMetrics(roles.getMetrics());
         lateCutShare.ifPresent(share -> report.setLateCutShare((float) share));
         ReportResponse response = client.sendReport((offersView ? report.clone().setState(state) : report).build());

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.server.proto.PartitionLoad;
+import com.dellwyn.skyline.server.proto.ReplicaMemory;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.StateMachine;
@@ -26,7 +27,7 @@ public interface LocalRoles {
 
     boolean isWarmingUp();
 
-    boolean areReplicasFull();
+    ReplicaMemory getReplicaMemory();
 
     /**
      * Returns the share of the gateway's zones whose cuts were recently older than 1 s, or empty if it has none. Must be

@@ -5,9 +5,11 @@ import com.dellwyn.skyline.api.PartitionStatus;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.api.ZoneStatus;
 import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.control.plan.Observation;
+import com.dellwyn.skyline.server.control.plan.ReplicaCapacity;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
@@ -15,6 +17,7 @@ import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -36,8 +39,18 @@ final class StatusBuilder {
         observation.getLiveReports().stream()
                 .filter(NodeReport::getReplicasFull)
                 .forEachOrdered(report -> status.addProblems(
-                        "New trucks are refused, because node %d has no memory for them. Raise its heap_mb or add nodes."
-                                .formatted(report.getMember().getNodeId())));
+                        "New trucks%s are refused, because node %d has no memory for them. Raise its heap_mb or add nodes."
+                                .formatted(
+                                        RowLimits.refusesGrowth(report.getMemory())
+                                                ? " and updates that enlarge a truck"
+                                                : "",
+                                        report.getMember().getNodeId())));
+        List<Integer> blockedPartitions = ReplicaCapacity.findBlockedPartitions(state, observation);
+        if (!blockedPartitions.isEmpty()) {
+            status.addProblems(
+                    "No node has memory to replace a silent or draining replica of partitions %s. Add a node or raise heap_mb."
+                            .formatted(blockedPartitions));
+        }
         Map<ZoneAssignment, ZoneLoad> zones = new LinkedHashMap<>();
         StateView.listAssignments(KdTree.decode(state.getZonesList()))
                 .forEach(assignment -> zones.put(assignment, ZoneLoad.getDefaultInstance()));

@@ -11,6 +11,7 @@ import com.dellwyn.skyline.server.model.EnginePools;
 import com.dellwyn.skyline.server.partition.PartitionRole;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
+import com.dellwyn.skyline.server.proto.ReplicaMemory;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
@@ -32,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 /** Everything that a node serves on its peer port for the data path: replication, partitions and zones. */
 public final class BackendRoles implements LocalRoles, AutoCloseable {
     private static final int MAX_POOL_THREAD_COUNT = 16;
-
-    /** Leaders and snapshots copy the rows, so the peak is about three times this. See journal/memory-admission.md. */
-    private static final double MAX_ROW_HEAP_SHARE = 0.2;
 
     private final NodeEnvironment environment;
     private final Resources resources = new Resources();
@@ -153,9 +151,8 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
     }
 
     @Override
-    public boolean areReplicasFull() {
-        return partitionRole.getRowByteCount()
-                > MAX_ROW_HEAP_SHARE * Runtime.getRuntime().maxMemory();
+    public ReplicaMemory getReplicaMemory() {
+        return partitionRole.getReplicaMemory();
     }
 
     @Override

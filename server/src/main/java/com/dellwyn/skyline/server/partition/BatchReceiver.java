@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition;
 
+import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.partition.state.Formats;
 import com.dellwyn.skyline.server.partition.state.Screenings;
 import com.dellwyn.skyline.server.proto.partition.BatchReplies;
@@ -19,13 +20,16 @@ final class BatchReceiver implements StreamObserver<UpdateBatches> {
     private final ProposalBatcher batcher;
     private final Executor groupExecutor;
     private final ReplyStream replies;
+    private final long heapBytes;
 
     /** Must be called in the service method that received {@code call}. */
     BatchReceiver(
             ServerCallStreamObserver<BatchReplies> call,
             Map<Integer, HostedPartition> partitions,
             ProposalBatcher batcher,
-            Executor groupExecutor) {
+            Executor groupExecutor,
+            long heapBytes) {
+        this.heapBytes = heapBytes;
         this.partitions = partitions;
         this.batcher = batcher;
         this.groupExecutor = groupExecutor;
@@ -36,7 +40,7 @@ final class BatchReceiver implements StreamObserver<UpdateBatches> {
     public void onNext(UpdateBatches message) {
         try {
             message.getBatchesList().forEach(Formats::checkBatch);
-            groupExecutor.execute(() -> message.getBatchesList().forEach(this::screenAndSubmit));
+            groupExecutor.execute(() -> submitBatches(message));
         } catch (IllegalArgumentException exception) {
             replies.closeStream(Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
         } catch (RejectedExecutionException exception) {
@@ -52,6 +56,19 @@ final class BatchReceiver implements StreamObserver<UpdateBatches> {
     @Override
     public void onCompleted() {
         replies.closeStream(Status.CANCELLED);
+    }
+
+    /** The gateway learns of a full node through control, which takes a second and may have no leader. */
+    private void submitBatches(UpdateBatches message) {
+        long rowBytes = 0;
+        for (HostedPartition hosted : partitions.values()) {
+            rowBytes += hosted.getRowByteCount();
+        }
+        boolean refusesGrowth = RowLimits.refusesGrowth(rowBytes, heapBytes);
+        for (UpdateBatch batch : message.getBatchesList()) {
+            screenAndSubmit(
+                    refusesGrowth ? batch.toBuilder().setForbidsGrowth(true).build() : batch);
+        }
     }
 
     private void screenAndSubmit(UpdateBatch batch) {

@@ -152,6 +152,11 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         return rowByteCount;
     }
 
+    /** Tells open exports that only they still keep the current rows on the heap. */
+    void discardRows() {
+        state.getTrucks().markDiscarded();
+    }
+
     void sampleAge() {
         ageMeter.recordSample(getReplica().getLeaderNodeId().isPresent());
     }
@@ -272,6 +277,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
 
     @Override
     public void installSnapshot(List<byte[]> chunks) {
+        discardRows();
         state = Snapshots.restoreState(partition, chunks);
         publishProgress();
         feed.recordGap();

@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.partition.routing.Peers;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
+import com.dellwyn.skyline.server.proto.ReplicaMemory;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -64,7 +65,7 @@ public final class PartitionRole implements AutoCloseable {
         ClusterClock clock = new ClusterClock(peers, views, proposalExecutor);
         environment =
                 new HostedPartition.Environment(observer, remotes, feeds, views, clock, positionTtl, registry, runtime);
-        ExportCaptures exports = new ExportCaptures(runtime);
+        ExportCaptures exports = new ExportCaptures(runtime, dataDirectory, host.getDisk(), runtime.getMaxHeapBytes());
         service = new PartitionService(partitions, exports, remotes, proposalExecutor, host.getExecutor(), runtime);
         TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeExpiredExports);
         TaskGuard.repeatTask(
@@ -99,6 +100,7 @@ public final class PartitionRole implements AutoCloseable {
         HostedPartition hosted = partitions.remove(partition);
         host.deleteReplica(partition);
         if (hosted != null) {
+            hosted.discardRows();
             try {
                 hosted.getFeed().deleteFeed();
             } catch (IOException exception) {
@@ -119,10 +121,10 @@ public final class PartitionRole implements AutoCloseable {
     }
 
     /** Returns the heap usage of the trucks, tombstones and pointers of all local replicas. */
-    public long getRowByteCount() {
-        return partitions.values().stream()
-                .mapToLong(HostedPartition::getRowByteCount)
-                .sum();
+    public ReplicaMemory getReplicaMemory() {
+        ReplicaMemory.Builder memory = ReplicaMemory.newBuilder().setHeapBytes(runtime.getMaxHeapBytes());
+        partitions.forEach((partition, hosted) -> memory.putRowBytes(partition, hosted.getRowByteCount()));
+        return memory.build();
     }
 
     @Override

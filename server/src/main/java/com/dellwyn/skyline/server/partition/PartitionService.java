@@ -84,7 +84,12 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
 
     @Override
     public StreamObserver<UpdateBatches> applyBatches(StreamObserver<BatchReplies> observer) {
-        return new BatchReceiver((ServerCallStreamObserver<BatchReplies>) observer, partitions, batcher, groupExecutor);
+        return new BatchReceiver(
+                (ServerCallStreamObserver<BatchReplies>) observer,
+                partitions,
+                batcher,
+                groupExecutor,
+                runtime.getMaxHeapBytes());
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition;
 import static org.awaitility.Awaitility.await;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.replication.RaftTestCluster;
@@ -72,7 +73,7 @@ final class PartitionCluster implements AutoCloseable {
     }
 
     long getRowByteCount(int nodeId) {
-        return roles.get(nodeId).getRowByteCount();
+        return RowLimits.sumRowBytes(roles.get(nodeId).getReplicaMemory());
     }
 
     /** Returns a gateway with an empty cache. */

@@ -1,12 +1,15 @@
 package com.dellwyn.skyline.server.control.plan;
 
+import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Summarizes the nodes' reports for the gateways' budgets. */
 public final class LoadAssessor {
@@ -27,12 +30,17 @@ public final class LoadAssessor {
         ClusterLoad.Builder load = ClusterLoad.newBuilder()
                 .setLag(assessLag(state, observation))
                 .addAllEquipmentNames(equipmentSampleTimesMs.keySet());
-        observation.getLiveReports().stream()
-                .filter(NodeReport::getReplicasFull)
-                .mapToInt(report -> report.getMember().getNodeId())
-                .min()
-                .ifPresent(load::setFullNodeId);
+        findNodeId(observation, NodeReport::getReplicasFull).ifPresent(load::setFullNodeId);
+        load.setForbidsGrowth(findNodeId(observation, report -> RowLimits.refusesGrowth(report.getMemory()))
+                .isPresent());
         return load.build();
+    }
+
+    private static OptionalInt findNodeId(Observation observation, Predicate<NodeReport> filter) {
+        return observation.getLiveReports().stream()
+                .filter(filter)
+                .mapToInt(report -> report.getMember().getNodeId())
+                .min();
     }
 
     private static Lag assessLag(ClusterState state, Observation observation) {

@@ -47,7 +47,9 @@ public final class Planner {
     /** Returns version 1, or empty while {@code reporters}, sorted by id, lack a partition or a coordinator role. */
     public static Optional<ClusterState> createInitialState(
             String clusterId, List<Member> reporters, List<Integer> founderIds, int partitionCount) {
-        List<Member> members = new RolePlanner(reporters, founderIds, _ -> false).planRoles(false, partitionCount, 0);
+        List<Member> members = new RolePlanner(
+                        reporters, founderIds, _ -> false, new ReplicaCapacity(List.of(), List.of()))
+                .planRoles(false, partitionCount, 0);
         List<Integer> coordinatorIds = members.stream()
                 .filter(member -> Observation.isAssignable(member, Roles.COORDINATOR))
                 .map(Member::getNodeId)
@@ -190,7 +192,8 @@ public final class Planner {
         RolePlanner planner = new RolePlanner(
                 state.getMembersList(),
                 state.getControlGroup().getTargetNodeIdsList(),
-                nodeId -> isGone(nodeId, observation));
+                nodeId -> isGone(nodeId, observation),
+                new ReplicaCapacity(state.getPartitionsList(), observation.getLiveReports()));
         planner.activateZoneOwners(Set.copyOf(ownerIds));
         List<Member> members = planner.planRoles(state.getDivided(), state.getPartitionsCount(), ownerIds.size());
         return state.toBuilder()
@@ -218,7 +221,8 @@ public final class Planner {
                         state.getMembersList(),
                         observation,
                         nodeId -> isGone(nodeId, observation),
-                        state.getVersion() + 1)
+                        state.getVersion() + 1,
+                        new ReplicaCapacity(groups, observation.getLiveReports()))
                 .planGroups(groups);
     }
 

@@ -1,5 +1,8 @@
 package com.dellwyn.skyline.server.control.plan;
 
+import static com.dellwyn.skyline.server.control.plan.ReplicaCapacity.REBALANCE_HEAP_SHARE;
+import static com.dellwyn.skyline.server.control.plan.ReplicaCapacity.REPAIR_HEAP_SHARE;
+
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Observation.GroupLeader;
@@ -33,9 +36,17 @@ final class ReplicaPlanner {
     private final IntPredicate isGone;
     private final long nextVersion;
     private final ReplicaSelector selector;
+    private final ReplicaCapacity capacity;
     private final Map<Integer, Integer> moveCounts = new HashMap<>();
 
-    ReplicaPlanner(String role, List<Member> members, Observation observation, IntPredicate isGone, long nextVersion) {
+    ReplicaPlanner(
+            String role,
+            List<Member> members,
+            Observation observation,
+            IntPredicate isGone,
+            long nextVersion,
+            ReplicaCapacity capacity) {
+        this.capacity = capacity;
         this.role = role;
         this.observation = observation;
         this.isGone = isGone;
@@ -148,23 +159,30 @@ final class ReplicaPlanner {
             List<Integer> keptIds = removeId(targetIds, nodeId);
             Member member = selector.getMember(nodeId);
             boolean isLost = isGone.test(nodeId) || (member.getDraining() && member.getDown());
-            boolean isMisplaced =
-                    member.getDraining() || !Roles.isActive(member, role) || selector.sharesMachine(nodeId, keptIds);
+            boolean mustLeave = member.getDraining() || selector.sharesMachine(nodeId, keptIds);
+            boolean isMisplaced = mustLeave || !Roles.isActive(member, role);
             // A lost node may be the one that a move waits for, so its replacement cannot wait for that move.
             // While another node is suspended, a move would take away one of only two voters.
             if (isLost || (isMisplaced && !isMoving(group) && !hasOtherSuspendedNode(group, nodeId))) {
-                Optional<Integer> replacementId = selector.selectNode(keptIds);
+                Optional<Integer> replacementId =
+                        selectNode(group, keptIds, isLost || mustLeave ? REPAIR_HEAP_SHARE : REBALANCE_HEAP_SHARE);
                 if (replacementId.isPresent()) {
                     return startMove(group, keptIds, replacementId.get());
                 }
             }
         }
         if (targetIds.size() < REPLICA_COUNT && !isMoving(group)) {
-            return selector.selectNode(targetIds)
+            return selectNode(group, targetIds, REPAIR_HEAP_SHARE)
                     .map(nodeId -> startMove(group, targetIds, nodeId))
                     .orElse(group);
         }
         return group;
+    }
+
+    private Optional<Integer> selectNode(GroupPlacement group, List<Integer> keptIds, double heapShare) {
+        return selector.selectNodeWithMemory(
+                keptIds,
+                nodeId -> !group.getTargetNodeIdsList().contains(nodeId) && capacity.canHost(nodeId, group, heapShare));
     }
 
     private static boolean hasOtherSuspendedNode(GroupPlacement group, int nodeId) {
@@ -182,9 +200,9 @@ final class ReplicaPlanner {
                 .toList();
         for (int sourceId : sourceIds) {
             List<Integer> keptIds = removeId(targetIds, sourceId);
-            Optional<Integer> betterId = selector.selectNode(keptIds)
+            Optional<Integer> betterId = selectNode(group, keptIds, REBALANCE_HEAP_SHARE)
                     .filter(observation::mayTakeWork)
-                    .filter(nodeId -> isBetterHost(nodeId, sourceId, keptIds));
+                    .filter(nodeId -> isBetterHost(group, nodeId, sourceId, keptIds));
             if (betterId.isPresent()) {
                 return startMove(group, keptIds, betterId.get());
             }
@@ -192,10 +210,12 @@ final class ReplicaPlanner {
         return group;
     }
 
-    private boolean isBetterHost(int nodeId, int sourceId, List<Integer> keptIds) {
+    private boolean isBetterHost(GroupPlacement group, int nodeId, int sourceId, List<Integer> keptIds) {
         long siteGain = selector.countInSameSite(sourceId, keptIds) - selector.countInSameSite(nodeId, keptIds);
         return siteGain > 0
-                || (siteGain == 0 && selector.getReplicaCount(sourceId) - selector.getReplicaCount(nodeId) >= 2);
+                || (siteGain == 0
+                        && (selector.getReplicaCount(sourceId) - selector.getReplicaCount(nodeId) >= 2
+                                || capacity.isOverfilledBy(sourceId, group)));
     }
 
     private GroupPlacement startMove(GroupPlacement group, List<Integer> keptIds, int addedId) {
@@ -206,6 +226,7 @@ final class ReplicaPlanner {
             return group;
         }
         countMove(targetIds);
+        capacity.addReplica(addedId, group);
         group.getTargetNodeIdsList().forEach(nodeId -> selector.adjustReplicaCount(nodeId, -1));
         targetIds.forEach(nodeId -> selector.adjustReplicaCount(nodeId, 1));
         List<Integer> leavingIds = new ArrayList<>(StateView.getHostNodeIds(group));

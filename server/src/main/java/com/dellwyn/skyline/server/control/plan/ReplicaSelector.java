@@ -10,6 +10,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
@@ -32,14 +33,14 @@ final class ReplicaSelector {
         }
     }
 
-    /** Returns the best node to join {@code keptNodeIds}, or empty if every machine is taken. */
-    Optional<Integer> selectNode(List<Integer> keptNodeIds) {
+    /** Returns the best node that {@code hasMemory} to join {@code keptNodeIds}, or empty if there is none. */
+    Optional<Integer> selectNodeWithMemory(List<Integer> keptNodeIds, Predicate<Integer> hasMemory) {
         return streamCandidatesBySite(keptNodeIds)
-                .flatMap(nodeIds -> nodeIds.findFirst().stream())
+                .flatMap(nodeIds -> nodeIds.filter(hasMemory).findFirst().stream())
                 .min(createOrder(keptNodeIds, _ -> 0));
     }
 
-    /** The same, but ties go to the least {@code cost}, which takes a pass over all nodes. */
+    /** For an empty group. Ties go to the least {@code cost}, which takes a pass over all nodes. */
     Optional<Integer> selectNode(List<Integer> keptNodeIds, ToIntFunction<Integer> cost) {
         return streamCandidatesBySite(keptNodeIds).flatMap(nodeIds -> nodeIds).min(createOrder(keptNodeIds, cost));
     }

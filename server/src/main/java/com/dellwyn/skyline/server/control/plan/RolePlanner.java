@@ -36,9 +36,11 @@ final class RolePlanner {
     private final List<Member> members;
     private final Collection<Integer> controlIds;
     private final IntPredicate isGone;
+    private final ReplicaCapacity capacity;
 
     /** A node that is down keeps its position in a pool until it {@code isGone}. */
-    RolePlanner(List<Member> members, Collection<Integer> controlIds, IntPredicate isGone) {
+    RolePlanner(List<Member> members, Collection<Integer> controlIds, IntPredicate isGone, ReplicaCapacity capacity) {
+        this.capacity = capacity;
         this.members = new ArrayList<>(members);
         this.controlIds = controlIds;
         this.isGone = isGone;
@@ -56,8 +58,11 @@ final class RolePlanner {
 
     /** Returns whether a pool could still grow. */
     static boolean hasSpare(ClusterState state) {
-        RolePlanner planner =
-                new RolePlanner(state.getMembersList(), state.getControlGroup().getTargetNodeIdsList(), _ -> false);
+        RolePlanner planner = new RolePlanner(
+                state.getMembersList(),
+                state.getControlGroup().getTargetNodeIdsList(),
+                _ -> false,
+                new ReplicaCapacity(List.of(), List.of()));
         return state.getMembersList().stream()
                 .anyMatch(member -> member.getIdleRolesCount() > 0
                         && countActiveRoles(member) == 0
@@ -100,6 +105,7 @@ final class RolePlanner {
         fillPool(Roles.COORDINATOR, (int) (supplyRatio * demands[1]));
         fillPool(Roles.GATEWAY, gatewayCoreCount);
         fillPool(Roles.COORDINATOR, (int) coordinatorCoreCount);
+        addPartitionMemory();
         return members;
     }
 
@@ -130,6 +136,25 @@ final class RolePlanner {
                 return;
             }
             members.set(members.indexOf(next.get()), activateRole(next.get(), role));
+        }
+    }
+
+    /** Enlarges the partition pool until the replicas fit, even if nodes must work in two roles. */
+    private void addPartitionMemory() {
+        while (true) {
+            IntPredicate isNeeded = capacity.findNeededNodes(members.stream()
+                    .filter(member -> Roles.isActive(member, Roles.PARTITION) && isRetained(member))
+                    .map(Member::getNodeId)
+                    .toList());
+            Optional<Member> next = members.stream()
+                    .filter(member -> member.getIdleRolesList().contains(Roles.PARTITION)
+                            && Observation.isAvailable(member)
+                            && isNeeded.test(member.getNodeId()))
+                    .min(Comparator.comparing(this::isReserved).thenComparingLong(RolePlanner::countActiveRoles));
+            if (next.isEmpty()) {
+                return;
+            }
+            members.set(members.indexOf(next.get()), activateRole(next.get(), Roles.PARTITION));
         }
     }
 

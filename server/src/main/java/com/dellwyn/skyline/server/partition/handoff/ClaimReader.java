@@ -4,6 +4,7 @@ import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.RowRange;
 import com.dellwyn.skyline.server.partition.state.RowTable;
+import com.dellwyn.skyline.server.partition.state.RowView;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.Claims;
@@ -38,11 +39,17 @@ public final class ClaimReader {
                                 .getFreezeSequence()));
         RowTable pointers = state.getPointers();
         if (request.getBucketCount() > 0) {
-            RowRange allRows = state.getTrucks().copyAll();
-            RowRange allPointers = pointers.copyAll();
-            return () -> claims.addAllRows(scanBucket(allRows, _ -> request.getPartition(), request, partitionCount))
-                    .addAllPointers(scanBucket(allPointers, Rows::getOwner, request, partitionCount))
-                    .build();
+            RowView allRows = state.getTrucks().openView();
+            RowView allPointers = pointers.openView();
+            return () -> {
+                try (allRows;
+                        allPointers) {
+                    return claims.addAllRows(
+                                    scanBucket(allRows.getRows(), _ -> request.getPartition(), request, partitionCount))
+                            .addAllPointers(scanBucket(allPointers.getRows(), Rows::getOwner, request, partitionCount))
+                            .build();
+                }
+            };
         }
         claims.addAllRows(state.findOwnedTrucks(request.getTruckIdsList()));
         for (ByteString id : request.getTruckIdsList()) {

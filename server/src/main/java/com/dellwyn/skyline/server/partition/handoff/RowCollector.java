@@ -4,6 +4,7 @@ import com.dellwyn.skyline.server.partition.state.Directory;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
 import com.dellwyn.skyline.server.partition.state.PositionExpiry;
 import com.dellwyn.skyline.server.partition.state.RowRange;
+import com.dellwyn.skyline.server.partition.state.RowView;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.Command;
@@ -32,7 +33,7 @@ public final class RowCollector {
 
     private static final int MAX_ROWS_PER_ENTRY = 2_000;
 
-    private record AgedRows(RowRange rows, long ageMs) {}
+    private record AgedRows(RowView view, long ageMs) {}
 
     private final LedPartition local;
     private final RemotePartitions remotes;
@@ -46,20 +47,23 @@ public final class RowCollector {
     public void dropPointers(int partitionCount) {
         long sequence = local.readState(PartitionState::getSequence);
         AgedRows pointers =
-                local.readState(state -> new AgedRows(state.getPointers().copyAll(), state.getAgeMs()));
+                local.readState(state -> new AgedRows(state.getPointers().openView(), state.getAgeMs()));
         Map<Integer, List<Ownership>> trucksByDirectory = new TreeMap<>();
-        for (int index = 0; index < pointers.rows().getSlotCount(); index++) {
-            byte[] row = pointers.rows().getRow(index);
-            if (row == null || pointers.ageMs() - Rows.getPointerAgeMs(row) < POINTER_RETENTION_MS) {
-                continue;
-            }
-            int directory = TruckIds.findDirectory(Rows.getId(row), partitionCount);
-            if (directory != local.getPartition()) {
-                trucksByDirectory
-                        .computeIfAbsent(directory, _ -> new ArrayList<>())
-                        .add(pointers.rows().toOwnership(index).toBuilder()
-                                .setOwner(Rows.getOwner(row))
-                                .build());
+        try (RowView view = pointers.view()) {
+            RowRange rows = view.getRows();
+            for (int index = 0; index < rows.getSlotCount(); index++) {
+                byte[] row = rows.getRow(index);
+                if (row == null || pointers.ageMs() - Rows.getPointerAgeMs(row) < POINTER_RETENTION_MS) {
+                    continue;
+                }
+                int directory = TruckIds.findDirectory(Rows.getId(row), partitionCount);
+                if (directory != local.getPartition()) {
+                    trucksByDirectory
+                            .computeIfAbsent(directory, _ -> new ArrayList<>())
+                            .add(rows.toOwnership(index).toBuilder()
+                                    .setOwner(Rows.getOwner(row))
+                                    .build());
+                }
             }
         }
         trucksByDirectory.forEach((directory, trucks) -> {
@@ -76,9 +80,9 @@ public final class RowCollector {
     /** Deletes the tombstones past retention whose directory is this partition. Handoff brings the others there. */
     public void expireTombstones(int partitionCount) {
         AgedRows trucks =
-                local.readState(state -> new AgedRows(state.getTrucks().copyAll(), state.getAgeMs()));
+                local.readState(state -> new AgedRows(state.getTrucks().openView(), state.getAgeMs()));
         List<Ownership> expired = selectRows(
-                trucks.rows(),
+                trucks.view(),
                 row -> Directory.isExpiredTombstone(row, trucks.ageMs())
                         && TruckIds.findDirectory(Rows.getId(row), partitionCount) == local.getPartition());
 
@@ -90,14 +94,14 @@ public final class RowCollector {
 
     /** Marks the trucks that have had no position update for {@code ttl} of the partition's age. */
     public void expirePositions(Duration ttl, boolean isIdle) {
-        record Scan(RowRange rows, PositionExpiry expiry) {}
+        record Scan(RowView view, PositionExpiry expiry) {}
         if (isIdle && local.readState(state -> state.getTrucks().getRowCount()) > 0) {
             // Only an entry advances the age.
             commitExpiry(List.of(), ttl);
         }
         Scan scan = local.readState(
-                state -> new Scan(state.getTrucks().copyAll(), state.createPositionExpiry(ttl.toMillis())));
-        Lists.partition(selectRows(scan.rows(), scan.expiry()::isDue), MAX_ROWS_PER_ENTRY)
+                state -> new Scan(state.getTrucks().openView(), state.createPositionExpiry(ttl.toMillis())));
+        Lists.partition(selectRows(scan.view(), scan.expiry()::isDue), MAX_ROWS_PER_ENTRY)
                 .forEach(batch -> commitExpiry(batch, ttl));
     }
 
@@ -107,15 +111,19 @@ public final class RowCollector {
                         ExpirePositions.newBuilder().addAllTrucks(trucks).setTtlMs(ttl.toMillis())));
     }
 
-    private static List<Ownership> selectRows(RowRange rows, Predicate<byte[]> filter) {
-        List<Ownership> selected = new ArrayList<>();
-        for (int index = 0; index < rows.getSlotCount(); index++) {
-            byte[] row = rows.getRow(index);
-            if (row != null && filter.test(row)) {
-                selected.add(rows.toOwnership(index));
+    /** Closes {@code view}. */
+    private static List<Ownership> selectRows(RowView view, Predicate<byte[]> filter) {
+        try (view) {
+            RowRange rows = view.getRows();
+            List<Ownership> selected = new ArrayList<>();
+            for (int index = 0; index < rows.getSlotCount(); index++) {
+                byte[] row = rows.getRow(index);
+                if (row != null && filter.test(row)) {
+                    selected.add(rows.toOwnership(index));
+                }
             }
+            return selected;
         }
-        return selected;
     }
 
     private void relocateAndDrop(int directory, List<Ownership> trucks, long sequence) {

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.routing;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import io.grpc.Status;
@@ -67,7 +68,7 @@ final class Outbox {
 
     /** Returns the batches to send to the partition's leader now: those due for another attempt, then new ones. */
     List<PendingBatch> collectDueBatches(
-            int leaderNodeId, Leaders leaders, ClusterView view, boolean mayRegister, long nowNanos) {
+            int leaderNodeId, Leaders leaders, ClusterView view, ClusterLoad load, long nowNanos) {
         batches.values().removeIf(batch -> batch.streamTrucks().allMatch(PendingTruck::isFinished));
         List<PendingBatch> dueBatches = new ArrayList<>();
         long maxWaitNanos = 0;
@@ -87,7 +88,7 @@ final class Outbox {
                 && nextNumber - getFirstPendingNumber() < WINDOW_BATCH_COUNT
                 && (queue.size() >= MAX_BATCH_UPDATE_COUNT
                         || nowNanos - lastBatchNanos >= maxWaitNanos / WAIT_DIVISOR)) {
-            dueBatches.add(createBatch(view, mayRegister, nowNanos));
+            dueBatches.add(createBatch(view, load, nowNanos));
             lastBatchNanos = nowNanos;
         }
         return dueBatches;
@@ -123,18 +124,19 @@ final class Outbox {
         return !queue.isEmpty();
     }
 
-    private PendingBatch createBatch(ClusterView view, boolean mayRegister, long nowNanos) {
+    private PendingBatch createBatch(ClusterView view, ClusterLoad load, long nowNanos) {
         UpdateBatch.Builder message = UpdateBatch.newBuilder()
                 .setPartition(partition)
                 .setSessionId(sessionId)
                 .setNumber(nextNumber)
+                .setForbidsGrowth(load.getForbidsGrowth())
                 .setFirstPendingNumber(getFirstPendingNumber());
         List<PendingTruck> trucks = new ArrayList<>();
         int updateCount = 0;
         int byteCount = 0;
         while (updateCount < MAX_BATCH_UPDATE_COUNT && byteCount < MAX_BATCH_BYTES && dropFinishedTrucks()) {
             PendingTruck truck = queue.removeFirst();
-            Operation operation = truck.createOperation(view, mayRegister);
+            Operation operation = truck.createOperation(view, !load.hasFullNodeId());
             message.addOperations(operation);
             trucks.add(truck);
             updateCount += Math.max(1, operation.getUpdatesCount());

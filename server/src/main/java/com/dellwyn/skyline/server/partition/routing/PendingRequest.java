@@ -24,6 +24,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** The results of one client request so far. After construction, only the router's thread uses it. */
 final class PendingRequest {
+    static final Status NO_MEMORY = Status.RESOURCE_EXHAUSTED.withDescription(
+            "this update or an earlier one of its truck adds a truck, fixes or a longer equipment name, but a node has no"
+                    + " memory for that; raise heap_mb of the node that status names, or add nodes");
+
     /** Callers encode a larger response off the router's thread. */
     private static final int MAX_INLINE_RESULT_COUNT = 256;
 
@@ -77,6 +81,10 @@ final class PendingRequest {
     }
 
     void setOutcome(int index, int partition, BatchResult batch, int outcomeIndex) {
+        if (batch.getOutcomes(outcomeIndex) == Outcome.NO_MEMORY) {
+            setError(index, NO_MEMORY);
+            return;
+        }
         if (batch.getOutcomes(outcomeIndex) == Outcome.FORGOTTEN) {
             setError(
                     index,

@@ -201,7 +201,7 @@ public final class UpdateRouter implements AutoCloseable {
     private int sendDueBatches() {
         long nowNanos = runtime.getMonotonicNs();
         ClusterView view = views.get();
-        boolean mayRegister = !loads.get().hasFullNodeId();
+        ClusterLoad load = loads.get();
         int operationCount = 0;
         for (Map.Entry<Integer, Outbox> entry : outboxes.entrySet()) {
             int partition = entry.getKey();
@@ -215,7 +215,7 @@ public final class UpdateRouter implements AutoCloseable {
                 continue;
             }
             int nodeId = leaders.getLeader(partition);
-            for (PendingBatch batch : outbox.collectDueBatches(nodeId, leaders, view, mayRegister, nowNanos)) {
+            for (PendingBatch batch : outbox.collectDueBatches(nodeId, leaders, view, load, nowNanos)) {
                 getStream(nodeId).addBatch(batch, nowNanos);
                 operationCount += batch.message.getOperationsCount();
             }
@@ -307,14 +307,17 @@ public final class UpdateRouter implements AutoCloseable {
             Outcome outcome = result.getOutcomes(outcomeIndex);
             if (truck == null) {
                 outcomeIndex++;
-            } else if (outcome == Outcome.APPLIED || outcome == Outcome.SUPERSEDED || outcome == Outcome.FORGOTTEN) {
+            } else if (outcome == Outcome.APPLIED
+                    || outcome == Outcome.SUPERSEDED
+                    || outcome == Outcome.FORGOTTEN
+                    || (outcome == Outcome.NO_MEMORY && !truck.isLookup)) {
                 int endIndex = outcomeIndex + batch.message.getOperations(index).getUpdatesCount();
                 for (; outcomeIndex < endIndex; outcomeIndex++) {
                     truck.finishNext(partition, result, outcomeIndex);
                 }
                 owners.putOwner(truck.hash, partition);
                 if (!truck.isFinished()) {
-                    rerouteTruck(truck, partition, outcome, redirects);
+                    rerouteTruck(truck, partition, result.getOutcomes(endIndex - 1), redirects);
                 }
             } else {
                 outcomeIndex++;
@@ -332,6 +335,7 @@ public final class UpdateRouter implements AutoCloseable {
                 routeToOwner(truck, redirect.getOwner(), redirect.hasGrant() ? redirect.getGrant() : null);
             }
             case NOT_REGISTERED -> onNotRegistered(truck);
+            case NO_MEMORY -> truck.failRemaining(PendingRequest.NO_MEMORY);
             case IN_HANDOFF -> retryAfterHandoff(truck, partition);
             // The truck has more updates, or the attempt that committed had its operation withdrawn.
             default -> getOutbox(partition).addTruck(truck);

@@ -254,10 +254,14 @@ public final class PartitionState {
                 BatchResult.newBuilder().setNumber(batch.getNumber()).setSequence(sequence);
         for (Operation operation : batch.getOperationsList()) {
             if (operation.getUpdatesCount() > 0) {
-                executeUpdates(operation, command, result, effects);
+                executeUpdates(operation, batch.getForbidsGrowth(), command, result, effects);
             } else if (operation.getTruckId().isEmpty()) {
                 result.addOutcomes(Outcome.WITHDRAWN);
             } else if (!answerLookup(operation, result)) {
+                if (operation.hasFirstOwner() && batch.getForbidsGrowth()) {
+                    result.addOutcomes(Outcome.NO_MEMORY);
+                    continue;
+                }
                 addRedirect(
                         result,
                         operation.hasFirstOwner()
@@ -291,7 +295,8 @@ public final class PartitionState {
         return false;
     }
 
-    private void executeUpdates(Operation operation, Command command, BatchResult.Builder result, Effects effects) {
+    private void executeUpdates(
+            Operation operation, boolean forbidsGrowth, Command command, BatchResult.Builder result, Effects effects) {
         ByteString id = operation.getTruckId();
         Grant grant = operation.getGrant();
         int slot = trucks.findSlot(id);
@@ -300,7 +305,14 @@ public final class PartitionState {
         }
         byte[] row = slot == RowTable.NO_SLOT ? Rows.createEmptyRow(id, grant.getVersionFloor()) : trucks.getRow(slot);
         boolean hasAppeared = false;
+        boolean isRefused = false;
         for (FieldUpdate update : operation.getUpdatesList()) {
+            // Before the update's number is recorded, so that a retry can apply it. Later updates must not overtake it.
+            isRefused = isRefused || (forbidsGrowth && (slot == RowTable.NO_SLOT || enlargesRow(row, update, command)));
+            if (isRefused) {
+                result.addOutcomes(Outcome.NO_MEMORY);
+                continue;
+            }
             Outcome admission = update.hasId() ? writers.admitUpdate(id, update.getId(), ageMs) : Outcome.APPLIED;
             if (admission == Outcome.FORGOTTEN) {
                 result.addOutcomes(admission);
@@ -342,6 +354,11 @@ public final class PartitionState {
             // Scans skip an absent truck, so its position can be far past the TTL.
             expireIfDue(slot, createPositionExpiry(command.getPositionTtlMs()), effects);
         }
+    }
+
+    private boolean enlargesRow(byte[] row, FieldUpdate update, Command command) {
+        byte[] next = Formats.applyUpdate(row, update, command, ageMs);
+        return next != null && next.length > row.length;
     }
 
     /** The leader's scan is only a proposal: a position update may have been committed since. */

@@ -4,20 +4,27 @@ import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.proto.partition.Ownership;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable copy of consecutive slots of a {@link RowTable}. */
+/** Consecutive slots of a {@link RowTable} at one time. */
 public final class RowRange {
     private final IntFunction<byte @Nullable []> rows;
-    private final int[] epochs;
+    private final IntUnaryOperator epochs;
+    private final int slotCount;
 
     RowRange(IntFunction<byte @Nullable []> rows, int[] epochs) {
+        this(epochs.length, rows, index -> epochs[index]);
+    }
+
+    RowRange(int slotCount, IntFunction<byte @Nullable []> rows, IntUnaryOperator epochs) {
+        this.slotCount = slotCount;
         this.rows = rows;
         this.epochs = epochs;
     }
 
     public int getSlotCount() {
-        return epochs.length;
+        return slotCount;
     }
 
     /** Returns the row at {@code index}, or null for a free slot. */
@@ -32,13 +39,13 @@ public final class RowRange {
     }
 
     public int getEpoch(int index) {
-        return epochs[index];
+        return epochs.applyAsInt(index);
     }
 
     public Ownership toOwnership(int index) {
         return Ownership.newBuilder()
                 .setTruckId(Rows.getId(requireNonNull(rows.apply(index))))
-                .setEpoch(epochs[index])
+                .setEpoch(getEpoch(index))
                 .build();
     }
 }

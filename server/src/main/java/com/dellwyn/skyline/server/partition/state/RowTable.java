@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.google.protobuf.ByteString;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rows and their ownership epochs by truck id. A row takes the lowest free slot and keeps it until it is removed, also
  * through snapshots. So replicas agree on slots, and a zone's filters still fit after a change of leader.
+ *
+ * <p>For one thread. It writes under the monitor, so that other threads can read through a {@link RowView}.
  */
 public final class RowTable {
     public static final int NO_SLOT = -1;
@@ -22,6 +25,11 @@ public final class RowTable {
 
     private final BitSet usedSlots = new BitSet();
     private final RowStore rows = new RowStore();
+
+    /** Weak, so that a view whose caller has timed out is released without a call of close. */
+    private final List<WeakReference<RowView>> views = new ArrayList<>();
+
+    private volatile boolean isDiscarded;
     private int[] epochs = new int[INITIAL_CAPACITY];
     private int slotCount;
     private int rowCount;
@@ -117,6 +125,27 @@ public final class RowTable {
         return new RowRange(rows.copyStore()::copyRow, Arrays.copyOf(epochs, slotCount));
     }
 
+    /** Returns a view of all slots, for use on any thread. It copies no row that stays unchanged. */
+    public synchronized RowView openView() {
+        views.removeIf(reference -> getOpenView(reference) == null);
+        RowView view = new RowView(this);
+        views.add(new WeakReference<>(view));
+        return view;
+    }
+
+    /** Records that only views still use this table. Called from any thread. */
+    public void markDiscarded() {
+        isDiscarded = true;
+    }
+
+    boolean isDiscarded() {
+        return isDiscarded;
+    }
+
+    RowView.SavedRow copySlot(int slot) {
+        return new RowView.SavedRow(rows.copyRow(slot), epochs[slot]);
+    }
+
     /** Returns a systematic sample of about {@code sampleCount} trucks, in which every truck is equally likely. */
     public List<byte[]> sampleTrucks(int sampleCount, RandomGenerator random) {
         double stride = Math.max(1, (double) truckCount / sampleCount);
@@ -129,7 +158,8 @@ public final class RowTable {
         return sample;
     }
 
-    void replaceRow(int slot, byte[] row) {
+    synchronized void replaceRow(int slot, byte[] row) {
+        saveRowInViews(slot);
         truckCount += (Rows.isTruck(row) ? 1 : 0) - (rows.isTruck(slot) ? 1 : 0);
         rows.putRow(slot, row);
     }
@@ -141,7 +171,7 @@ public final class RowTable {
     }
 
     /** The same, but a new row takes {@code freeSlot}. */
-    int putRow(ByteString id, byte[] row, int epoch, int freeSlot) {
+    synchronized int putRow(ByteString id, byte[] row, int epoch, int freeSlot) {
         if (getRowCount() >= buckets.length / 4 * 3) {
             growBuckets();
         }
@@ -157,12 +187,13 @@ public final class RowTable {
         return slot;
     }
 
-    void removeRow(ByteString id) {
+    synchronized void removeRow(ByteString id) {
         int vacant = findBucket(id, (int) TruckIds.computeHash(id));
         if (buckets[vacant] == 0) {
             return;
         }
         int slot = (int) buckets[vacant] - 1;
+        saveRowInViews(slot);
         truckCount -= rows.isTruck(slot) ? 1 : 0;
         rows.removeRow(slot);
         usedSlots.clear(slot);
@@ -178,6 +209,25 @@ public final class RowTable {
             }
         }
         buckets[vacant] = 0;
+    }
+
+    /** Must precede every change of {@code slot}. */
+    private void saveRowInViews(int slot) {
+        RowView.SavedRow saved = null;
+        for (int index = views.size() - 1; index >= 0; index--) {
+            RowView view = getOpenView(views.get(index));
+            if (view == null) {
+                views.remove(index);
+            } else if (view.sharesSlot(slot)) {
+                saved = saved == null ? copySlot(slot) : saved;
+                view.saveRow(slot, saved);
+            }
+        }
+    }
+
+    private static @Nullable RowView getOpenView(WeakReference<RowView> reference) {
+        RowView view = reference.get();
+        return view == null || view.isClosed() ? null : view;
     }
 
     /** Returns the bucket of {@code id}, or the empty bucket that ends its probe sequence. */

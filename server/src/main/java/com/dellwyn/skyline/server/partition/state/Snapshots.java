@@ -18,19 +18,26 @@ import java.util.function.Supplier;
 public final class Snapshots {
     private static final int CHUNK_BYTES = 480 << 10;
 
+    /** A copy is encoded without the lock that the group's thread needs. A larger state saves the memory instead. */
+    private static final long MAX_COPIED_BYTES = 16 << 20;
+
     private Snapshots() {}
 
-    /** Copies the rows. The supplier encodes them later, on any thread. */
+    /** Captures the rows. The supplier encodes them later, on any thread, and may be called once. */
     public static Supplier<List<byte[]>> captureState(PartitionState state) {
         SnapshotHeader header = state.createHeader();
-        RowRange trucks = state.getTrucks().copyAll();
-        RowRange pointers = state.getPointers().copyAll();
+        if (state.getTrucks().getByteCount() + state.getPointers().getByteCount() <= MAX_COPIED_BYTES) {
+            RowRange trucks = state.getTrucks().copyAll();
+            RowRange pointers = state.getPointers().copyAll();
+            return () -> encodeState(header, trucks, pointers);
+        }
+        RowView trucks = state.getTrucks().openView();
+        RowView pointers = state.getPointers().openView();
         return () -> {
-            List<byte[]> chunks = new ArrayList<>();
-            chunks.add(header.toByteArray());
-            encodeRows(trucks, chunks);
-            encodeRows(pointers, chunks);
-            return chunks;
+            try (trucks;
+                    pointers) {
+                return encodeState(header, trucks.getRows(), pointers.getRows());
+            }
         };
     }
 
@@ -64,6 +71,14 @@ public final class Snapshots {
         } catch (InvalidProtocolBufferException exception) {
             throw new IllegalArgumentException("snapshot of partition " + partition + " is malformed", exception);
         }
+    }
+
+    private static List<byte[]> encodeState(SnapshotHeader header, RowRange trucks, RowRange pointers) {
+        List<byte[]> chunks = new ArrayList<>();
+        chunks.add(header.toByteArray());
+        encodeRows(trucks, chunks);
+        encodeRows(pointers, chunks);
+        return chunks;
     }
 
     private static void encodeRows(RowRange range, List<byte[]> chunks) {

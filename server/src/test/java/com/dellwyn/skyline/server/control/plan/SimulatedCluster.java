@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -64,6 +65,8 @@ final class SimulatedCluster {
     Function<Random, Position> truckDistribution = SimulatedCluster::drawUsPosition;
     Set<Integer> warmingUpNodeIds = Set.of();
     Set<Integer> fullNodeIds = Set.of();
+    IntToLongFunction heapBytesByNode = _ -> 0;
+    IntToLongFunction rowBytesByPartition = _ -> 0;
     boolean cutsAreLate;
     boolean zonesAreWarm;
     boolean warmingCompletes = true;
@@ -192,6 +195,7 @@ final class SimulatedCluster {
                 .setLateCutShare(cutsAreLate ? 1 : 0)
                 .setMember(members.get(nodeId))
                 .setStateVersion(state.getVersion());
+        report.getMemoryBuilder().setHeapBytes(heapBytesByNode.applyAsLong(nodeId));
         voterIds.forEach((groupId, voters) -> {
             boolean isLeader = leaderIds.getOrDefault(groupId, -1) == nodeId;
             if (voters.contains(nodeId)) {
@@ -200,6 +204,9 @@ final class SimulatedCluster {
                         .setCaughtUp(true)
                         .setLeader(isLeader)
                         .addAllMemberNodeIds(isLeader ? voters : List.of()));
+            }
+            if (voters.contains(nodeId) && groupId >= 0) {
+                report.getMemoryBuilder().putRowBytes(groupId, rowBytesByPartition.applyAsLong(groupId));
             }
             if (isLeader && groupId >= 0) {
                 report.addPartitionLoads(createLoad(groupId));

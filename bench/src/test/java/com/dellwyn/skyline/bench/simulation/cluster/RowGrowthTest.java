@@ -1,0 +1,80 @@
+package com.dellwyn.skyline.bench.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.server.simulation.SeedRunner;
+import com.dellwyn.skyline.server.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class RowGrowthTest {
+    private static final int TRUCK_COUNT = 2_000;
+    private static final int BATCH_SIZE = 100;
+
+    /** The fleet takes 15% of this with one fix per truck, and over 60% with 32. */
+    private static final long HEAP_BYTES = 2 << 20;
+
+    @Test
+    void knownTrucksGrowOnlyAsFarAsTheSmallestHeapAllowsAndStayWritable() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = new SimulatedCluster(simulation, ClusterSettings.createSmall(3));
+            cluster.start();
+            cluster.machines.getLast().getProcess().setMaxHeapBytes(HEAP_BYTES);
+            assertThat(updateFleet(simulation, cluster, 0, 1)).allMatch(UpdateResult::getApplied);
+
+            List<UpdateResult> results = updateFleet(simulation, cluster, 1, 32);
+
+            assertThat(results).filteredOn(UpdateResult::getApplied).hasSizeBetween(300, 600);
+            assertThat(results.getLast().getError().getCode()).isEqualTo("RESOURCE_EXHAUSTED");
+            assertThat(updateBatch(simulation, cluster, TRUCK_COUNT - BATCH_SIZE, 2, 1))
+                    .allMatch(UpdateResult::getApplied);
+
+            cluster.machines.getLast().getProcess().setMaxHeapBytes(10 * HEAP_BYTES);
+            simulation.runFor(Duration.ofSeconds(2));
+            assertThat(updateBatch(simulation, cluster, TRUCK_COUNT / 2, 1, 32))
+                    .as("refused updates that are sent again with their numbers")
+                    .allMatch(UpdateResult::getApplied);
+        });
+    }
+
+    private static List<UpdateResult> updateFleet(
+            Simulation simulation, SimulatedCluster cluster, int round, int fixCount) {
+        List<UpdateResult> results = new ArrayList<>();
+        for (int firstIndex = 0; firstIndex < TRUCK_COUNT; firstIndex += BATCH_SIZE) {
+            results.addAll(updateBatch(simulation, cluster, firstIndex, round, fixCount));
+        }
+        return results;
+    }
+
+    private static List<UpdateResult> updateBatch(
+            Simulation simulation, SimulatedCluster cluster, int firstIndex, int round, int fixCount) {
+        UpdateRequest.Builder request = UpdateRequest.newBuilder().setWriterId(1);
+        for (int index = firstIndex; index < firstIndex + BATCH_SIZE; index++) {
+            Update.Builder update = request.addUpdatesBuilder()
+                    .setTruckId("T" + index)
+                    .setUpdateNumber(1L + (long) round * TRUCK_COUNT + index)
+                    .setPricePerMile(2)
+                    .setRating(4)
+                    .setHoursLeft(8);
+            for (int fix = 0; fix < fixCount; fix++) {
+                update.addFixesBuilder()
+                        .setLat(30 + index % 45 * 0.4 + fix * 1e-5)
+                        .setLon(-120 + index * 0.02)
+                        .setWeight(1);
+            }
+        }
+        List<UpdateResult> results = new ArrayList<>();
+        cluster.runOnGateway(
+                1,
+                fleet -> results.addAll(
+                        fleet.applyUpdates(request.build()).join().getResultsList()));
+        simulation.runFor(Duration.ofMillis(1_500));
+        assertThat(results).hasSize(BATCH_SIZE);
+        return results;
+    }
+}
