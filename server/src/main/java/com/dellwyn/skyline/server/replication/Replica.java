@@ -31,7 +31,7 @@ public interface Replica<R> {
     /** Returns whether this replica has caught up since its start, and so votes. */
     boolean isCaughtUp();
 
-    /** Returns why this replica has stopped, or cannot read its snapshot or store its history, or null. */
+    /** Returns why this replica has stopped, cannot read or store a snapshot, or cannot store its history. Usually null. */
     @Nullable
     String getFailure();
 

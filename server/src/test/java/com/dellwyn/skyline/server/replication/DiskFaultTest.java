@@ -165,6 +165,26 @@ class DiskFaultTest {
     }
 
     @Test
+    void followerThatCannotStoreTheLeadersSnapshotReportsThatAndRetries() {
+        try (TestGroup group = new TestGroup(directory, 1, 2, 3)) {
+            group.write(1);
+            group.awaitConvergence();
+            group.stopNode(3);
+            group.write(1_200);
+            group.getDisk(3).fullForSnapshots = true;
+            group.startNode(3);
+            TestGroup.createWait()
+                    .untilAsserted(
+                            () -> assertThat(group.getReplica(3).getFailure()).contains("No space left on device"));
+
+            group.getDisk(3).fullForSnapshots = false;
+
+            group.awaitConvergence();
+            assertThat(group.getReplica(3).getFailure()).isNull();
+        }
+    }
+
+    @Test
     void replicaThatCannotReadItsLogReportsThat() throws IOException {
         try (TestGroup group = new TestGroup(directory, 1)) {
             group.write(20);

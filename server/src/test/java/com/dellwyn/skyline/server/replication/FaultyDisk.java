@@ -12,6 +12,7 @@ final class FaultyDisk implements Disk {
     volatile boolean stalled;
     volatile long syncDelayMs;
     volatile boolean lacksDirectMemory;
+    volatile boolean fullForSnapshots;
 
     /** The offset at which reads of snapshots fail, or -1. */
     volatile long unreadableOffset = -1;
@@ -22,7 +23,7 @@ final class FaultyDisk implements Disk {
         if (lacksDirectMemory) {
             throw new OutOfMemoryError("Cannot reserve direct buffer memory");
         }
-        if (full) {
+        if (full || (fullForSnapshots && Thread.currentThread().getName().startsWith("raft-snapshot"))) {
             Disk.super.write(file, source.slice(source.position(), source.remaining() / 2), offset);
             throw new IOException("No space left on device");
         }

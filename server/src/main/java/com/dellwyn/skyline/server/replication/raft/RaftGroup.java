@@ -205,7 +205,8 @@ public final class RaftGroup {
     /** See {@link RaftReplica#getFailure}. Thread-safe. */
     @Nullable
     String getFailure() {
-        return stopCause != null ? stopCause : stateMachine.getHistoryFailure();
+        String failure = stopCause != null ? stopCause : snapshotter.getFailure();
+        return failure != null ? failure : stateMachine.getHistoryFailure();
     }
 
     void stop() {
@@ -327,7 +328,7 @@ public final class RaftGroup {
     }
 
     private boolean isStorageFailing() {
-        return host.getWriteAheadLog().isFailing() || stateMachine.getHistoryFailure() != null;
+        return host.getWriteAheadLog().isFailing() || getFailure() != null;
     }
 
     /** A follower waits for its leader, and any other replica for all members. */

@@ -46,6 +46,7 @@ final class Snapshotter {
     private long retryTimeMs;
     private @Nullable CompletableFuture<Snapshot> download;
     private int downloadNodeId;
+    private volatile @Nullable String failure;
 
     Snapshotter(RaftGroup group, HostContext host, StateMachine<?> stateMachine, @Nullable Snapshot restoredSnapshot) {
         this.group = group;
@@ -108,11 +109,14 @@ final class Snapshotter {
         downloadNodeId = leaderNodeId;
         download = host.peers().downloadSnapshot(leaderNodeId, group.getId());
         var unused = download.thenCompose(this::preserveHistory)
-                .thenCompose(snapshot -> isInstallable(snapshot)
-                        ? storeSnapshot(() -> snapshot)
-                        : CompletableFuture.failedFuture(new IllegalStateException("it is outdated")))
+                .thenCompose(snapshot -> {
+                    CompletableFuture<Snapshot> stored = new CompletableFuture<>();
+                    storeDownloadedSnapshot(snapshot, stored);
+                    return stored;
+                })
                 .whenComplete((snapshot, error) -> {
                     download = null;
+                    failure = null;
                     if (error == null && isInstallable(snapshot)) {
                         group.runStep(() -> installSnapshot(snapshot));
                     } else {
@@ -124,6 +128,12 @@ final class Snapshotter {
                         retryTimeMs = host.loop().getTimeMs() + RETRY_DELAY_MS;
                     }
                 });
+    }
+
+    /** Returns why the leader's snapshot cannot be stored, or null. Thread-safe. */
+    @Nullable
+    String getFailure() {
+        return failure;
     }
 
     void cancelDownload() {
@@ -151,6 +161,22 @@ final class Snapshotter {
                         .preserveHistory(lastIndex)
                         .thenApply(_ -> snapshot)
                         .whenCompleteAsync((_, _) -> {}, host.loop()::tryExecute);
+    }
+
+    /** Retries by itself, because the replica is silent meanwhile, and so is offered no other snapshot. */
+    private void storeDownloadedSnapshot(Snapshot snapshot, CompletableFuture<Snapshot> result) {
+        if (!isInstallable(snapshot)) {
+            result.completeExceptionally(new IllegalStateException("it is outdated"));
+            return;
+        }
+        var unused = storeSnapshot(() -> snapshot).whenComplete((stored, error) -> {
+            if (error == null) {
+                result.complete(stored);
+            } else {
+                failure = "the leader's snapshot cannot be stored: " + error;
+                host.loop().schedule(RETRY_DELAY_MS, () -> storeDownloadedSnapshot(snapshot, result));
+            }
+        });
     }
 
     private CompletableFuture<Snapshot> storeSnapshot(Supplier<Snapshot> encoder) {

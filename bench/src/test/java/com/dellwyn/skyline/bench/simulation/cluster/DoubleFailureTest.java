@@ -1,0 +1,52 @@
+package com.dellwyn.skyline.bench.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.server.simulation.SeedRunner;
+import com.dellwyn.skyline.server.simulation.SimulatedMachine;
+import com.dellwyn.skyline.server.simulation.Simulation;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Two of three nodes fail under load before either is suspended, and only one returns. */
+final class DoubleFailureTest {
+    @Test
+    void forcedRecoveryWithTwoIntactDisksKeepsAllPromises() {
+        assertThat(SeedRunner.findViolations(3, DoubleFailureTest::runForcedRecovery))
+                .isEmpty();
+    }
+
+    private static void runForcedRecovery(Simulation simulation) {
+        Violations violations = new Violations();
+        ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(3), violations);
+        run.startLoad(Duration.ofMillis(80));
+        SimulatedMachine returning = run.cluster.machines.get(1);
+        SimulatedMachine lost = run.cluster.machines.get(2);
+        simulation.runFor(simulation.drawDuration(2_000, 4_000));
+
+        lost.stop(true);
+        simulation.runFor(simulation.drawDuration(1, 3_000));
+        returning.stop(true);
+        returning.start();
+        simulation.runFor(Duration.ofSeconds(1));
+        long[] outageCut = run.requests.getAcknowledgedCut();
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThat(run.requests.getAcknowledgedCut()).isEqualTo(outageCut);
+
+        returning.stop(false);
+        run.cluster.forceRecovery(returning.getNodeId(), Set.of(lost.getNodeId()));
+        returning.start();
+        simulation.runFor(Duration.ofSeconds(15));
+        for (int partition = 0; partition < outageCut.length; partition++) {
+            assertThat(run.requests.getAcknowledgedCut()[partition]).isGreaterThan(outageCut[partition]);
+        }
+
+        lost.emptyDisk();
+        lost.start();
+        run.awaitRecovery();
+        run.checkHistory(true);
+        assertThat(violations.getDescriptions()).isEmpty();
+    }
+}
