@@ -15,3 +15,5 @@ ones ([N22](n22-answers-after-lost-entries.md)), and the partition repairs its o
 All disks of a partition can still be emptied unnoticed in the second between its first leader and control's record of that.
 
 **Tests.** `HandoffTest.sourceWithATruncatedLogKeepsATruckThatTheTargetDidNotAdopt` (4 of 4 cases failed without the fix), `RejoinGateTest` and `LossyRecoveryTest`.
+
+**Failed attempt.** At first a founder that had not caught up counted as an empty disk. With one real loss beside it, 5 of 4,000 seeds of the replication simulation then waited for an operator.

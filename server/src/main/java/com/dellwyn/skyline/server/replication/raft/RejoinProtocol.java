@@ -51,6 +51,8 @@ final class RejoinProtocol {
         warningTimeMs = host.loop().getTimeMs() + WARNING_DELAY_MS;
         GroupState stored = group.getLog().getState();
         stored.joining |= stored.getLastIndex() == 0;
+        // A founder that has yet to catch up has lost nothing.
+        stored.blank &= host.rejoin().hasExisted.test(group.getId());
     }
 
     /** Answers {@code request} on a node that has no open replica of its group. */
