@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The control group loses its log or its latest versions, after replicas have moved. */
 final class ControlRestoreTest {
@@ -47,6 +48,20 @@ final class ControlRestoreTest {
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "2, false", "2, true", "3, false"})
     void nodesThatJoinedAfterARestoredCopyDoNotTakeItsPartitions(int replacedCount, boolean startsAllTogether) {
+        restoreEarlierCopies(replacedCount, startsAllTogether, List.of(1, 2, 3));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nodes of an abandoned history overwrite restored logs if the seeds give their addresses",
+            withExceptions = AssertionError.class)
+    void seedsThatJoinedAfterARestoredCopyDoNotTakeItsPartitions() {
+        List<Integer> seedIds = List.of(1, 2, 3, 4, 5, 6);
+        restoreEarlierCopies(2, false, seedIds);
+        restoreEarlierCopies(3, false, seedIds);
+    }
+
+    private static void restoreEarlierCopies(int replacedCount, boolean startsAllTogether, List<Integer> seedIds) {
         OperatedCluster.runSeeds(3, operator -> {
             List<Integer> firstIds = List.of(1, 2, 3);
             List<Integer> laterIds = List.of(4, 5, 6).subList(0, replacedCount);
@@ -64,6 +79,7 @@ final class ControlRestoreTest {
 
             operator.killNodes(firstIds);
             operator.killNodes(laterIds);
+            operator.setSeeds(seedIds);
             copies.forEach((id, copy) -> operator.getMachine(id).restoreDisk(copy));
             operator.runFor(2);
             operator.startNodes(firstIds);
