@@ -109,8 +109,13 @@ public final class ControlAgent implements AutoCloseable {
         this.roles = roles;
         this.growths = new GrowthExchange(options, views, peers.getPeerIds(), channels, runtime, failure);
         this.service = new ControlService(options, views, growths, runtime);
-        this.client = new ControlClient(options.seedIds(), channels, views, runtime);
         this.replicas = new LocalReplicas(options.getNodeId(), roles, service, channels, runtime);
+        this.client = new ControlClient(
+                options.seedIds(),
+                channels,
+                views,
+                () -> replicas.findFailures().isPresent(),
+                runtime);
         this.founding = new FoundingSurvey(options, client, peers, lostNodeIds, runtime);
         if (roles.getRecoveredGroupIds().contains(ReplicaHost.CONTROL_GROUP_ID)) {
             views.markControlReplicaStored();
@@ -292,7 +297,8 @@ public final class ControlAgent implements AutoCloseable {
     /** Reports early when something changed, so that the leader's status and plans follow quickly. */
     private void reportIfDue() {
         ClusterState state = views.get().getState();
-        Member member = options.member().toBuilder().setStopping(stopping).build();
+        Member.Builder member = options.member().toBuilder().setStopping(stopping);
+        replicas.findFailures().ifPresent(member::setStorageFailures);
         List<ReplicaReport> replicaReports = replicas.createReports(views.get());
         if (lacksControlReplica()) {
             replicaReports.add(ReplicaReport.newBuilder()

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** The client side of control. Reports find the leader, and the operator's calls follow them. */
@@ -32,12 +33,19 @@ final class ControlClient implements ClusterAdmin {
     private final PeerChannels channels;
     private final ViewStore views;
     private final ReportExchange reports;
+    private final BooleanSupplier hasStorageFailure;
     private volatile int leaderId;
     private volatile boolean rejoined;
     private volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
     private int nextCandidateIndex;
 
-    ControlClient(List<Integer> seedIds, PeerChannels channels, ViewStore views, NodeRuntime runtime) {
+    ControlClient(
+            List<Integer> seedIds,
+            PeerChannels channels,
+            ViewStore views,
+            BooleanSupplier hasStorageFailure,
+            NodeRuntime runtime) {
+        this.hasStorageFailure = hasStorageFailure;
         this.runtime = runtime;
         this.seedIds = seedIds;
         this.channels = channels;
@@ -124,7 +132,7 @@ final class ControlClient implements ClusterAdmin {
 
     @Override
     public boolean hasRejoined() {
-        return rejoined && !views.isSuspended();
+        return rejoined && !hasStorageFailure.getAsBoolean() && !views.isSuspended();
     }
 
     @Override

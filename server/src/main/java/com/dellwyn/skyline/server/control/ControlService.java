@@ -79,6 +79,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
         respond(
                 observer,
                 () -> findLeader()
+                        .filter(_ -> isLeaderKnown())
                         .map(current -> current.acceptReport(report))
                         .orElseGet(() -> redirectReport(report)));
     }
@@ -136,6 +137,12 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
             response.setState(state);
         }
         return response.build();
+    }
+
+    /** A replica whose thread is blocked knows no leader, but cannot announce the end of its leadership. */
+    private boolean isLeaderKnown() {
+        LocalReplica local = localReplica;
+        return local != null && local.replica().getLeaderNodeId().isPresent();
     }
 
     private Optional<ControlLeader> findLeader() {

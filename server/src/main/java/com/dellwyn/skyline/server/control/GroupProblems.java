@@ -4,8 +4,10 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
+import com.dellwyn.skyline.server.proto.StorageFailures;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.google.common.base.Joiner;
 import java.util.ArrayList;
@@ -27,6 +29,13 @@ final class GroupProblems {
 
     static List<String> describeProblems(ClusterState state, Observation observation) {
         GroupProblems problems = new GroupProblems(observation);
+        for (Member member : state.getMembersList()) {
+            // A stalled disk also stops the node's reports, and a sole control replica cannot commit its own failure.
+            problems.inspectStorage(observation
+                    .findReport(member.getNodeId())
+                    .map(NodeReport::getMember)
+                    .orElse(member));
+        }
         for (NodeReport report : observation.getLiveReports()) {
             report.getReplicasList()
                     .forEach(replica ->
@@ -35,8 +44,24 @@ final class GroupProblems {
         problems.inspectGroup(state.getControlGroup());
         state.getPartitionsList().forEach(problems::inspectGroup);
         return problems.groupIdsByProblem.entrySet().stream()
-                .map(entry -> "%s (%s)".formatted(entry.getKey(), formatGroups(entry.getValue())))
+                .map(entry -> entry.getValue().isEmpty()
+                        ? entry.getKey()
+                        : "%s (%s)".formatted(entry.getKey(), formatGroups(entry.getValue())))
                 .toList();
+    }
+
+    private void inspectStorage(Member member) {
+        StorageFailures failures = member.getStorageFailures();
+        if (failures.hasNodeCause()) {
+            groupIdsByProblem.put(describeStorageFailure(member, failures.getNodeCause()), new TreeSet<>());
+        }
+        failures.getCausesByGroupMap()
+                .forEach((groupId, cause) -> addProblem(groupId, describeStorageFailure(member, cause)));
+    }
+
+    private static String describeStorageFailure(Member member, String cause) {
+        return "Replicas of node %d are down, because %s. Free or repair its disk, and restart it if that is not enough."
+                .formatted(member.getNodeId(), cause);
     }
 
     private void inspectReplica(int nodeId, ReplicaReport replica) {

@@ -2,10 +2,12 @@ package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.plan.FailedReplicas;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
+import com.dellwyn.skyline.server.proto.StorageFailures;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -61,6 +63,18 @@ final class LocalReplicas {
 
     BindableService getMembershipService() {
         return memberships;
+    }
+
+    /** Returns why replicas take no part in their groups, or empty if all work. Thread-safe. */
+    Optional<StorageFailures> findFailures() {
+        StorageFailures.Builder failures = StorageFailures.newBuilder();
+        String nodeCause = roles.getStorageFailure();
+        if (nodeCause != null) {
+            return Optional.of(failures.setNodeCause(nodeCause).build());
+        }
+        replicas.forEach((groupId, replica) -> Optional.ofNullable(replica.getFailure())
+                .ifPresent(cause -> failures.putCausesByGroup(groupId, cause)));
+        return failures.getCausesByGroupCount() == 0 ? Optional.empty() : Optional.of(failures.build());
     }
 
     boolean hasControlReplica() {
@@ -235,7 +249,7 @@ final class LocalReplicas {
         return (group.getMovingSinceVersion() != 0 && group.getLeavingNodeIdsCount() == 0)
                 || !replica.getSilentNodeIds().isEmpty()
                 || peers.stream()
-                        .anyMatch(peer -> peer.getDown()
+                        .anyMatch(peer -> FailedReplicas.isReplicaDown(peer, group.getGroupId())
                                 != group.getSuspendedNodeIdsList().contains(peer.getNodeId()));
     }
 
@@ -249,7 +263,8 @@ final class LocalReplicas {
                 .anyMatch(leaving -> replica.getMemberNodeIds().stream()
                         .map(replica::getHistoryStatus)
                         .anyMatch(history -> history.isCopying()
-                                || ((!leaving.getDown() || (history.hasRecentGap() && !leaving.getDraining()))
+                                || ((!FailedReplicas.isReplicaDown(leaving, groupId)
+                                                || (history.hasRecentGap() && !leaving.getDraining()))
                                         && history.unreachableNodeIds().contains(leaving.getNodeId()))));
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the control agent needs from the rest of its node. Called from one thread, which may block briefly. */
 public interface LocalRoles {
@@ -20,6 +21,10 @@ public interface LocalRoles {
     Set<Integer> getRecoveredGroupIds();
 
     void deleteReplica(int groupId);
+
+    /** Returns why no replica of this node can take part in its group, or null. Called from any thread. */
+    @Nullable
+    String getStorageFailure();
 
     List<PartitionLoad> getPartitionLoads();
 

@@ -48,7 +48,9 @@ final class StateChanges {
 
     private static String describeCondition(Member member) {
         String liveness = member.getDown() ? "down" : member.getStopping() ? "stopping" : "up";
-        return member.getDraining() ? liveness + " and draining" : liveness;
+        return liveness
+                + (member.getDraining() ? " and draining" : "")
+                + (member.hasStorageFailures() ? " with failed replicas" : "");
     }
 
     private static void describeMove(String name, GroupPlacement before, GroupPlacement after, List<String> changes) {

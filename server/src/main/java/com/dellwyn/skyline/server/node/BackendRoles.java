@@ -136,6 +136,11 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
     }
 
     @Override
+    public @Nullable String getStorageFailure() {
+        return raftHost.getFailure();
+    }
+
+    @Override
     public List<PartitionLoad> getPartitionLoads() {
         return partitionRole.getLoads();
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries the gRPC calls of simulated processes. See {@link SimulatedCall} for what a fault does to a call. */
 public final class SimulatedNetwork {
-    /** Sees each request message as it is sent. It must not block or inject a fault itself. */
+    /** Sees each request message on the thread that sends it. It may sleep in virtual time, but must inject no other fault. */
     public interface Observer {
         void onRequest(int fromNodeId, int toNodeId, Object message);
     }

@@ -169,7 +169,16 @@ public final class Observation {
 
     /** Returns whether {@code member} may be given new work of {@code role}. */
     public static boolean isAssignable(Member member, String role) {
-        return Roles.isActive(member, role) && isAvailable(member);
+        return Roles.isActive(member, role) && isAvailableFor(member, role);
+    }
+
+    /** Only the roles with replicas need a disk. */
+    static boolean isAvailableFor(Member member, String role) {
+        return isAvailable(member) && !lacksStorage(member, role);
+    }
+
+    static boolean lacksStorage(Member member, String role) {
+        return member.hasStorageFailures() && (role.equals(Roles.PARTITION) || role.equals(Roles.CONTROL));
     }
 
     static boolean isAvailable(Member member) {

@@ -221,6 +221,11 @@ public final class Planner {
                         state.getMembersList(),
                         observation,
                         nodeId -> isGone(nodeId, observation),
+                        new FailedReplicas(
+                                state.getMembersList(),
+                                groups,
+                                history,
+                                TimeUnit.SECONDS.toMillis(policy.getReplacementDelaySeconds())),
                         state.getVersion() + 1,
                         new ReplicaCapacity(groups, observation.getLiveReports()))
                 .planGroups(groups);
@@ -260,7 +265,7 @@ public final class Planner {
 
     private static void checkRemainingMachines(ClusterState state, int nodeId, String role, int requiredCount) {
         long machineCount = state.getMembersList().stream()
-                .filter(member -> member.getRolesList().contains(role) && Observation.isAvailable(member))
+                .filter(member -> member.getRolesList().contains(role) && Observation.isAvailableFor(member, role))
                 .map(Member::getMachine)
                 .distinct()
                 .count();

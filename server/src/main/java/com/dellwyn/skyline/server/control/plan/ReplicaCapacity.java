@@ -51,7 +51,8 @@ public final class ReplicaCapacity {
         return state.getPartitionsList().stream()
                 .filter(group -> group.getTargetNodeIdsList().stream()
                         .map(selector::getMember)
-                        .anyMatch(member -> member.getDown() || member.getDraining()))
+                        .anyMatch(member ->
+                                FailedReplicas.isReplicaDown(member, group.getGroupId()) || member.getDraining()))
                 .filter(group -> selector.selectNodeWithMemory(group.getTargetNodeIdsList(), _ -> true)
                         .isPresent())
                 .filter(group -> selector.selectNodeWithMemory(

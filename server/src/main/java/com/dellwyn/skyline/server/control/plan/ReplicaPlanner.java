@@ -24,7 +24,8 @@ import java.util.function.IntPredicate;
  *
  * <p>A restarted replica must hear from every voter, so a dead voter would turn the restart of another into an outage.
  * It is therefore <em>suspended</em>: it stays a target and keeps its data, but leaves the membership until it reports
- * again. Two voters always remain, and both must store an update before it is acknowledged.
+ * again. Two voters always remain, and both must store an update before it is acknowledged. The same holds for
+ * {@link FailedReplicas}.
  */
 final class ReplicaPlanner {
     static final int REPLICA_COUNT = 3;
@@ -34,6 +35,7 @@ final class ReplicaPlanner {
     private final String role;
     private final Observation observation;
     private final IntPredicate isGone;
+    private final FailedReplicas failures;
     private final long nextVersion;
     private final ReplicaSelector selector;
     private final ReplicaCapacity capacity;
@@ -44,12 +46,14 @@ final class ReplicaPlanner {
             List<Member> members,
             Observation observation,
             IntPredicate isGone,
+            FailedReplicas failures,
             long nextVersion,
             ReplicaCapacity capacity) {
         this.capacity = capacity;
         this.role = role;
         this.observation = observation;
         this.isGone = isGone;
+        this.failures = failures;
         this.nextVersion = nextVersion;
         this.selector = new ReplicaSelector(members, role);
     }
@@ -117,7 +121,7 @@ final class ReplicaPlanner {
     /** Changes at most one voter, and does not wait for the nodes' limited moves, since it copies no replica. */
     private GroupPlacement planVoters(GroupPlacement group) {
         if (group.getSuspendedNodeIdsCount() > 0) {
-            return group.getSuspendedNodeIdsList().stream().allMatch(this::isRunning)
+            return group.getSuspendedNodeIdsList().stream().allMatch(id -> isRunning(id, group))
                     ? group.toBuilder()
                             .clearSuspendedNodeIds()
                             .setMovingSinceVersion(nextVersion)
@@ -126,8 +130,9 @@ final class ReplicaPlanner {
         }
         for (int nodeId : group.getTargetNodeIdsList()) {
             List<Integer> keptIds = removeId(group.getTargetNodeIdsList(), nodeId);
-            if (observation.hasTimedOut(nodeId)
-                    && observation.getSilenceMs(nodeId) >= SUSPENSION_DELAY_MS
+            boolean isSilent =
+                    observation.hasTimedOut(nodeId) && observation.getSilenceMs(nodeId) >= SUSPENSION_DELAY_MS;
+            if ((isSilent || failures.isSuspensionDue(nodeId, group))
                     && keptIds.size() == REPLICA_COUNT - 1
                     && keptIds.stream().allMatch(id -> observation.isCaughtUp(id, group.getGroupId()))) {
                 return removeSilentVoter(group, nodeId, keptIds);
@@ -139,7 +144,7 @@ final class ReplicaPlanner {
     /** A node that a move was about to drop is a better third voter than none. */
     private GroupPlacement removeSilentVoter(GroupPlacement group, int silentId, List<Integer> keptIds) {
         return group.getLeavingNodeIdsList().stream()
-                .filter(id -> isRunning(id) && !selector.sharesMachine(id, keptIds))
+                .filter(id -> isRunning(id, group) && !selector.sharesMachine(id, keptIds))
                 .findFirst()
                 .map(id -> startMove(group, keptIds, id))
                 .orElseGet(() -> group.toBuilder()
@@ -148,8 +153,9 @@ final class ReplicaPlanner {
                         .build());
     }
 
-    private boolean isRunning(int nodeId) {
+    private boolean isRunning(int nodeId, GroupPlacement group) {
         return observation.findReport(nodeId).isPresent()
+                && !FailedReplicas.isReplicaDown(selector.getMember(nodeId), group.getGroupId())
                 && !selector.getMember(nodeId).getStopping();
     }
 
@@ -158,7 +164,9 @@ final class ReplicaPlanner {
         for (int nodeId : targetIds) {
             List<Integer> keptIds = removeId(targetIds, nodeId);
             Member member = selector.getMember(nodeId);
-            boolean isLost = isGone.test(nodeId) || (member.getDraining() && member.getDown());
+            boolean isLost = isGone.test(nodeId)
+                    || failures.isReplacementDue(nodeId, group)
+                    || (member.getDraining() && FailedReplicas.isReplicaDown(member, group.getGroupId()));
             boolean mustLeave = member.getDraining() || selector.sharesMachine(nodeId, keptIds);
             boolean isMisplaced = mustLeave || !Roles.isActive(member, role);
             // A lost node may be the one that a move waits for, so its replacement cannot wait for that move.

@@ -118,13 +118,14 @@ final class RolePlanner {
             Map<String, Long> siteSizes =
                     pool.stream().collect(Collectors.groupingBy(Member::getSite, Collectors.counting()));
             Set<String> liveMachines = pool.stream()
-                    .filter(member -> !member.getDown())
+                    .filter(member -> !member.getDown() && !Observation.lacksStorage(member, role))
                     .map(Member::getMachine)
                     .collect(Collectors.toSet());
             boolean lacksCores =
                     pool.stream().mapToInt(RolePlanner::getCoreCount).sum() < targetCoreCount;
             Optional<Member> next = members.stream()
-                    .filter(member -> member.getIdleRolesList().contains(role) && Observation.isAvailable(member))
+                    .filter(member ->
+                            member.getIdleRolesList().contains(role) && Observation.isAvailableFor(member, role))
                     .filter(member -> (lacksCores && countActiveRoles(member) == 0 && !isReserved(member))
                             || addsFailureDomain(liveMachines, member.getMachine())
                             || addsFailureDomain(siteSizes.keySet(), member.getSite()))
