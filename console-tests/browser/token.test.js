@@ -62,7 +62,9 @@ async function logIn(browser, url, readToken) {
   await page.click("#enter-token");
   await enterToken("two words");
   await waitForText(page, "#token-error", /must have only ASCII letters/);
-  await enterToken("x".repeat(9000));
+  // In Firefox, page.fill takes a minute for a value of this length.
+  await page.locator("#token").evaluate((input) => void Object.assign(input, { value: "x".repeat(9000) }));
+  await page.keyboard.press("Enter");
   await waitForText(page, "#token-error", /has 9000 characters/);
   await enterToken("unknown");
   await waitForText(page, "#token-error", /does not know that token/);
