@@ -19,7 +19,9 @@ public final class SegmentFormat {
     static final int FRAME_HEADER_BYTES = 12;
 
     private static final int MAGIC = 0x534b574c;
-    private static final int VERSION = 1;
+    /** Version 1 has a subset of the record types and flags. */
+    private static final int VERSION = 2;
+
     private static final int OFFSET_BITS = 31;
 
     private SegmentFormat() {}
@@ -61,8 +63,8 @@ public final class SegmentFormat {
                 || content.getInt(12) != Disk.computeChecksum(content.slice(0, 12))) {
             return;
         }
-        if (content.getInt(4) != VERSION) {
-            throw new IOException(file + " has format version " + content.getInt(4) + ", expected " + VERSION);
+        if (content.getInt(4) < 1 || content.getInt(4) > VERSION) {
+            throw new IOException(file + " has format version " + content.getInt(4) + ", expected 1 to " + VERSION);
         }
         if (content.getInt(8) != nodeId) {
             throw new IOException(file + " belongs to node " + content.getInt(8) + ", expected node " + nodeId);

@@ -99,11 +99,11 @@ class LogRecoveryTest {
         assertThatThrownBy(() -> recoverLog(directory, 2)).hasMessageContaining("belongs to node 1, expected node 2");
 
         Path segment = TestFiles.listSegments(directory).getFirst();
-        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(segment)).putInt(4, 2);
+        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(segment)).putInt(4, 3);
         Files.write(
                 segment,
                 content.putInt(12, Disk.computeChecksum(content.slice(0, 12))).array());
-        assertThatThrownBy(() -> recoverLog(directory, 1)).hasMessageContaining("format version 2, expected 1");
+        assertThatThrownBy(() -> recoverLog(directory, 1)).hasMessageContaining("format version 3, expected 1 to 2");
     }
 
     /** Returns the log after each append. */
