@@ -49,6 +49,7 @@ final class GatewayQueries {
                 (earlier, later) -> earlier.toBuilder()
                         .setSpec(later.getSpec())
                         .setRevision(later.getRevision())
+                        .clearWasAdmitted()
                         .build());
     }
 
@@ -171,7 +172,9 @@ final class GatewayQueries {
 
     /** Returns whether {@code command} fits the budget in place of {@code replaced}, and otherwise adds its refusal. */
     private boolean tryAdmit(OpenQuery command, @Nullable ServedQuery replaced) {
-        String refusal = budget.findRefusal(toParameters(command.getSpec()), replaced);
+        String refusal = command.getWasAdmitted()
+                ? budget.findMemoryRefusal()
+                : budget.findRefusal(toParameters(command.getSpec()), replaced);
         if (refusal != null) {
             frame.addDelta(
                     QueryDelta.newBuilder()

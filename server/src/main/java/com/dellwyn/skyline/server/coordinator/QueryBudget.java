@@ -57,6 +57,11 @@ final class QueryBudget {
                         MAX_EXTRA_CORES);
     }
 
+    @Nullable
+    String findMemoryRefusal() {
+        return memory.findRefusal();
+    }
+
     /** Counts a query with its new {@code parameters}, until the next call for it or {@link #releaseQuery}. */
     void chargeQuery(ServedQuery served, QueryParameters parameters) {
         double cores = extraCores.applyAsDouble(parameters);

@@ -3,7 +3,12 @@ package com.dellwyn.skyline.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.engine.zone.QueryParameters;
+import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.ZoneFrames;
+import com.dellwyn.skyline.server.transport.BacklogBudget;
+import com.dellwyn.skyline.server.transport.BoundedSender;
+import com.dellwyn.skyline.server.transport.WindowedCall;
 import org.junit.jupiter.api.Test;
 
 class QueryBudgetTest {
@@ -39,6 +44,25 @@ class QueryBudgetTest {
 
         budget.releaseQuery(first);
         assertThat(budget.findRefusal(OVERSIZED, null)).isNull();
+    }
+
+    @Test
+    void relocationOfAnAdmittedQueryIsNotRefusedPastTheLimit() {
+        budget.chargeQuery(first, OVERSIZED);
+        var call = new WindowedCall<ZoneFrames>();
+        var history =
+                new AnswerHistory(_ -> {}, () -> 0, (_, _) -> {}, new ZoneMemory(Long.MAX_VALUE).openAccount().details);
+        history.addCut(new long[] {0});
+        var queries = new GatewayQueries(history, budget, new BoundedSender<>(call, new BacklogBudget(Long.MAX_VALUE)));
+        OpenQuery.Builder command =
+                OpenQuery.newBuilder().setSpec(QuerySpec.newBuilder().setThreshold(1e-6));
+        queries.addCommand(command.setQueryKey(1).build());
+        queries.takeOpenings(new OpeningGroup(), _ -> true);
+        assertThat(queries.isEmpty()).isTrue();
+
+        queries.addCommand(command.setQueryKey(2).setWasAdmitted(true).build());
+        queries.takeOpenings(new OpeningGroup(), _ -> true);
+        assertThat(queries.isEmpty()).isFalse();
     }
 
     private static QueryParameters createParameters(double threshold) {

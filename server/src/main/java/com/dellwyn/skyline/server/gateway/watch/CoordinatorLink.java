@@ -306,6 +306,7 @@ final class CoordinatorLink {
         if (delta.getResumed() && !opening.query.holdsAnswer(opening.resumePoint)) {
             // The source has advanced the client meanwhile. This zone is loaded now, so it answers the next opening at
             // once.
+            opening.query.onLateRelocation();
             opening.query.detachOpening(opening);
             router.routeQuery(opening.query, OpeningWindow.Priority.BULK);
             return;
@@ -343,10 +344,11 @@ final class CoordinatorLink {
     private void addOpenCommand(Opening opening, long nowNanos) {
         OpenQuery.Builder command = requestLatestRevision(opening)
                 .setAcceptsBlocks(true)
+                .setWasAdmitted(opening.query.wasAdmitted())
                 .addAllMinCut(opening.query.getMinCut().toList());
         opening.requestNanos = nowNanos;
         unansweredOpenings.add(opening);
-        opening.resumePoint = opening.query.createResumePoint();
+        opening.resumePoint = opening.query.needsReset(opening) ? null : opening.query.createResumePoint();
         if (opening.resumePoint != null) {
             command.setHeld(opening.resumePoint)
                     .setRequiresResume(opening.query.requiresResume(opening, services.freshness(), nowNanos));

@@ -29,6 +29,12 @@ final class Query {
     /** How long the client stays at the answer from which a replacement is asked to resume. */
     private static final long RELOCATION_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** The hold doubles after each attempt that it was too short for, up to 800 ms, which keeps the answer fresh. */
+    private static final int MAX_HOLD_DOUBLING_COUNT = 2;
+
+    /** After this many such attempts, a relocation takes a reset. */
+    private static final int MAX_LATE_RELOCATION_COUNT = 5;
+
     /** How long a relocation is repeated before it accepts a reset. A zone can start again from another log in this time. */
     private static final long MAX_DEFERRAL_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -80,6 +86,8 @@ final class Query {
     /** When the pending relocation was first deferred. */
     private OptionalLong deferralNs = OptionalLong.empty();
 
+    private int lateRelocationCount;
+
     /** The first answer is never below {@code minCut}, and waits a bounded time for {@code preferredFirstCut}. */
     Query(WatchSession session, String id, QueryDefinition definition, Cut minCut, Cut preferredFirstCut) {
         this.session = session;
@@ -130,6 +138,21 @@ final class Query {
 
     void clearDeferral() {
         deferralNs = OptionalLong.empty();
+        lateRelocationCount = 0;
+    }
+
+    /** Records that the client had left the answer from which an opening resumed. */
+    void onLateRelocation() {
+        lateRelocationCount++;
+    }
+
+    boolean needsReset(Opening opening) {
+        return opening == replacement && lateRelocationCount >= MAX_LATE_RELOCATION_COUNT;
+    }
+
+    /** Returns whether a zone has answered the latest revision on this stream. */
+    boolean wasAdmitted() {
+        return sentRevision == revision;
     }
 
     boolean holdsAnswer(@Nullable ResumePoint point) {
@@ -287,7 +310,8 @@ final class Query {
     private boolean canAdvance(Opening opening, Cut cut, FrameBatch batch, long nowNanos) {
         if (replacement != null
                 && replacement.resumePoint != null
-                && nowNanos - replacement.requestNanos < RELOCATION_HOLD_NANOS) {
+                && nowNanos - replacement.requestNanos
+                        < (RELOCATION_HOLD_NANOS << Math.min(lateRelocationCount, MAX_HOLD_DOUBLING_COUNT))) {
             return false;
         }
         if (!isFirstDeltaPending) {

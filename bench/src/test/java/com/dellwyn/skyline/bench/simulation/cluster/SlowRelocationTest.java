@@ -1,0 +1,55 @@
+package com.dellwyn.skyline.bench.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.server.proto.QueryCommand;
+import com.dellwyn.skyline.server.proto.QueryCommands;
+import com.dellwyn.skyline.server.proto.ZoneFrames;
+import com.dellwyn.skyline.server.simulation.SeedRunner;
+import com.dellwyn.skyline.server.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Drains a coordinator while the answer to an opening takes longer than the first hold of a relocation. */
+final class SlowRelocationTest {
+    @ParameterizedTest
+    @CsvSource({"350, false", "1000, true"})
+    void relocationEnds(int delayMs, boolean allowsResets) {
+        assertThat(SeedRunner.findViolations(1, simulation -> drainCoordinator(simulation, delayMs, allowsResets)))
+                .isEmpty();
+    }
+
+    private static void drainCoordinator(Simulation simulation, int delayMs, boolean allowsResets) {
+        ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(4), new Violations());
+        List<Integer> openedNodeIds = new ArrayList<>();
+        run.cluster.start();
+        run.cluster.network.setObserver((_, nodeId, message) -> {
+            if (message instanceof QueryCommands commands
+                    && commands.getCommandsList().stream().anyMatch(QueryCommand::hasOpen)) {
+                openedNodeIds.add(nodeId);
+            }
+        });
+        simulation.repeat(
+                Duration.ofMillis(100),
+                () -> run.requests.writeUpdates(List.of(run.clients.generator.createFullUpdate(0))));
+        simulation.runFor(Duration.ofSeconds(2));
+        WatchClient client = new WatchClient(run.clients, 1, 3, true);
+        simulation.runFor(Duration.ofSeconds(5));
+        int drainedId = openedNodeIds.getLast();
+        openedNodeIds.clear();
+
+        run.cluster.network.setResponseDelay(message -> Duration.ofMillis(message instanceof ZoneFrames ? delayMs : 0));
+        run.requests.drainNode(drainedId);
+        simulation.runFor(Duration.ofSeconds(25));
+        assertThat(openedNodeIds).isNotEmpty().last().isNotEqualTo(drainedId);
+        openedNodeIds.clear();
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(openedNodeIds).isEmpty();
+        assertThat(client.queries.values()).allMatch(query -> allowsResets || query.resets.isEmpty());
+    }
+}
