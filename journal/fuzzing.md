@@ -29,5 +29,5 @@ Seed 1,102,677 failed `PartitionStateTest` through the test's own fault: it read
 
 ## Not bounded further
 
-Peers are authenticated and their transport has checksums, so their values are checked for range, and not for plausibility. A zone log entry with a slot near
-the limit of 2^25 grows a standby's table by several hundred MB. `BlockDecoder` expands one answer from a gateway to at most 1 GiB.
+Peers are authenticated and their transport has checksums, so their values are checked for range, and not for plausibility. The two that could
+cause large allocations have [bounds](k09-implausible-peer-values.md).

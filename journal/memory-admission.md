@@ -48,5 +48,4 @@ With the limit, no node exited, and a query was answered before and after the ki
 
 ## Open
 
-The limits have unit tests, but no run on a cluster has reached them. A zone's snapshots before its first cut, and details in encoded changes are not counted.
-Rows that grow, and replicas that replace those of a lost node, can still fill a heap.
+The limits have unit tests, but no run on a cluster has reached them. What is still not counted is in [k02-uncounted-memory.md](k02-uncounted-memory.md).

@@ -17,8 +17,6 @@ public final class BlockDecoder {
     /** Every block has at least this size. */
     public static final int MIN_BLOCK_BYTES = 64;
 
-    private static final int MAX_ANSWER_BYTES = 1 << 30;
-
     private final List<ByteString> blocks = new ArrayList<>();
     private long tableByteCount;
 
@@ -45,7 +43,7 @@ public final class BlockDecoder {
         }
         ByteString ownChanges = answer.getChanges();
         List<ByteString> parts = new ArrayList<>();
-        long byteCount = ownChanges.size();
+        long byteCount = 0;
         int offset = 0;
         for (BlockReference reference : answer.getBlockReferencesList()) {
             requireInRange("offset", reference.getOffset(), offset, ownChanges.size());
@@ -54,7 +52,8 @@ public final class BlockDecoder {
             parts.add(blocks.get(reference.getIndex()));
             offset = reference.getOffset();
             byteCount += parts.getLast().size();
-            requireInRange("expanded size", byteCount, 0, MAX_ANSWER_BYTES);
+            // An answer has each block at most once.
+            requireInRange("expanded size", byteCount, 0, MAX_TABLE_BYTES);
         }
         parts.add(ownChanges.substring(offset));
         return answer.toBuilder()

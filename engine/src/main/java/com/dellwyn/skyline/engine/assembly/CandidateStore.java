@@ -76,6 +76,11 @@ final class CandidateStore {
         return slotsById.size();
     }
 
+    /** Returns the length of the trucks that have changed since the published cut. */
+    long countChangedBytes() {
+        return changedTrucks.values().stream().mapToLong(truck -> truck.length).sum();
+    }
+
     /** Returns the slots that hold a truck. */
     IntStream streamSlots() {
         return IntStream.range(0, origins.size()).filter(slot -> origins.getLong(slot) != NO_ORIGIN);

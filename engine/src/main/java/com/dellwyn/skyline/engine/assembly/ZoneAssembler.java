@@ -183,6 +183,11 @@ public final class ZoneAssembler {
         return store.getTruckCount();
     }
 
+    /** Returns the length of the candidates that wait for the next cut. Takes a pass over them. */
+    public long countUnpublishedBytes() {
+        return store.countChangedBytes();
+    }
+
     public int getFilterCount() {
         return feedback.getFilterCount();
     }

@@ -25,6 +25,8 @@ public final class Zone {
 
     private final ZoneAssembler assembler;
     private final ZoneEvaluator evaluator;
+    private final MemoryBudget budget;
+    private int reportedCandidateCount;
     private boolean hasCut;
 
     public Zone(Tile tile, int partitionCount, ZoneAssembler.Settings settings, Upstream upstream) {
@@ -38,6 +40,7 @@ public final class Zone {
             Upstream upstream,
             Parallelism parallelism,
             MemoryBudget budget) {
+        this.budget = budget;
         evaluator = new ZoneEvaluator(
                 tile, parallelism, WorkLimits.DEFAULT, usage -> budget.checkUsage(addAssembler(usage)));
         assembler = new ZoneAssembler(new Area(tile), partitionCount, settings, evaluator.trucks.current, upstream);
@@ -51,10 +54,21 @@ public final class Zone {
     /** Assembles and applies the next entry, and returns it. Returns null, with unchanged answers, if there is none. */
     public @Nullable ZoneLogEntry advanceCut() {
         ZoneLogEntry entry = assembler.assembleCut();
+        reportLoadingUsage();
         if (entry != null) {
             applyEntry(entry);
         }
         return entry;
+    }
+
+    /** Before the first cut, reports the candidates that the assembler has collected. Call it after each assembly. */
+    public void reportLoadingUsage() {
+        int candidateCount = assembler.getCandidateCount();
+        if (!hasCut && candidateCount > reportedCandidateCount + reportedCandidateCount / 8) {
+            reportedCandidateCount = candidateCount;
+            budget.checkUsage(new MemoryBudget.Usage(
+                    FIXED_BYTES + ASSEMBLER_BYTES_PER_SLOT * candidateCount + assembler.countUnpublishedBytes(), 0, 0));
+        }
     }
 
     /** Makes the trucks of {@code table}, which it only reads, the first cut; see {@link ZoneAssembler#restoreTable}. */

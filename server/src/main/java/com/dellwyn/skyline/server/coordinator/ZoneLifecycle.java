@@ -277,6 +277,7 @@ final class ZoneLifecycle {
         queries.runMoves();
         long startNs = services.runtime().getMonotonicNs();
         ZoneLogEntry entry = feed.assembleCut(zone.getAssembler());
+        zone.reportLoadingUsage();
         List<Integer> unreachableIds = shared.links().listUnreachableLeaderIds();
         // A standby must have every cut that a client holds. No zone may follow a log that lacks a partition's updates.
         log.appendRecord(entry, queries.hasClients() && unreachableIds.isEmpty());

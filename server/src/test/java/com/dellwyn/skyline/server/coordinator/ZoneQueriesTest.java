@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.dellwyn.skyline.api.ExplainResponse;
@@ -8,7 +9,11 @@ import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Truck;
 import com.dellwyn.skyline.engine.assembly.Upstream;
 import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.Tile;
+import com.dellwyn.skyline.engine.model.Candidate;
+import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.PartitionSummary;
 import com.dellwyn.skyline.engine.stream.SlotChanges;
@@ -25,6 +30,7 @@ import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.dellwyn.skyline.server.transport.BacklogBudget;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import com.dellwyn.skyline.server.transport.WindowedCall;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -48,16 +54,26 @@ class ZoneQueriesTest {
             QuerySpec.newBuilder().setLatE7(400_000_000).setLonE7(-980_000_000).setThreshold(0.5);
 
     static Zone createZone() {
-        return new Zone(new Tile(0, -1, 1, -1, 1), 1, ZoneAssembler.Settings.DEFAULT, new Upstream() {
-            @Override
-            public void sendFilters(long subscription, byte[] difference) {}
+        return createZone(MemoryBudget.UNLIMITED, 1);
+    }
 
-            @Override
-            public void sendInventory(StreamId stream, byte[] inventory) {}
+    private static Zone createZone(MemoryBudget budget, int partitionCount) {
+        return new Zone(
+                new Tile(0, -1, 1, -1, 1),
+                partitionCount,
+                ZoneAssembler.Settings.DEFAULT,
+                new Upstream() {
+                    @Override
+                    public void sendFilters(long subscription, byte[] difference) {}
 
-            @Override
-            public void resubscribe(StreamId stream) {}
-        });
+                    @Override
+                    public void sendInventory(StreamId stream, byte[] inventory) {}
+
+                    @Override
+                    public void resubscribe(StreamId stream) {}
+                },
+                Parallelism.NONE,
+                budget);
     }
 
     @BeforeEach
@@ -112,6 +128,36 @@ class ZoneQueriesTest {
             tasks.remove().run();
         }
         assertThat(results).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void snapshotCountsAgainstTheHeapBeforeTheFirstCut() {
+        Zone loading = createZone(new ZoneMemory(4 << 20).openAccount(), 2);
+        SlotChanges changes = new SlotChanges();
+        for (int slot = 0; slot < 10_000; slot++) {
+            byte[] record = TruckRecord.allocate(
+                    ("T" + slot).getBytes(StandardCharsets.UTF_8), new byte[0], Criteria.pack(slot, 0, 0), 0, 1);
+            TruckRecord.setFix(record, 0, 400_000_000, -980_000_000, 1);
+            changes.addCandidate(slot, Candidate.fromRecord(record));
+        }
+        for (int partition = 0; partition < 2; partition++) {
+            loading.getAssembler()
+                    .receiveBatch(new CandidateBatch(
+                            new StreamId(partition, 1, 1),
+                            CandidateBatch.Kind.ANNOUNCEMENT,
+                            0,
+                            0,
+                            Map.of(),
+                            new PartitionSummary(0, 0).encode()));
+        }
+        assertThat(loading.advanceCut()).isNull();
+
+        loading.getAssembler()
+                .receiveBatch(new CandidateBatch(
+                        new StreamId(0, 1, 1), CandidateBatch.Kind.SNAPSHOT, 0, 0, Map.of(), changes.drain()));
+
+        assertThatThrownBy(loading::advanceCut).hasMessageContaining("this one is the largest");
+        assertThat(loading.isConsistent()).isFalse();
     }
 
     @Test

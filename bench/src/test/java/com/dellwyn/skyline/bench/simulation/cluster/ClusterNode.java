@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
+import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.control.ControlAgent;
 import com.dellwyn.skyline.server.control.ControlOptions;
 import com.dellwyn.skyline.server.control.ProcessFence;
@@ -94,6 +95,10 @@ final class ClusterNode {
         gateway = new SimulatedGateway(environment, views, agent.getAdmin());
         services.add(gateway);
         network.startServer(process, services);
+    }
+
+    long getRowBytes() {
+        return RowLimits.sumRowBytes(roles.getReplicaMemory());
     }
 
     Fleet getFleet() {

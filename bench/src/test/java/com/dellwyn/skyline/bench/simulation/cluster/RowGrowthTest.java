@@ -1,7 +1,9 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResult;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowGrowthTest {
     private static final int TRUCK_COUNT = 2_000;
@@ -42,6 +45,43 @@ final class RowGrowthTest {
         });
     }
 
+    @Test
+    @ExpectedToFail(value = "handoffs do not check the memory of their target", withExceptions = AssertionError.class)
+    void trucksThatGatherInOneRegionOverfillNoNode() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = new SimulatedCluster(simulation, ClusterSettings.createSmall(6));
+            cluster.start();
+            // Each node has one of the two partitions, whose rows take a sixth of its heap.
+            List<UpdateResult> results = updateFleet(simulation, cluster, 0, 1);
+            List<ClusterNode> nodes = cluster.machines.stream()
+                    .map(machine -> cluster.getNode(machine.getNodeId()))
+                    .toList();
+            nodes.forEach(node -> node.process.setMaxHeapBytes(6 * node.getRowBytes()));
+            checkState(
+                    results.getFirst().getPartition() != results.getLast().getPartition(),
+                    "the fleet is in one partition");
+            UpdateRequest.Builder moves = UpdateRequest.newBuilder();
+            for (int index = 0; index < TRUCK_COUNT; index++) {
+                moves.addUpdatesBuilder().setTruckId("T" + index).addFixes(createFix(TRUCK_COUNT - 1, 0));
+            }
+
+            cluster.runOnGateway(1, fleet -> fleet.applyUpdates(moves.build()).join());
+            simulation.runFor(Duration.ofSeconds(30));
+
+            assertThat(nodes)
+                    .allSatisfy(
+                            node -> assertThat(node.getRowBytes()).isLessThan(node.process.getMaxHeapBytes() * 3 / 10));
+        });
+    }
+
+    private static Fix createFix(int truckIndex, int fixIndex) {
+        return Fix.newBuilder()
+                .setLat(30 + truckIndex % 45 * 0.4 + fixIndex * 1e-5)
+                .setLon(-120 + truckIndex * 0.02)
+                .setWeight(1)
+                .build();
+    }
+
     private static List<UpdateResult> updateFleet(
             Simulation simulation, SimulatedCluster cluster, int round, int fixCount) {
         List<UpdateResult> results = new ArrayList<>();
@@ -62,10 +102,7 @@ final class RowGrowthTest {
                     .setRating(4)
                     .setHoursLeft(8);
             for (int fix = 0; fix < fixCount; fix++) {
-                update.addFixesBuilder()
-                        .setLat(30 + index % 45 * 0.4 + fix * 1e-5)
-                        .setLon(-120 + index * 0.02)
-                        .setWeight(1);
+                update.addFixes(createFix(index, fix));
             }
         }
         List<UpdateResult> results = new ArrayList<>();

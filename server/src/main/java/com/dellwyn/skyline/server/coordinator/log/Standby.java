@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.server.coordinator.log;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.dellwyn.skyline.engine.assembly.ZoneTable;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.server.proto.QuerySpec;
@@ -8,6 +10,7 @@ import com.dellwyn.skyline.server.proto.ZoneLogRecord;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -34,11 +37,15 @@ public final class Standby {
     /** Until the table is allocated: a candidate with five fixes, and the spare capacity of the table. */
     private static final long BYTES_PER_TRUCK = 280;
 
+    /** A zone needs twice this per truck, so a node could not take over a table with more slots than this allows. */
+    private static final long HEAP_BYTES_PER_SLOT = 512;
+
     private record TailRecord(long number, long timeNs, ZoneLogRecord content) {}
 
     private final ZoneKey key;
     private final int ownerNodeId;
     private final ZoneTable table;
+    private final long maxSlotCount;
     private final Multiset<QuerySpec> tableSpecs = LinkedHashMultiset.create();
     private final Queue<TailRecord> tail = new ConcurrentLinkedQueue<>();
     private final AtomicLong tailBytes = new AtomicLong();
@@ -62,7 +69,8 @@ public final class Standby {
     private volatile boolean hasEnded;
 
     /** {@code header} is the first record of a stream, which must also be appended. */
-    public Standby(ZoneLogRecord header, long nowNs) {
+    public Standby(ZoneLogRecord header, long nowNs, long heapBytes) {
+        maxSlotCount = heapBytes / HEAP_BYTES_PER_SLOT;
         key = header.getZone();
         ownerNodeId = header.getOwnerNodeId();
         truckCount = header.getTruckCount();
@@ -171,7 +179,7 @@ public final class Standby {
             }
             ZoneLogRecord content = record.content();
             if (content.getCutCount() > 0) {
-                table.applyEntry(EntryCodec.decodeEntry(content));
+                table.applyEntry(decodeBoundedEntry(content));
                 tableBytes = table.countBytes();
             }
             tableSpecs.addAll(content.getAddedSpecsList());
@@ -183,6 +191,17 @@ public final class Standby {
         if (appliedCount >= checkpointRecordCount) {
             truckCount = table.getTruckCount();
         }
+    }
+
+    private ZoneLogEntry decodeBoundedEntry(ZoneLogRecord record) {
+        ZoneLogEntry entry = EntryCodec.decodeEntry(record);
+        int slotCount = Math.max(truckCount, Arrays.stream(entry.slots()).max().orElse(0) + 1);
+        checkArgument(
+                slotCount <= maxSlotCount,
+                "the zone log needs %s slots, but the heap allows %s",
+                slotCount,
+                maxSlotCount);
+        return entry;
     }
 
     /** A position in the log. Used by one thread at a time. */
@@ -223,7 +242,7 @@ public final class Standby {
                     if (record.number() == nextNumber) {
                         nextNumber++;
                         if (record.content().getCutCount() > 0) {
-                            entries.add(EntryCodec.decodeEntry(record.content()));
+                            entries.add(decodeBoundedEntry(record.content()));
                         }
                     }
                 }

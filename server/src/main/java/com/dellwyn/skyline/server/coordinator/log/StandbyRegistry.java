@@ -153,7 +153,7 @@ public final class StandbyRegistry extends ZoneLogGrpc.ZoneLogImplBase {
             }
             long nowNs = runtime.getMonotonicNs();
             if (standby == null) {
-                standby = new Standby(record, nowNs);
+                standby = new Standby(record, nowNs, runtime.getMaxHeapBytes());
                 isRefused = !tryAdd(standby);
             }
             if (isRefused || standby.hasEnded() || standby.getTailBytes() > MAX_UNAPPLIED_BYTES) {

@@ -1,8 +1,10 @@
 package com.dellwyn.skyline.server.gateway.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.api.BlockDecoder;
+import com.dellwyn.skyline.api.BlockReference;
 import com.dellwyn.skyline.api.PackedAnswer;
 import com.dellwyn.skyline.api.PackedFrames;
 import com.dellwyn.skyline.server.fuzz.Fuzz;
@@ -12,6 +14,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +55,19 @@ class BlockTableTest {
                                 / 2);
             }
         });
+    }
+
+    @Test
+    void answerCannotExpandBeyondTheSizeOfATable() {
+        BlockDecoder decoder = new BlockDecoder();
+        decoder.addBlocks(PackedFrames.newBuilder()
+                .addBlocks(ByteString.copyFrom(new byte[1 << 20]))
+                .build());
+        PackedAnswer answer = PackedAnswer.newBuilder()
+                .addAllBlockReferences(Collections.nCopies(33, BlockReference.getDefaultInstance()))
+                .build();
+
+        assertThatThrownBy(() -> decoder.expandAnswer(answer)).hasMessageContaining("expanded size");
     }
 
     @Test
