@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup restores whole, or the import fails. */
 @ExtendWith(SharedResources.class)
@@ -42,6 +43,19 @@ final class BackupIT {
     void truncatedBackupOfTheHttpApiFails() throws IOException {
         assertOnlyWholeBackupRestores(cluster.distribution.startProgram(
                 "curl", "-sSf", cluster.getUrls().getFirst() + "/v1/export"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a backup of 0.1.0 has no field_times_ms, so its times in seconds are refused",
+            withExceptions = AssertionError.class)
+    void firstReleasesBackupWithATimeInSecondsRestores() throws IOException {
+        String truckId = cluster.createIdPrefix();
+        String line = """
+                {"truck_id":"%s","price_per_mile":2.0,"rating":4.0,"hours_left":8.0,"observed_at_ms":1700000000,\
+                "fixes":[{"lat":41.0,"lon":-87.0,"weight":1.0}]}""".formatted(truckId);
+
+        assertThat(startImport(List.of(line)).awaitExit().exitCode()).isZero();
     }
 
     @Test

@@ -66,7 +66,8 @@ public final class PartitionRole implements AutoCloseable {
         environment =
                 new HostedPartition.Environment(observer, remotes, feeds, views, clock, positionTtl, registry, runtime);
         ExportCaptures exports = new ExportCaptures(runtime, dataDirectory, host.getDisk(), runtime.getMaxHeapBytes());
-        service = new PartitionService(partitions, exports, remotes, proposalExecutor, host.getExecutor(), runtime);
+        service = new PartitionService(
+                partitions, exports, remotes, clock, proposalExecutor, host.getExecutor(), runtime);
         TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeExpiredExports);
         TaskGuard.repeatTask(
                 proposalExecutor,

@@ -87,6 +87,20 @@ class WrongClockTest {
                 .isEqualTo(Outcome.APPLIED);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a backup's wrong times win once they are under 5 minutes ahead",
+            withExceptions = AssertionError.class)
+    void backupWithWrongTimesUndoesNoUpdateAfterTheClockHasReachedThem() {
+        applyUpdate(partition, NOW_MS + DAY_MS, TRUCK);
+        FieldUpdate backup = UpdateValidator.validateUpdate(exportRow(partition), NOW_MS);
+        applyUpdate(partition, NOW_MS, createPrice(7_000, NOW_MS + 100));
+
+        applyUpdate(partition, NOW_MS + DAY_MS, backup);
+
+        assertThat(exportRow(partition).getPricePerMile()).isEqualTo(7);
+    }
+
     private static Outcome applyUpdate(SimulatedPartition target, long clockMs, FieldUpdate update) {
         target.nowMs = clockMs;
         Operation.Builder operation =

@@ -47,6 +47,22 @@ final class ClusterTimeTest {
     }
 
     @Test
+    void wrongClockOfANodeThatStartsWhileAnotherIsDownHasNoEffect() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+            cluster.machines.getLast().stop(false);
+            simulation.runFor(Duration.ofSeconds(15));
+            cluster.machines.getFirst().stop(false);
+            cluster.machines.getFirst().start();
+            cluster.machines.getFirst().getProcess().shiftWallClock(Duration.ofDays(-1));
+            simulation.runFor(Duration.ofSeconds(15));
+
+            long nowMs = cluster.getNode(2).process.getWallTime().toEpochMilli();
+            applyUpdate(simulation, cluster.getNode(1), createTruck("T").setObservedAtMs(nowMs));
+        });
+    }
+
+    @Test
     void expiryIsLateByAtMostATenthOfTheTtl() {
         SeedRunner.runSeed(1, simulation -> {
             SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);

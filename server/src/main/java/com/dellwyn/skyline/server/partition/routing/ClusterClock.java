@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.routing;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.proto.partition.WallTime;
 import com.dellwyn.skyline.server.proto.partition.WallTimeRequest;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
@@ -63,6 +64,14 @@ public final class ClusterClock {
         return Math.abs(localMs - medianMs) <= TOLERANCE_MS ? localMs : medianMs;
     }
 
+    public synchronized WallTime createReport() {
+        long monotonicMs = runtime.getMonotonicMs();
+        WallTime.Builder report =
+                WallTime.newBuilder().setTimeMs(runtime.getWallTime().toEpochMilli());
+        offsetsMs.forEach((nodeId, offsetMs) -> report.putSampledTimesMs(nodeId, monotonicMs + offsetMs));
+        return report.build();
+    }
+
     /** A step of the local clock makes all samples due, because the other clocks may have stepped with it. */
     private synchronized List<Integer> selectDueNodeIds() {
         ClusterView view = views.get();
@@ -89,14 +98,18 @@ public final class ClusterClock {
                 nodeId,
                 Duration.ofMillis(TOLERANCE_MS),
                 stub -> stub.getWallTime(WallTimeRequest.getDefaultInstance()),
-                response -> response.ifPresent(time -> recordSample(nodeId, sentMs, time.getTimeMs())));
+                response -> response.ifPresent(time -> recordSample(nodeId, sentMs, time)));
     }
 
-    private synchronized void recordSample(int nodeId, long sentMs, long wallTimeMs) {
+    private synchronized void recordSample(int nodeId, long sentMs, WallTime report) {
         long roundTripMs = runtime.getMonotonicMs() - sentMs;
         // After a pause of this node, a response can overtake its deadline.
         if (roundTripMs <= TOLERANCE_MS) {
-            offsetsMs.put(nodeId, wallTimeMs - sentMs - roundTripMs / 2);
+            long reportMs = sentMs + roundTripMs / 2;
+            offsetsMs.put(nodeId, report.getTimeMs() - reportMs);
+            // A node that starts while another is down would otherwise have no majority of clocks.
+            report.getSampledTimesMsMap()
+                    .forEach((otherId, timeMs) -> offsetsMs.putIfAbsent(otherId, timeMs - reportMs));
         }
     }
 }
