@@ -39,19 +39,15 @@ final class VectorKernels {
             "zone.Probability::addRivals",
             "zone.WatchList::matchDiscs");
 
-    /** At the usual call counts, half of the kernels are not optimized when the warm-up ends. See journal/cold-gateways.md. */
-    private static final double THRESHOLD_FACTOR = 0.02;
-
     private VectorKernels() {}
 
+    /**
+     * The kernels must keep the default compile thresholds. Earlier, the Vector API's methods have no type profiles yet, and
+     * the optimized code then allocates every vector for the life of the process. See journal/k10-hotspot-lags.md.
+     */
     static List<String> createFlags() {
         return Stream.concat(
-                        Stream.of("quiet"),
-                        METHOD_NAMES.stream()
-                                .map(name -> PACKAGE_PREFIX + name)
-                                .flatMap(method -> Stream.of(
-                                        "dontinline," + method,
-                                        "CompileThresholdScaling," + method + "," + THRESHOLD_FACTOR)))
+                        Stream.of("quiet"), METHOD_NAMES.stream().map(name -> "dontinline," + PACKAGE_PREFIX + name))
                 .map(command -> "-XX:CompileCommand=" + command)
                 .toList();
     }

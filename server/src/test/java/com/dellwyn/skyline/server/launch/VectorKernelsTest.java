@@ -8,6 +8,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class VectorKernelsTest {
+    /** A kernel that is optimized before the Vector API has type profiles allocates its vectors for ever. */
+    @Test
+    void kernelsKeepTheDefaultCompileThresholds() {
+        assertThat(VectorKernels.createFlags()).isNotEmpty().noneMatch(flag -> flag.contains("Threshold"));
+    }
+
     /** The JVM ignores a command for a method that does not exist. */
     @Test
     void eachNameMatchesMethodsThatPassNoVector() throws ClassNotFoundException {
