@@ -39,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZoneQueriesTest {
     private static final int QUERY_COUNT = 200;
@@ -211,12 +212,30 @@ class ZoneQueriesTest {
 
     @Test
     void answersTheMovesThatQueuedUpInOneFrame() {
+        runFirstTaskAfterMoves(3);
+
+        assertThat(tasks).isEmpty();
+        assertThat(call.messages).hasSize(1);
+        assertThat(call.messages.getFirst().getFrames(0).getDeltasList())
+                .hasSize(3)
+                .allMatch(delta -> delta.getRevision() == 2 && !delta.getReset());
+    }
+
+    @Test
+    @ExpectedToFail(value = "all queued moves run before the zone's next tick", withExceptions = AssertionError.class)
+    void runsManyMovesInGroupsBetweenWhichTicksRun() {
+        runFirstTaskAfterMoves(QUERY_COUNT);
+
+        assertThat(call.messages.getFirst().getFrames(0).getDeltasCount()).isLessThanOrEqualTo(QUERY_COUNT / 2);
+    }
+
+    private void runFirstTaskAfterMoves(int moveCount) {
         call.extendWindow(Integer.MAX_VALUE);
         queries.publishCut(zone.advanceCut().cut());
         queries.runCommands(Long.MAX_VALUE);
         call.messages.clear();
 
-        for (int key = 0; key < 3; key++) {
+        for (int key = 0; key < moveCount; key++) {
             queries.addCommand(
                     sender,
                     OpenQuery.newBuilder()
@@ -226,11 +245,5 @@ class ZoneQueriesTest {
                             .build());
         }
         tasks.remove().run();
-
-        assertThat(tasks).isEmpty();
-        assertThat(call.messages).hasSize(1);
-        assertThat(call.messages.getFirst().getFrames(0).getDeltasList())
-                .hasSize(3)
-                .allMatch(delta -> delta.getRevision() == 2 && !delta.getReset());
     }
 }

@@ -30,6 +30,8 @@ class FakeFleet implements Fleet {
     final List<Update> appliedUpdates = new CopyOnWriteArrayList<>();
     final AtomicInteger openExportCount = new AtomicInteger();
     volatile CompletableFuture<Boolean> updateCompletion = CompletableFuture.completedFuture(true);
+    final AtomicInteger feedReadCount = new AtomicInteger();
+    volatile CompletableFuture<Boolean> feedReadCompletion = CompletableFuture.completedFuture(true);
     volatile boolean isOverloaded;
     volatile boolean isPartitionOneReachable = true;
     volatile int exportPageCount = 3;
@@ -107,7 +109,8 @@ class FakeFleet implements Fleet {
 
     @Override
     public CompletableFuture<ChangesResponse> getChanges(ChangesRequest request) {
-        return CompletableFuture.completedFuture(ChangesResponse.newBuilder()
+        feedReadCount.incrementAndGet();
+        return feedReadCompletion.thenApply(_ -> ChangesResponse.newBuilder()
                 .addChanges(Change.newBuilder()
                         .setSequence(request.getAfter() + 1)
                         .setTruckId("p" + request.getPartition()))
