@@ -22,7 +22,7 @@ The first version also missed that Armeria keeps the requests of a closed HTTP/1
 | Count requests in a decorator only | Armeria answers `OPTIONS *` and HTTP/2 pings itself. So the input bytes count too. |
 | Only pause reading | Netty drains the socket after a half-close, paused or not. Such a connection is closed. |
 | Refuse new connections at the limit | A client with a token is anonymous at first, so that is a lockout. |
-| Replace the oldest connection at once | A client that reconnects in a loop would end every handshake in progress. Each gets 200 ms. |
+| Replace the oldest connection at once | A client that reconnects in a loop would end every handshake in progress. Each gets 200 ms, which [proved too short for a burst](connection-burst.md). |
 | Charge all handshakes | Thousands of clients that reconnect would share a quarter of a core. A valid token refunds the time. |
 
 **Cost.** One handler per connection and one decorator per request; not measured. Probes without a token share a quarter of a core with

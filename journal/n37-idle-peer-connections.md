@@ -10,5 +10,6 @@ stays anonymous. Without TLS, a connection's first bytes exempt it.
 
 **Cost.** During a flood, a peer's new connection waits in the accept queue, which advances by the limit every 200 ms: by calculation 3.4 s
 behind 1,100 connections at `ulimit -n 1024`, and 0.4 s from 8,192. Established connections are unaffected.
+[The fix for bursts](connection-burst.md) lengthened that wait.
 
 **Test.** `PeerNetworkTest.newConnectionsReplaceIdleOnesAndAPeerStillConnects`.

@@ -14,6 +14,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.util.AttributeKey;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -26,6 +27,9 @@ public final class PublicPortGuard {
 
     /** An idle TLS connection takes tens of KiB, mostly outside the heap. */
     private static final int MAX_ANONYMOUS_COUNT = Math.clamp(HEAP_BYTES / (512 << 10), 256, 4_096);
+
+    /** A process that opens thousands of TLS connections at once takes seconds to send its first token. */
+    private static final Duration MAX_ACCEPT_DELAY = Duration.ofSeconds(10);
 
     /** A request takes about 8 KiB apart from its body, so these take a quarter of the heap. */
     private static final long MAX_REQUEST_COUNT = HEAP_BYTES / 4 / (8 << 10);
@@ -51,7 +55,11 @@ public final class PublicPortGuard {
         this.verifier = options.tokenVerifier();
         this.nanoClock = nanoClock;
         budget = new AnonymousBudget(
-                MAX_ANONYMOUS_COUNT, options.limits().maxConnections(), MAX_ANONYMOUS_BYTES, nanoClock);
+                MAX_ANONYMOUS_COUNT,
+                options.limits().maxConnections(),
+                MAX_ANONYMOUS_BYTES,
+                MAX_ACCEPT_DELAY,
+                nanoClock);
         registry.gauge("skyline.gateway.anonymous.connections", budget, AnonymousBudget::getConnectionCount);
         registry.gauge("skyline.gateway.anonymous.bytes", budget, AnonymousBudget::getHeldByteCount);
         registry.gauge(

@@ -2,9 +2,10 @@ package com.dellwyn.skyline.server.transport;
 
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
@@ -16,11 +17,20 @@ import java.util.function.LongSupplier;
 /**
  * Bounds the number, the memory and the CPU time of one port's connections that have shown no credentials. Every
  * connection starts as one of them, so a new one is never refused: the address that uses the most gives way. Thread-safe.
- * See journal/n34-pipelined-requests-without-token.md.
+ * See journal/n34-pipelined-requests-without-token.md and journal/connection-burst.md.
  */
 public final class AnonymousBudget {
-    /** A connection has this long to authenticate before a newer one replaces it. It also bounds the accept rate. */
+    /** No connection is replaced before this age, which bounds the accept rate. */
     static final long MIN_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Before this age, a connection is replaced only if the {@link AcceptDelayBudget} is exhausted. */
+    static final long AUTHENTICATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+
+    /** The connection limit divided by this bounds {@link #reservedAccounts}. */
+    private static final int RESERVED_DIVISOR = 4;
+
+    /** Above {@link #RESERVED_DIVISOR}, so that the reserved connections alone refill the {@link AcceptDelayBudget}. */
+    private static final int DELAY_REFUND_FACTOR = 2 * RESERVED_DIVISOR;
 
     /** The connections share one core divided by this. */
     static final int CPU_DIVISOR = 4;
@@ -48,6 +58,7 @@ public final class AnonymousBudget {
     /** The connections of one remote address, each set in the order of arrival. */
     private static final class Source {
         final SequencedSet<Account> accounts = new LinkedHashSet<>();
+        final SequencedSet<Account> unreservedAccounts = new LinkedHashSet<>();
         final SequencedSet<Account> pausedNewAccounts = new LinkedHashSet<>();
         final SequencedSet<Account> pausedOldAccounts = new LinkedHashSet<>();
         long heldByteCount;
@@ -62,7 +73,17 @@ public final class AnonymousBudget {
     private final int maxTotalCount;
     private final long maxByteCount;
     private final LongSupplier nanoClock;
-    private final Map<InetAddress, Source> sources = new HashMap<>();
+    private final AcceptDelayBudget acceptDelayBudget;
+
+    /** In the order of arrival, so that the oldest of equal sources is evicted. */
+    private final Map<InetAddress, Source> sources = new LinkedHashMap<>();
+
+    /**
+     * Connections that arrived above the limit and are never replaced before {@link #AUTHENTICATION_TIMEOUT_NS}.
+     * Without them, slow clients that retry could evict each other forever.
+     */
+    private final SequencedSet<Account> reservedAccounts = new LinkedHashSet<>();
+
     private int anonymousCount;
     private int authenticatedCount;
     private int evictedCount;
@@ -76,13 +97,22 @@ public final class AnonymousBudget {
     private boolean isResumeScheduled;
     private boolean isAcceptorPaused;
 
-    /** {@code maxTotalCount} is the port's own limit. Anonymous connections get at most half of what is left of it. */
-    public AnonymousBudget(int maxAnonymousCount, int maxTotalCount, long maxByteCount, LongSupplier nanoClock) {
+    /**
+     * {@code maxTotalCount} is the port's own limit. Anonymous connections get at most half of what is left of it.
+     * {@code maxAcceptDelay} is the capacity of the {@link AcceptDelayBudget}.
+     */
+    public AnonymousBudget(
+            int maxAnonymousCount,
+            int maxTotalCount,
+            long maxByteCount,
+            Duration maxAcceptDelay,
+            LongSupplier nanoClock) {
         this.maxAnonymousCount = maxAnonymousCount;
         this.maxTotalCount = maxTotalCount;
         this.maxByteCount = maxByteCount;
         this.nanoClock = nanoClock;
         lastRefillNs = nanoClock.getAsLong();
+        acceptDelayBudget = new AcceptDelayBudget(maxAcceptDelay.toNanos(), lastRefillNs);
     }
 
     /** {@link #limitConnections} must follow. */
@@ -91,6 +121,12 @@ public final class AnonymousBudget {
         Account account = new Account(address, eventLoop, connection);
         account.source.accounts.add(account);
         anonymousCount++;
+        int maxCount = getConnectionLimit();
+        if (anonymousCount > maxCount && reservedAccounts.size() < maxCount / RESERVED_DIVISOR) {
+            reservedAccounts.add(account);
+        } else {
+            account.source.unreservedAccounts.add(account);
+        }
         return account;
     }
 
@@ -123,14 +159,27 @@ public final class AnonymousBudget {
         return heldByteCount;
     }
 
+    private int getConnectionLimit() {
+        return Math.clamp((maxTotalCount - authenticatedCount) / 2, 1, maxAnonymousCount);
+    }
+
     private boolean tryEvictExcessConnections() {
-        int maxCount = Math.clamp((maxTotalCount - authenticatedCount) / 2, 1, maxAnonymousCount);
+        int maxCount = getConnectionLimit();
+        acceptDelayBudget.updateBalance(nanoClock.getAsLong());
+        // maxCount can have fallen since the reservations were made.
+        while (!reservedAccounts.isEmpty()
+                && (reservedAccounts.size() > maxCount
+                        || reservedAccounts.getFirst().getAgeNs() >= AUTHENTICATION_TIMEOUT_NS)) {
+            Account expired = reservedAccounts.removeFirst();
+            expired.source.unreservedAccounts.addFirst(expired);
+        }
         while (anonymousCount > maxCount) {
             Account oldest = Collections.max(
-                            sources.values(), Comparator.comparingInt(source -> source.accounts.size()))
-                    .accounts
+                            sources.values(), Comparator.comparingInt(source -> source.unreservedAccounts.size()))
+                    .unreservedAccounts
                     .getFirst();
-            if (nanoClock.getAsLong() - oldest.startNs < MIN_LIFETIME_NS) {
+            long ageNs = oldest.getAgeNs();
+            if (ageNs < MIN_LIFETIME_NS || (ageNs < AUTHENTICATION_TIMEOUT_NS && acceptDelayBudget.tryStartDelay())) {
                 return false;
             }
             oldest.evictConnection();
@@ -240,13 +289,17 @@ public final class AnonymousBudget {
         }
 
         /**
-         * Exempts the connection from the budget and refunds its CPU time, so that a burst of clients with credentials
-         * is not slowed. Returns false if the connection is being closed.
+         * Exempts the connection from the budget and refunds its CPU time and accept delay, so that a burst of clients
+         * with credentials is served. Returns false if the connection is being closed.
          */
         public boolean tryAuthenticate() {
             synchronized (AnonymousBudget.this) {
                 if (state == State.ANONYMOUS) {
                     chargeCpuTime(-chargedNs);
+                    // At the limit, the ages of all connections divided by the limit add up to the elapsed time.
+                    acceptDelayBudget.refundDelay(DELAY_REFUND_FACTOR
+                            * Math.min(getAgeNs(), AUTHENTICATION_TIMEOUT_NS)
+                            / getConnectionLimit());
                     changeState(State.AUTHENTICATED);
                 }
                 return state == State.AUTHENTICATED;
@@ -257,6 +310,10 @@ public final class AnonymousBudget {
             synchronized (AnonymousBudget.this) {
                 changeState(State.CLOSED);
             }
+        }
+
+        private long getAgeNs() {
+            return nanoClock.getAsLong() - startNs;
         }
 
         private void evictConnection() {
@@ -287,6 +344,8 @@ public final class AnonymousBudget {
         private void changeState(State newState) {
             if (state == State.ANONYMOUS) {
                 replaceByteCount(0);
+                reservedAccounts.remove(this);
+                source.unreservedAccounts.remove(this);
                 source.accounts.remove(this);
                 source.pausedNewAccounts.remove(this);
                 source.pausedOldAccounts.remove(this);

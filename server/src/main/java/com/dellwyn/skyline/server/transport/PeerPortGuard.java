@@ -11,6 +11,7 @@ import io.grpc.netty.shaded.io.netty.channel.ReflectiveChannelFactory;
 import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 
 /**
@@ -27,10 +28,14 @@ final class PeerPortGuard extends ChannelInboundHandlerAdapter {
     /** What the unread responses to one byte of HTTP/2 frames can take. */
     private static final int HELD_BYTES_PER_INPUT_BYTE = 64;
 
+    /** Well below the TLS handshake timeout, 10 s, of a peer that waits in the accept queue. */
+    private static final Duration MAX_ACCEPT_DELAY = Duration.ofSeconds(3);
+
     private final AnonymousBudget budget = new AnonymousBudget(
             MAX_ANONYMOUS_COUNT,
             Integer.MAX_VALUE,
             Runtime.getRuntime().maxMemory() / 32,
+            MAX_ACCEPT_DELAY,
             SystemRuntime.INSTANCE::getMonotonicNs);
     private final boolean requiresCertificate;
 

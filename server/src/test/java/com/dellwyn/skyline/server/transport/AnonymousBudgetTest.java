@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class AnonymousBudgetTest {
     private static final int MAX_COUNT = 100;
     private static final int MAX_BYTES = 1_000;
+    private static final Duration MAX_ACCEPT_DELAY = Duration.ofSeconds(10);
     private static final long MILLISECOND_NS = 1_000_000;
     private static final String HEAVY_ADDRESS = "192.0.2.1";
     private static final String LIGHT_ADDRESS = "192.0.2.2";
@@ -20,7 +22,8 @@ class AnonymousBudgetTest {
     private final EmbeddedChannel scheduler = new EmbeddedChannel();
     private long nowNs;
     private boolean isAccepting;
-    private final AnonymousBudget budget = new AnonymousBudget(MAX_COUNT, 10_000, MAX_BYTES, () -> nowNs);
+    private final AnonymousBudget budget =
+            new AnonymousBudget(MAX_COUNT, 10_000, MAX_BYTES, MAX_ACCEPT_DELAY, () -> nowNs);
 
     AnonymousBudgetTest() {
         scheduler.freezeTime();
@@ -28,6 +31,7 @@ class AnonymousBudgetTest {
 
     @Test
     void replacesTheOldestConnectionOfTheLargestAddressAfterItsMinimumLifetime() {
+        exhaustAcceptDelayBudget();
         Client light = new Client(LIGHT_ADDRESS);
         Client authenticated = new Client(HEAVY_ADDRESS);
         assertThat(authenticated.account.tryAuthenticate()).isTrue();
@@ -83,6 +87,17 @@ class AnonymousBudgetTest {
             assertThat(client.account.tryAuthenticate()).isTrue();
         }
         assertThat(budget.getConnectionCount()).isZero();
+    }
+
+    private void exhaustAcceptDelayBudget() {
+        List<Client> idle = openHeavyClients(MAX_COUNT + 1);
+        while (!idle.getFirst().isClosed) {
+            assertThat(nowNs).isLessThan(MAX_ACCEPT_DELAY.plusSeconds(1).toNanos());
+            // The last interval overdraws the budget by more than it regains in MIN_LIFETIME_NS.
+            advanceTime(240 * MILLISECOND_NS);
+        }
+        idle.forEach(Client::closeConnection);
+        advanceTime(10 * MILLISECOND_NS);
     }
 
     /** Lets each client that may read take 10 ms, and returns the sum. */
