@@ -6,15 +6,19 @@ import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateId;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An update with a number applies once, and never after a later one of its writer. */
 class NumberedUpdateTest {
-    private final SimulatedFleet fleet = new SimulatedFleet(2);
+    private final SimulatedFleet fleet = new SimulatedFleet(3);
     private final SimulatedPartition source = fleet.partitions.get(0);
     private final SimulatedPartition target = fleet.partitions.get(1);
 
@@ -68,15 +72,117 @@ class NumberedUpdateTest {
         assertThat(applyUpdate(source, "A", 1, 0, 0)).isNotEqualTo(Outcome.APPLIED);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 64, 66, 200})
+    void finishedUpdateDoesNotApplyAgainAfterSeveralHandoffsAndRestarts(int truckCount) {
+        updateTrucks(1, truckCount);
+        SimulatedPartition owner = source;
+        for (int nextOwner : new int[] {1, 2, 0, 2}) {
+            owner.advanceAge(Duration.ofMinutes(2));
+            owner.restartFromSnapshot();
+            moveTruck("T0", owner, nextOwner);
+            owner = fleet.partitions.get(nextOwner);
+
+            assertThat(applyUpdate(owner, "T0", 1, 0, 0)).isEqualTo(Outcome.FORGOTTEN);
+            assertThat(applyUpdate(source, "T1", 1, 1, 1)).isNotEqualTo(Outcome.APPLIED);
+        }
+    }
+
+    @Test
+    void handoffMovesOnlyTheWritersOfItsTrucks() {
+        for (int writerId = 0; writerId < 100; writerId++) {
+            applyUpdate(source, "T" + writerId % 10, writerId, 0, 0);
+            applyUpdate(source, "T" + writerId % 10, writerId, 1, 1);
+        }
+        source.advanceAge(Duration.ofMinutes(2));
+        long byteCount = getWriterByteCount(source);
+
+        moveTruck("T3", source, 1);
+
+        assertThat(getWriterByteCount(target)).isEqualTo(byteCount / 10);
+        assertThat(getWriterByteCount(source)).isEqualTo(byteCount * 9 / 10);
+        assertThat(applyUpdate(target, "T3", 13, 0, 0)).isEqualTo(Outcome.FORGOTTEN);
+        assertThat(applyUpdate(target, "T3", 13, 1, 1)).isEqualTo(Outcome.SUPERSEDED);
+    }
+
+    @Test
+    void formerOwnerFreesAWriterOfFewTrucks() {
+        assertFormerOwnerFreesWriter(10);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a writer of many trucks stays in every partition that a handoff has copied it to",
+            withExceptions = AssertionError.class)
+    void formerOwnerFreesAWriterOfManyTrucks() {
+        assertFormerOwnerFreesWriter(100);
+    }
+
+    @Test
+    void nodeWithoutMemoryRefusesNewWritersBeyondTheReserve() {
+        applyUpdate(source, "A", 0, 0, 0);
+        for (int writerId = 1; writerId < 1_000; writerId++) {
+            assertThat(applyWithoutGrowth(writerId, 0)).isEqualTo(Outcome.APPLIED);
+        }
+        long byteCount = getWriterByteCount(source);
+
+        assertThat(applyWithoutGrowth(1_000, 0)).isEqualTo(Outcome.NO_MEMORY);
+        assertThat(applyWithoutGrowth(7, 1)).isEqualTo(Outcome.APPLIED);
+        assertThat(getWriterByteCount(source)).isEqualTo(byteCount);
+        assertThat(applyUpdate(source, "A", 1_000, 0, 0)).isEqualTo(Outcome.APPLIED);
+    }
+
+    private void assertFormerOwnerFreesWriter(int truckCount) {
+        updateTrucks(1, truckCount);
+        source.advanceAge(Duration.ofMinutes(2));
+
+        moveTruck("T0", source, 1);
+        moveTruck("T0", target, 2);
+
+        assertThat(getWriterByteCount(target)).isZero();
+    }
+
+    /** Updates {@code truckCount} trucks in the source, each after the acknowledgement of the previous one. */
+    private void updateTrucks(long writerId, int truckCount) {
+        for (int number = 0; number < truckCount; number++) {
+            applyUpdate(source, "T" + number, writerId, number, number);
+        }
+    }
+
+    private void moveTruck(String truckId, SimulatedPartition owner, int nextOwner) {
+        new HandoffProtocol(owner, fleet)
+                .moveTrucks(nextOwner, owner.state.findOwnedTrucks(List.of(ByteString.copyFromUtf8(truckId))));
+    }
+
+    private Outcome applyWithoutGrowth(long writerId, long number) {
+        long batchNumber = source.state.getSequence();
+        return source.executeBatch(UpdateBatch.newBuilder()
+                        .setSessionId(1)
+                        .setNumber(batchNumber)
+                        .setFirstPendingNumber(batchNumber)
+                        .setForbidsGrowth(true)
+                        .addOperations(createOperation("A", writerId, number, number)))
+                .getOutcomes(0);
+    }
+
+    private static long getWriterByteCount(SimulatedPartition partition) {
+        return partition.state.getWriters().getByteCount();
+    }
+
     private static Outcome applyUpdate(
             SimulatedPartition partition, String truckId, long writerId, long number, long firstPendingNumber) {
+        return partition
+                .executeOperation(createOperation(truckId, writerId, number, firstPendingNumber))
+                .getOutcomes(0);
+    }
+
+    private static Operation.Builder createOperation(
+            String truckId, long writerId, long number, long firstPendingNumber) {
         UpdateId.Builder id =
                 UpdateId.newBuilder().setWriterId(writerId).setNumber(number).setFirstPendingNumber(firstPendingNumber);
-        return partition
-                .executeOperation(Operation.newBuilder()
-                        .setTruckId(ByteString.copyFromUtf8(truckId))
-                        .setGrant(Grant.newBuilder().setEpoch(1))
-                        .addUpdates(TestUpdates.createStoredTruck(0).toBuilder().setId(id)))
-                .getOutcomes(0);
+        return Operation.newBuilder()
+                .setTruckId(ByteString.copyFromUtf8(truckId))
+                .setGrant(Grant.newBuilder().setEpoch(1))
+                .addUpdates(TestUpdates.createStoredTruck(0).toBuilder().setId(id));
     }
 }

@@ -25,8 +25,8 @@ import java.util.concurrent.CompletableFuture;
 /** The results of one client request so far. After construction, only the router's thread uses it. */
 final class PendingRequest {
     static final Status NO_MEMORY = Status.RESOURCE_EXHAUSTED.withDescription(
-            "this update or an earlier one of its truck adds a truck, fixes or a longer equipment name, but a node has no"
-                    + " memory for that; raise heap_mb of the node that status names, or add nodes");
+            "this update or an earlier one of its truck adds a truck, fixes or a longer equipment name, or has a new"
+                    + " writer_id, but a node has no memory for that; raise heap_mb of the node that status names, or add nodes");
 
     /** Callers encode a larger response off the router's thread. */
     private static final int MAX_INLINE_RESULT_COUNT = 256;

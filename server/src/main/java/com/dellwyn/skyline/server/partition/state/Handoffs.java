@@ -141,10 +141,11 @@ public final class Handoffs {
         });
     }
 
-    void applyRelease(Release release, Effects effects) {
+    /** Returns the ids of the released trucks: none if {@code release} is repeated or outdated. */
+    List<ByteString> applyRelease(Release release, Effects effects) {
         Handoff handoff = getOutgoing(release.getTarget());
         if (handoff.getFreezeSequence() != release.getFreezeSequence() || handoff.getTruckIdsCount() == 0) {
-            return;
+            return List.of();
         }
         for (ByteString id : handoff.getTruckIdsList()) {
             int slot = trucks.findSlot(id);
@@ -155,6 +156,7 @@ public final class Handoffs {
         }
         outgoing.put(release.getTarget(), markReleased(handoff, effects.sequence));
         effects.addDependency(release.getTarget(), release.getAdoptSequence());
+        return handoff.getTruckIdsList();
     }
 
     void applySettle(Settle settle, Effects effects) {

@@ -65,7 +65,7 @@ public final class PartitionState {
             }
             case FREEZE -> handoffs.applyFreeze(command.getFreeze(), effects);
             case ADOPT -> handoffs.applyAdopt(command.getAdopt(), command.getFormatVersion(), effects);
-            case RELEASE -> handoffs.applyRelease(command.getRelease(), effects);
+            case RELEASE -> writers.releaseTrucks(handoffs.applyRelease(command.getRelease(), effects));
             case SETTLE -> handoffs.applySettle(command.getSettle(), effects);
             case RELOCATE -> relocateTrucks(command.getRelocate(), effects);
             case DROP_POINTERS -> directory.applyDropPointers(command.getDropPointers());
@@ -198,7 +198,7 @@ public final class PartitionState {
         directory.saveTo(header);
         handoffs.saveTo(header);
         sessions.saveTo(header);
-        header.addAllWriters(writers.copyStates(_ -> true, ageMs));
+        header.addAllWriters(writers.copyStates(ageMs));
         restarts.saveTo(header);
         return header.build();
     }
@@ -308,7 +308,11 @@ public final class PartitionState {
         boolean isRefused = false;
         for (FieldUpdate update : operation.getUpdatesList()) {
             // Before the update's number is recorded, so that a retry can apply it. Later updates must not overtake it.
-            isRefused = isRefused || (forbidsGrowth && (slot == RowTable.NO_SLOT || enlargesRow(row, update, command)));
+            isRefused = isRefused
+                    || (forbidsGrowth
+                            && (slot == RowTable.NO_SLOT
+                                    || enlargesRow(row, update, command)
+                                    || (update.hasId() && writers.exceedsReserve(update.getId()))));
             if (isRefused) {
                 result.addOutcomes(Outcome.NO_MEMORY);
                 continue;

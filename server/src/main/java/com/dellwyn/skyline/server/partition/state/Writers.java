@@ -7,31 +7,44 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Deduplicates the numbered updates of clients, which have no time to make their retries idempotent. A writer numbers
  * each truck's updates in the order in which it sends them. Its state consists of maxima that hold in every partition,
  * so a handoff merges them into its target's.
+ *
+ * <p>For each executed update of a remembered writer, the truck's owner has either a number for the truck that is no
+ * lower, or a higher floor and the truck in the writer's filter. A handoff therefore needs no other writers.
  */
 public final class Writers {
     private static final long RETENTION_MS = Duration.ofHours(1).toMillis();
     private static final int MAX_WRITER_COUNT = 20_000;
 
-    /** Beyond this many numbers, the writers that are idle for {@link #MIN_RETRY_WINDOW_MS} keep only their floor. */
+    /** This many writers are admitted even while a node is short of memory. */
+    private static final int RESERVED_WRITER_COUNT = 1_000;
+
+    /**
+     * Beyond this many numbers, those below a floor are dropped. Beyond this many pending ones, so are all numbers of
+     * the writers that are idle for {@link #MIN_RETRY_WINDOW_MS}.
+     */
     private static final int MAX_NUMBER_COUNT = 30_000;
 
+    /** A writer with more trucks than this drops the numbers below its floor. */
+    private static final int MAX_EXACT_TRUCK_COUNT = 64;
+
+    private static final int FILTER_BITS_PER_TRUCK = 4;
     private static final long MIN_RETRY_WINDOW_MS = Duration.ofMinutes(1).toMillis();
     private static final long PRUNE_INTERVAL_MS = 2_000;
-    private static final int WRITER_BYTES = 256;
+    private static final int WRITER_BYTES = 264;
     private static final int NUMBER_BYTES = 32;
 
     private static final class Writer {
@@ -43,10 +56,49 @@ public final class Writers {
         /** No update with a lower number is executed any more. */
         long floorNumber;
 
+        /** A Bloom filter of the trucks whose numbers were dropped: the union of their filter masks. */
+        long truckFilter;
+
         long lastUseAgeMs = Long.MIN_VALUE;
 
         Writer(long id) {
             this.id = id;
+        }
+
+        WriterState createState(Map<Long, Long> numbers, long filter, long ageMs) {
+            return WriterState.newBuilder()
+                    .setWriterId(id)
+                    .setFloorNumber(floorNumber)
+                    .setIdleMs(ageMs - lastUseAgeMs)
+                    .putAllLastNumbers(new TreeMap<>(numbers))
+                    .setTruckFilter(filter)
+                    .build();
+        }
+
+        /** Returns the union of those {@code masks} that {@link #truckFilter} contains. */
+        long matchFilter(long[] masks) {
+            long filter = 0;
+            for (int index = 0; index < masks.length && filter != truckFilter; index++) {
+                filter |= (truckFilter & masks[index]) == masks[index] ? masks[index] : 0;
+            }
+            return filter;
+        }
+
+        long countPendingNumbers() {
+            return lastNumbers
+                    .values()
+                    .longStream()
+                    .filter(number -> number >= floorNumber)
+                    .count();
+        }
+
+        void dropNumbersBelowFloor() {
+            lastNumbers.long2LongEntrySet().fastForEach(entry -> {
+                if (entry.getLongValue() < floorNumber) {
+                    truckFilter |= computeFilterMask(entry.getLongKey());
+                }
+            });
+            lastNumbers.values().removeIf((long number) -> number < floorNumber);
         }
     }
 
@@ -66,27 +118,53 @@ public final class Writers {
                 : Outcome.SUPERSEDED;
     }
 
-    /** Returns what the next owner of {@code truckIds} needs. */
-    public List<WriterState> copyForTrucks(List<ByteString> truckIds, long ageMs) {
-        Set<Long> hashes = truckIds.stream().map(TruckIds::computeHash).collect(Collectors.toSet());
-        return hashes.isEmpty() ? List.of() : copyStates(hashes::contains, ageMs);
+    /** Returns whether {@code id} adds a writer beyond {@link #RESERVED_WRITER_COUNT}. */
+    boolean exceedsReserve(UpdateId id) {
+        return writers.size() >= RESERVED_WRITER_COUNT && !writers.containsKey(id.getWriterId());
     }
 
-    List<WriterState> copyStates(Predicate<Long> hashFilter, long ageMs) {
+    /** Returns what the next owner of {@code truckIds} needs: the writers that may have updated one of them. */
+    public List<WriterState> copyForTrucks(List<ByteString> truckIds, long ageMs) {
+        List<WriterState> states = new ArrayList<>();
+        if (truckIds.isEmpty()) {
+            return states;
+        }
+        LongSet hashes = computeHashes(truckIds);
+        long[] masks = hashes.longStream().map(Writers::computeFilterMask).toArray();
+        for (Writer writer : writers.values()) {
+            Map<Long, Long> numbers = Maps.filterKeys(writer.lastNumbers, hash -> hashes.contains(hash.longValue()));
+            long filter = writer.matchFilter(masks);
+            if (filter != 0 || !numbers.isEmpty()) {
+                states.add(writer.createState(numbers, filter, ageMs));
+            }
+        }
+        return states;
+    }
+
+    /** Drops the numbers of {@code truckIds}, which another partition has adopted, and the writers left without a truck. */
+    void releaseTrucks(List<ByteString> truckIds) {
+        if (truckIds.isEmpty()) {
+            return;
+        }
+        LongSet hashes = computeHashes(truckIds);
+        numberCount = 0;
+        for (Writer writer : writers.values()) {
+            writer.lastNumbers.keySet().removeIf((long hash) -> hashes.contains(hash));
+            numberCount += writer.lastNumbers.size();
+        }
+        writers.values().removeIf(writer -> writer.lastNumbers.isEmpty() && writer.truckFilter == 0);
+    }
+
+    List<WriterState> copyStates(long ageMs) {
         return listNewestFirst().stream()
-                .map(writer -> WriterState.newBuilder()
-                        .setWriterId(writer.id)
-                        .setFloorNumber(writer.floorNumber)
-                        .setIdleMs(ageMs - writer.lastUseAgeMs)
-                        .putAllLastNumbers(new TreeMap<>(Maps.filterKeys(writer.lastNumbers, hashFilter::test)))
-                        .build())
-                .filter(state -> state.getFloorNumber() > 0 || state.getLastNumbersCount() > 0)
+                .map(writer -> writer.createState(writer.lastNumbers, writer.truckFilter, ageMs))
                 .toList();
     }
 
     void mergeStates(List<WriterState> states, long ageMs) {
         for (WriterState state : states) {
             Writer writer = advanceWriter(state.getWriterId(), state.getFloorNumber(), ageMs - state.getIdleMs());
+            writer.truckFilter |= state.getTruckFilter();
             state.getLastNumbersMap().forEach((hash, number) -> raiseNumber(writer, hash, number));
         }
     }
@@ -97,6 +175,7 @@ public final class Writers {
             return;
         }
         int writerCount = 0;
+        long pendingCount = 0;
         numberCount = 0;
         for (Writer writer : listNewestFirst()) {
             long idleMs = ageMs - writer.lastUseAgeMs;
@@ -105,10 +184,15 @@ public final class Writers {
                 continue;
             }
             Long2LongMap numbers = writer.lastNumbers;
-            if (idleMs > MIN_RETRY_WINDOW_MS && numberCount + numbers.size() > MAX_NUMBER_COUNT) {
+            long writerPendingCount = writer.countPendingNumbers();
+            if (idleMs > MIN_RETRY_WINDOW_MS && pendingCount + writerPendingCount > MAX_NUMBER_COUNT) {
                 writer.floorNumber = numbers.values().longStream().reduce(writer.floorNumber - 1, Math::max) + 1;
+            } else {
+                pendingCount += writerPendingCount;
             }
-            numbers.values().removeIf((long number) -> number < writer.floorNumber);
+            if (numbers.size() > MAX_EXACT_TRUCK_COUNT || numberCount + numbers.size() > MAX_NUMBER_COUNT) {
+                writer.dropNumbersBelowFloor();
+            }
             writer.lastNumbers.trim();
             numberCount += numbers.size();
         }
@@ -134,6 +218,20 @@ public final class Writers {
         writer.lastNumbers.put(truckHash, number);
         numberCount += lastNumber < 0 ? 1 : 0;
         return true;
+    }
+
+    private static LongSet computeHashes(List<ByteString> truckIds) {
+        return LongOpenHashSet.toSet(truckIds.stream().mapToLong(TruckIds::computeHash));
+    }
+
+    /** Returns {@link #FILTER_BITS_PER_TRUCK} distinct bits. Part of the stored format. */
+    private static long computeFilterMask(long truckHash) {
+        int segmentBits = Long.SIZE / FILTER_BITS_PER_TRUCK;
+        long mask = 0;
+        for (int offset = 0; offset < Long.SIZE; offset += segmentBits) {
+            mask |= 1L << (offset + Math.floorMod(truckHash >>> offset, segmentBits));
+        }
+        return mask;
     }
 
     private List<Writer> listNewestFirst() {

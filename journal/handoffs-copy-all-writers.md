@@ -1,0 +1,21 @@
+# Every handoff copied all recent writers
+
+**Found by.** An independent tester, a model. It came with the [fix of N4](n04-updates-without-a-time.md).
+
+**How it showed.** 20,000 clients each sent two updates without a time, and then 1,000 trucks moved among 40 partitions. Updates took 5 s or failed, and a node with 384 MB ran out of heap.
+
+**Cause.** A writer's floor replaced its finished numbers, so the partition no longer knew which trucks the writer had updated. Each adoption therefore carried every writer with a floor, and the source kept them too. No admission counted new writers.
+
+**Fix.** A writer keeps its finished numbers while it has at most 64 trucks in the partition and the partition at most 30,000 numbers. Beyond that, its trucks go into a 64-bit Bloom filter, which has no false negatives. An adoption carries the writers that match its trucks, and the release drops their numbers and the writers left without a truck. While a node forbids row growth, a partition with 1,000 writers refuses new ones.
+
+| considered, not built | why not |
+| --- | --- |
+| Leave the floors at the source | A delayed attempt of a finished update would apply again at the target. |
+| Evict writers when memory is short | The same, in every partition. |
+| Keep every finished number | An import would take 32 bytes per truck for an hour, and so would each writer of the whole fleet. |
+
+**Cost.** By the layout, 8 bytes per writer and up to 1 MB of finished numbers per partition. An adoption's source and each release scan the partition's writers. On a full node, a new client's update without a time can get `RESOURCE_EXHAUSTED`. In the tester's case the slowest update now takes 0.10 s with 1,024 MB and 0.16 s with 384 MB, in one run each.
+
+**Still open.** A Bloom filter cannot drop a truck, and this one matches most trucks once it holds about 30. So writers with over 64 trucks in one partition are still copied by nearly every handoff from it, and stay in each target for their hour. Thousands of those could slow handoffs as before. A fix would give each attempt a deadline in the cluster's time, so that a partition can forget a writer within minutes; that changes the API and all clients.
+
+**Tests.** `NumberedUpdateTest` (`formerOwnerFreesAWriterOfManyTrucks` is expected to fail), `WritersTest`.
