@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -289,8 +290,7 @@ public final class RejoinGate {
         termFloor = Math.max(
                 termFloor,
                 reports.values().stream().mapToInt(Report::term).max().orElse(0));
-        if (lossAccepted
-                && (findDataLoss() != null || streamConfirmedLeaders().findAny().isEmpty())) {
+        if (lossAccepted && (findDataLoss() != null || !hasLeaderWithUnfencedMajority())) {
             termFloor = Math.max(
                     termFloor,
                     Incarnations.computeNextFirstTerm(computeLogFloor().getTerm()));
@@ -363,24 +363,30 @@ public final class RejoinGate {
      * term. Nothing then relies on this replica, and it can join while the member that it replaces is down.
      */
     private boolean isConfirmedNonVoter() {
-        return streamConfirmedLeaders()
+        return streamConfirmedLeaders(voter -> !voter.unverified())
                 .anyMatch(leader -> !leader.voterNodeIds().contains(localNodeId));
     }
 
-    /** Returns the leaders of which a majority of voters knows no later term. */
-    private Stream<Report> streamConfirmedLeaders() {
+    /** A fenced voter may have an old disk, and have forgotten a later term that it shared only with a lost node. */
+    private boolean hasLeaderWithUnfencedMajority() {
+        return streamConfirmedLeaders(voter -> !voter.fenced()).findAny().isPresent();
+    }
+
+    /** Returns the leaders of which a majority of voters satisfies {@code isReliable} and knows no later term. */
+    private Stream<Report> streamConfirmedLeaders(Predicate<Report> isReliable) {
         return reports.values().stream()
                 .filter(leader -> leader.ledTerm() != 0 && leader.ledTerm() == leader.term())
                 .filter(leader -> isMajority(
                         leader.voterNodeIds().stream()
                                 .map(reports::get)
-                                .filter(voter -> voter != null && !voter.unverified() && voter.term() <= leader.term())
+                                .filter(voter ->
+                                        voter != null && isReliable.test(voter) && voter.term() <= leader.term())
                                 .toList(),
                         leader.voterNodeIds()));
     }
 
     private @Nullable String findDataLoss() {
-        List<Integer> damagedNodeIds = getDamagedMajority();
+        List<Integer> damagedNodeIds = findDamagedMajority();
         if (!damagedNodeIds.isEmpty()) {
             return "nodes " + damagedNodeIds
                     + " have an empty disk or found corruption on it, so acknowledged writes may be lost; restore their data or force recovery";

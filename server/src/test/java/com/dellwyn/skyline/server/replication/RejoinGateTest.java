@@ -102,6 +102,38 @@ class RejoinGateTest {
     }
 
     @Test
+    void restoredVoterDoesNotConfirmADeposedLeader() {
+        addFencedReport(1, Positions.of(2, 10), VOTERS, 0);
+        addMemberReport(2, Positions.of(2, 30), VOTERS, 0, 2);
+        gate.acceptLoss(Set.of(3));
+
+        assertThat(gate.tryUnfence()).isTrue();
+        assertThat(Incarnations.getIncarnation(gate.getTermFloor())).isEqualTo(1);
+    }
+
+    @Test
+    void damagedMajorityStartsAnIncarnationDespiteALeader() {
+        addFencedReport(1, Positions.ZERO, VOTERS, 0);
+        addMemberReport(2, Positions.of(2, 30), VOTERS, 0, 2);
+        gate.addReport(3, new RejoinGate.Report(2, Positions.of(2, 10), 0, VOTERS, true));
+        gate.acceptLoss(Set.of());
+
+        assertThat(gate.tryUnfence()).isTrue();
+        assertThat(Incarnations.getIncarnation(gate.getTermFloor())).isEqualTo(1);
+    }
+
+    @Test
+    void leaderWithAnUnfencedMajorityKeepsItsIncarnation() {
+        addFencedReport(1, Positions.of(2, 10), VOTERS, 0);
+        addMemberReport(2, Positions.of(2, 30), VOTERS, 0, 2);
+        addReport(3, 2, Positions.of(2, 30), VOTERS);
+        gate.acceptLoss(Set.of(4));
+
+        assertThat(gate.tryUnfence()).isTrue();
+        assertThat(gate.getTermFloor()).isEqualTo(2);
+    }
+
+    @Test
     void majorityOfEmptyDisksWaitsForOperator() {
         addFencedReport(1, Positions.of(1, 10), VOTERS, 0);
         addFencedReport(2, Positions.ZERO, VOTERS, 0);
