@@ -129,8 +129,12 @@ final class GrowthExchange {
                     .exchangeGrowths(SoleMemberFence.createNotice(views.get().getState())));
             return true;
         } catch (StatusRuntimeException e) {
-            waitingLog.warn("This node cannot rejoin: waiting to hear from nodes %s: %s"
-                    .formatted(awaitedSeedIds, e.getMessage()));
+            String hint = options.seedIds().containsAll(awaitedSeedIds)
+                    ? ""
+                    : " (members according to %s; if a rollback has removed them for good, stop this node and delete that file)"
+                            .formatted(options.peersFile());
+            waitingLog.warn("This node cannot rejoin: waiting to hear from nodes %s%s: %s"
+                    .formatted(awaitedSeedIds, hint, e.getMessage()));
             return false;
         }
     }

@@ -40,6 +40,13 @@ final class RestoredFounderTest {
             Files.move(founder.dataDirectory(), directory.resolve("current"));
             Files.move(directory.resolve("image"), founder.dataDirectory());
             Files.writeString(founder.configFile(), soleConfiguration);
+            cluster.spawnNode(1);
+            await().atMost(ClusterFixture.TIMEOUT)
+                    .untilAsserted(() -> assertThat(cluster.getNode(1).logFile())
+                            .content()
+                            .containsPattern("cannot rejoin.*node-1\\.peers"));
+            fixture.killNode(1);
+
             Files.writeString(peersFile, solePeers);
             try (SkylineClient client = startFounder(cluster)) {
                 Update update = Update.newBuilder()
