@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartsTest {
     private static final long BASE = 300_000_000_000L;
@@ -64,6 +65,37 @@ class RestartsTest {
             assertThat(state.getRestarts().findGap(lostSequence)).isPresent();
             assertThat(state.getRestarts().isRepairing()).isTrue();
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the earlier copy skips the running time of the later one, which itself does not",
+            withExceptions = AssertionError.class)
+    void laterCopySkipsTheSequencesOfARestoredEarlierCopy() {
+        assertLaterCopySkipsAbandonedSequence(0);
+    }
+
+    @Test
+    void forcedRecoveryOfALaterCopySkipsTheSequencesOfARestoredEarlierCopy() {
+        assertLaterCopySkipsAbandonedSequence(1);
+    }
+
+    private void assertLaterCopySkipsAbandonedSequence(int incarnation) {
+        var _ = appendUpdate();
+        List<byte[]> earlierCopy = Snapshots.captureState(state).get();
+        nowMs += Duration.ofMinutes(1).toMillis();
+        var _ = appendUpdate();
+        List<byte[]> laterCopy = Snapshots.captureState(state).get();
+        state = Snapshots.restoreState(0, earlierCopy);
+        index = 1;
+        restartAfter(Duration.ofSeconds(2), 0);
+        long abandonedSequence = appendUpdate();
+
+        state = Snapshots.restoreState(0, laterCopy);
+        index = 2;
+        restartAfter(Duration.ofSeconds(2), incarnation);
+
+        assertThat(state.getRestarts().findGap(abandonedSequence)).isPresent();
     }
 
     private void restartAfter(Duration downtime, int incarnation) {
