@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
             Supplier<ClusterView> views,
             ClusterClock clock,
             Duration positionTtl,
+            Semaphore repairPermits,
             MeterRegistry registry,
             NodeRuntime runtime) {}
 
@@ -338,7 +340,8 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                                 this,
                                 remotes,
                                 remotes::readClaims,
-                                environment.views().get().getPartitionCount())
+                                environment.views().get().getPartitionCount(),
+                                environment.repairPermits())
                         .repairOwnership();
                 LOG.info("Partition {} has repaired the ownership of its trucks", partition);
                 getReplica().getExecutor().execute(() -> advancePhase(term));
@@ -382,8 +385,8 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         }
         Runnable restart = () -> getReplica().getExecutor().execute(() -> startObserver(term));
         // A zone ignores a stream of a lower term. Raft's terms repeat after a restore, but fewer than sequences are
-        // skipped.
-        long streamTerm = term + getRestarts().getSkippedCount();
+        // skipped. The incarnation is left out, because it falls if every log is lost.
+        long streamTerm = Incarnations.getTermOffset(term) + getRestarts().getSkippedCount();
         environment
                 .observer()
                 .onLeadershipAcquired(

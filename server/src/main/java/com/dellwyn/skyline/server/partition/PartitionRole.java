@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
+import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
 import com.dellwyn.skyline.server.partition.routing.ClusterClock;
 import com.dellwyn.skyline.server.partition.routing.Peers;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
@@ -63,8 +64,16 @@ public final class PartitionRole implements AutoCloseable {
         feeds = new FeedMaintenance(nodeId, partitions.values(), peers, views);
         proposalExecutor = runtime.createScheduler("proposal-batcher");
         ClusterClock clock = new ClusterClock(peers, views, proposalExecutor);
-        environment =
-                new HostedPartition.Environment(observer, remotes, feeds, views, clock, positionTtl, registry, runtime);
+        environment = new HostedPartition.Environment(
+                observer,
+                remotes,
+                feeds,
+                views,
+                clock,
+                positionTtl,
+                OwnershipRepair.createPermits(runtime.getMaxHeapBytes()),
+                registry,
+                runtime);
         ExportCaptures exports = new ExportCaptures(runtime, dataDirectory, host.getDisk(), runtime.getMaxHeapBytes());
         service = new PartitionService(
                 partitions, exports, remotes, clock, proposalExecutor, host.getExecutor(), runtime);

@@ -13,6 +13,11 @@ public final class Incarnations {
         return (int) (term >> TERM_BIT_COUNT);
     }
 
+    /** Returns the offset of {@code term} from the first term of its incarnation. */
+    public static long getTermOffset(long term) {
+        return term % (1 << TERM_BIT_COUNT);
+    }
+
     /** Returns the first term of the incarnation after that of {@code term}. */
     public static int computeNextFirstTerm(int term) {
         return Math.multiplyExact(getIncarnation(term) + 1, 1 << TERM_BIT_COUNT);

@@ -36,8 +36,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -62,6 +64,7 @@ class OwnershipRepairTest implements RemotePartitions {
 
     private final Set<ByteString> survivingIds = new HashSet<>();
     private final Set<Partition> busyPartitions = new HashSet<>();
+    private final Semaphore repairPermits = new Semaphore(PARTITION_COUNT);
     private Random random;
     private long nowMs;
     private boolean hasFaults = true;
@@ -86,6 +89,7 @@ class OwnershipRepairTest implements RemotePartitions {
                 assertThat(count).as("tasks without faults").isLessThan(1_000);
                 runRandomTask();
             }
+            assertThat(repairPermits.availablePermits()).isEqualTo(PARTITION_COUNT);
             partitions.forEach(this::finishHandoffs);
             for (ByteString id : IDS) {
                 assertThat(listRows(id, partitions))
@@ -100,6 +104,26 @@ class OwnershipRepairTest implements RemotePartitions {
             }
             hasFaults = true;
         }
+    }
+
+    @Test
+    void repairReadsTrucksOnlyWithAPermit() {
+        random = new Random(0);
+        hasFaults = false;
+        IDS.forEach(id -> sendUpdate(id, Redirect.getDefaultInstance()));
+        Partition partition = partitions.getFirst();
+        partition.truncateLog();
+        List<Integer> freePermitCounts = new ArrayList<>();
+        Function<ClaimsRequest, Claims> claimReader = request -> {
+            if (request.getBucketCount() > 0 || request.getTruckIdsCount() > 0) {
+                freePermitCounts.add(repairPermits.availablePermits());
+            }
+            return readClaims(request);
+        };
+
+        new OwnershipRepair(partition, this, claimReader, PARTITION_COUNT, repairPermits).repairOwnership();
+
+        assertThat(freePermitCounts).containsOnly(PARTITION_COUNT - 1);
     }
 
     @Override
@@ -184,7 +208,7 @@ class OwnershipRepairTest implements RemotePartitions {
     }
 
     private void repairOwnership(Partition partition) {
-        new OwnershipRepair(partition, this, this::readClaims, PARTITION_COUNT).repairOwnership();
+        new OwnershipRepair(partition, this, this::readClaims, PARTITION_COUNT, repairPermits).repairOwnership();
     }
 
     private Claims readClaims(ClaimsRequest request) {

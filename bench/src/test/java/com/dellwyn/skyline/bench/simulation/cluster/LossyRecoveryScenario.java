@@ -38,6 +38,8 @@ final class LossyRecoveryScenario {
         /** One replica of a partition lags, and the other two lose their disks. */
         TWO_DISKS,
         THREE_DISKS,
+        /** The lost logs have had two forced recoveries, so Raft's term falls. */
+        THREE_DISKS_AFTER_RECOVERIES,
         /** Every node gets its copy from one stop of the cluster. */
         ROLLBACK,
         /** The replicas of a partition get earlier copies, while the other nodes keep running. */
@@ -140,6 +142,13 @@ final class LossyRecoveryScenario {
         List<SimulatedDisk.Image> copies = new ArrayList<>();
         if (loss == Loss.TWO_DISKS) {
             copies.addAll(stopNodes(machines.subList(0, 1)));
+        } else if (loss == Loss.THREE_DISKS_AFTER_RECOVERIES) {
+            for (int count = 0; count < 2; count++) {
+                var _ = stopNodes(machines);
+                machines.forEach(machine -> cluster.forceRecovery(machine.getNodeId(), Set.of()));
+                machines.forEach(SimulatedMachine::start);
+                simulation.requireWithin(TIMEOUT, "no earlier recovery", cluster::findPendingWork);
+            }
         } else if (loss != Loss.THREE_DISKS) {
             copies.addAll(stopNodes(machines));
             machines.forEach(SimulatedMachine::start);

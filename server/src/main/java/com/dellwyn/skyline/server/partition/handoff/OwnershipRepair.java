@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.handoff;
 
+import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.partition.Claims;
 import com.dellwyn.skyline.server.proto.partition.ClaimsRequest;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /**
@@ -36,22 +38,33 @@ public final class OwnershipRepair {
     /** The scans of all partitions together take about this many requests, which bounds the size of a response. */
     private static final int MIN_SCAN_COUNT = 32;
 
+    private static final long HEAP_BYTES_PER_PERMIT = 256L << 20;
+    private static final int MAX_PERMIT_COUNT = 4;
+
     private final LedPartition local;
     private final RemotePartitions remotes;
     private final Function<ClaimsRequest, Claims> claimReader;
     private final int partitionCount;
+    private final Semaphore permits;
     private final Map<Integer, PeerPosition> positions = new TreeMap<>();
 
-    /** {@code claimReader} reads any partition linearizably. */
+    /** {@code claimReader} reads any partition linearizably. All repairs of a node share {@code permits}. */
     public OwnershipRepair(
             LedPartition local,
             RemotePartitions remotes,
             Function<ClaimsRequest, Claims> claimReader,
-            int partitionCount) {
+            int partitionCount,
+            Semaphore permits) {
         this.local = local;
         this.remotes = remotes;
         this.claimReader = claimReader;
         this.partitionCount = partitionCount;
+        this.permits = permits;
+    }
+
+    /** Returns the permits that limit how many repairs hold truck ids and claims in a heap of {@code maxHeapBytes}. */
+    public static Semaphore createPermits(long maxHeapBytes) {
+        return new Semaphore(Math.clamp(maxHeapBytes / HEAP_BYTES_PER_PERMIT, 1, MAX_PERMIT_COUNT), true);
     }
 
     /** Returns whether a partition accepts {@code step} from another one during its own repair. */
@@ -79,10 +92,16 @@ public final class OwnershipRepair {
         for (int partition = 0; partition < partitionCount; partition++) {
             var _ = readPartition(partition, ClaimsRequest.newBuilder());
         }
-        int bucketCount = Math.ceilDiv(MIN_SCAN_COUNT, partitionCount);
-        for (int bucket = 0; bucket < bucketCount; bucket++) {
-            Iterables.partition(listTruckIds(bucket, bucketCount), MAX_REQUEST_TRUCK_COUNT)
-                    .forEach(ids -> reassignTrucks(readStableClaims(ids)));
+        // Other repairs wait for the fences, so those must not need a permit.
+        Tasks.acquirePermit(permits);
+        try {
+            int bucketCount = Math.ceilDiv(MIN_SCAN_COUNT, partitionCount);
+            for (int bucket = 0; bucket < bucketCount; bucket++) {
+                Iterables.partition(listTruckIds(bucket, bucketCount), MAX_REQUEST_TRUCK_COUNT)
+                        .forEach(ids -> reassignTrucks(readStableClaims(ids)));
+            }
+        } finally {
+            permits.release();
         }
         positions.remove(local.getPartition());
         local.commitCommand(

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -88,6 +89,15 @@ public final class Tasks {
     public static void sleepFor(NodeRuntime runtime, Duration duration) {
         try {
             runtime.sleepFor(duration);
+        } catch (InterruptedException exception) {
+            throw restoreInterrupt();
+        }
+    }
+
+    /** Blocks until {@code permits} has one. Throws UNAVAILABLE if the thread is interrupted. */
+    public static void acquirePermit(Semaphore permits) {
+        try {
+            permits.acquire();
         } catch (InterruptedException exception) {
             throw restoreInterrupt();
         }
