@@ -109,6 +109,10 @@ final class ClusterNode {
         return roles.getRecoveredGroupIds();
     }
 
+    SimulatedGateway getGateway() {
+        return Objects.requireNonNull(gateway);
+    }
+
     boolean hasGateway() {
         return gateway != null;
     }

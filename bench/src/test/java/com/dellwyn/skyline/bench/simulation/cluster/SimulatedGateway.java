@@ -19,6 +19,7 @@ import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.control.ViewStore;
 import com.dellwyn.skyline.server.gateway.GatewayOptions;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
+import com.dellwyn.skyline.server.gateway.watch.Reachability;
 import com.dellwyn.skyline.server.node.NodeEnvironment;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.partition.FleetClient;
@@ -70,6 +71,10 @@ final class SimulatedGateway extends SkylineGrpc.SkylineImplBase {
 
     boolean isReady() {
         return queries.checkReadiness().isOk();
+    }
+
+    Reachability checkReachability() {
+        return queries.checkReachability();
     }
 
     void close() {

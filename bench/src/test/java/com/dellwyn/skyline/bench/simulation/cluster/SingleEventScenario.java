@@ -60,6 +60,18 @@ final class SingleEventScenario {
         }
     }
 
+    /** Each removes one simplification of the scenario. */
+    enum Option {
+        /** The reset of an {@link UnloggedAnswers unlogged answer} is a violation too. */
+        COUNT_UNLOGGED_RESETS,
+
+        /** The event follows a change of the zone map within 500 ms, if the map changes in the first 12 s. */
+        INJECT_AT_ZONE_CHANGE,
+
+        /** The clients detect a cut-off gateway themselves, and that time counts in the age of an answer. */
+        DETECT_CUT_OFF_GATEWAYS
+    }
+
     /** Control removes a voter that has been silent for 10 s, and may first have to elect a leader. */
     private static final Duration SUSPENSION_TIME = Duration.ofSeconds(14);
 
@@ -73,11 +85,13 @@ final class SingleEventScenario {
 
     private final Simulation simulation;
     private final Kind kind;
+    private final Set<Option> options;
 
     /** The nodes whose gateways do not serve throughout the event. */
     private final Set<Integer> affectedNodeIds = new HashSet<>();
 
-    SingleEventScenario(Simulation simulation, Kind kind, Violations violations) {
+    SingleEventScenario(Simulation simulation, Kind kind, Violations violations, Option... options) {
+        this.options = Set.of(options);
         this.simulation = simulation;
         this.kind = kind;
         ClusterSettings settings = new ClusterSettings(
@@ -96,8 +110,12 @@ final class SingleEventScenario {
         SimulatedMachine victim = simulation.drawElement(run.cluster.machines);
         UnloggedAnswers unloggedAnswers = new UnloggedAnswers(simulation, run.cluster, victim.getNodeId());
         long healthyNs = simulation.getTimeNs();
-        simulation.runFor(simulation.drawDuration(2_000, 11_000));
-        awaitSettledZones();
+        if (options.contains(Option.INJECT_AT_ZONE_CHANGE)) {
+            awaitZoneChange();
+        } else {
+            simulation.runFor(simulation.drawDuration(2_000, 11_000));
+            awaitSettledZones();
+        }
         run.clients.history.healthyIntervals.add(new History.Interval(healthyNs, simulation.getTimeNs()));
         affectedNodeIds.addAll(List.of(victim.getNodeId(), run.cluster.machines.size() + 1));
         injectEvent(victim);
@@ -106,7 +124,6 @@ final class SingleEventScenario {
         History.Interval event = new History.Interval(startNs, simulation.getTimeNs());
         simulation.log("all faults end");
         run.cluster.network.healLinks();
-        run.watchers.forEach(watcher -> watcher.avoidGateways(Set.of()));
         victim.getProcess().setPaused(false);
         run.cluster.machines.forEach(SimulatedMachine::start);
         run.awaitRecovery();
@@ -117,6 +134,13 @@ final class SingleEventScenario {
             checkWrites(bounded);
         }
         checkAnswerAges(bounded);
+    }
+
+    private void awaitZoneChange() {
+        var zones = run.cluster.getLatestView().getState().getZonesList();
+        simulation.runUntil(
+                () -> !run.cluster.getLatestView().getState().getZonesList().equals(zones), Duration.ofSeconds(12));
+        simulation.runFor(simulation.drawDuration(1, 500));
     }
 
     /** A split is an event of its own. */
@@ -178,11 +202,15 @@ final class SingleEventScenario {
         scheduleClientMoves();
     }
 
-    /** The clients leave the affected gateways as if those were silent, so that the bounds measure only the servers. */
+    /** By default, the clients leave the affected gateways once, as if those were silent, so that the bounds measure only the servers. */
     private void scheduleClientMoves() {
+        run.watchers.forEach(WatchClient::enableReachabilityChecks);
+        if (options.contains(Option.DETECT_CUT_OFF_GATEWAYS)) {
+            return;
+        }
         simulation.schedule(
                 WatchClient.SILENCE_TIMEOUT_NS,
-                () -> run.watchers.forEach(watcher -> watcher.avoidGateways(affectedNodeIds)));
+                () -> run.watchers.forEach(watcher -> watcher.leaveGateways(affectedNodeIds)));
     }
 
     private void checkWrites(History.Interval interval) {
@@ -230,7 +258,9 @@ final class SingleEventScenario {
         for (WatchClient watcher : run.watchers) {
             watcher.queries.forEach((name, query) -> query.resets.stream()
                     .filter(_ -> !kind.allowsResets())
-                    .filter(reset -> kind.isPlanned() || !unloggedAnswers.explainsReset(reset, event))
+                    .filter(reset -> kind.isPlanned()
+                            || options.contains(Option.COUNT_UNLOGGED_RESETS)
+                            || !unloggedAnswers.explainsReset(reset, event))
                     .forEach(reset -> run.clients.violations.addViolation(
                             Promise.RECOVERY, reset.timeNs(), "after %s, a reset of %s".formatted(kind, name))));
         }

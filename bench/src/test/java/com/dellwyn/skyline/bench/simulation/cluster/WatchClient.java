@@ -7,6 +7,7 @@ import com.dellwyn.skyline.api.PackedFrames;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.bench.history.Promise;
+import com.dellwyn.skyline.server.gateway.watch.Reachability;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import io.grpc.CallOptions;
@@ -33,6 +34,7 @@ final class WatchClient {
     static final long SILENCE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(800);
 
     private static final long STALENESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+    private static final long MAX_FRAME_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
     final Map<String, WatchedQuery> queries = new LinkedHashMap<>();
 
@@ -42,6 +44,8 @@ final class WatchClient {
     private final boolean canResume;
     private int gatewayId;
     private Set<Integer> avoidedGatewayIds = Set.of();
+    private boolean checksReachability;
+    private boolean requiresListingsAtAnySpeed;
     private boolean isStopped;
     private @Nullable Connection connection;
 
@@ -60,8 +64,23 @@ final class WatchClient {
         simulation.repeat(TICK.multipliedBy(2), this::onTick);
     }
 
+    /** Applies the client libraries' rule: after a stale frame or none, leave an incomplete gateway if another is complete. */
+    void enableReachabilityChecks() {
+        checksReachability = true;
+    }
+
+    /** Makes the listing verdict count while the gateway does not run at full speed. */
+    void requireListingsAtAnySpeed() {
+        requiresListingsAtAnySpeed = true;
+    }
+
     void avoidGateways(Set<Integer> gatewayIds) {
         avoidedGatewayIds = gatewayIds;
+        leaveGateways(gatewayIds);
+    }
+
+    /** Ends a stream to one of {@code gatewayIds}. The client may return to it later. */
+    void leaveGateways(Set<Integer> gatewayIds) {
         if (gatewayIds.contains(gatewayId)) {
             closeConnection("the gateway is cut off");
         }
@@ -94,7 +113,7 @@ final class WatchClient {
         if (isStopped) {
             return;
         }
-        if (connection != null && !connection.gateway.isRunningAtFullSpeed()) {
+        if (connection != null && !requiresListingsAtAnySpeed && !connection.gateway.isRunningAtFullSpeed()) {
             endListingIntervals();
         }
         if (connection == null) {
@@ -106,7 +125,20 @@ final class WatchClient {
             closeConnection("the stream is silent");
         } else if (simulation.getTimeNs() - connection.lastFreshNs > STALENESS_TIMEOUT_NS) {
             closeConnection("the stream is stale");
+        } else if (checksReachability
+                && connection.needsReachabilityCheck()
+                && hasReachability(gatewayId, Reachability.INCOMPLETE)
+                && clients.cluster.machines.stream()
+                        .anyMatch(machine -> hasReachability(machine.getNodeId(), Reachability.COMPLETE))) {
+            leaveGateways(Set.of(gatewayId));
         }
+    }
+
+    private boolean hasReachability(int nodeId, Reachability expected) {
+        ClusterNode node = clients.cluster.getNode(nodeId);
+        return node.process.isRunningAtFullSpeed()
+                && node.hasGateway()
+                && node.getGateway().checkReachability() == expected;
     }
 
     /** Listings are promised only on an open stream of a gateway that runs and is not short of CPU time. */
@@ -132,7 +164,12 @@ final class WatchClient {
         long lastMessageNs = simulation.getTimeNs();
         long lastFreshNs = simulation.getTimeNs();
         private boolean hasMessage;
+        private boolean isStale;
         private long[] cut = new long[clients.history.getPartitionCount()];
+
+        boolean needsReachabilityCheck() {
+            return isStale || simulation.getTimeNs() - lastFreshNs > MAX_FRAME_INTERVAL_NS;
+        }
 
         @Override
         public void onMessage(PackedFrames message) {
@@ -147,7 +184,8 @@ final class WatchClient {
                 for (int partition = 0; partition < frame.getCutDeltaCount(); partition++) {
                     cut[partition] += frame.getCutDelta(partition);
                 }
-                lastFreshNs = frame.getStale() ? lastFreshNs : lastMessageNs;
+                isStale = frame.getStale();
+                lastFreshNs = isStale ? lastFreshNs : lastMessageNs;
                 for (PackedAnswer answer : frame.getAnswersList()) {
                     Objects.requireNonNull(queries.get(answer.getQueryId()))
                             .applyAnswer(answer, cut, frame.getStale(), gatewayId);

@@ -1,0 +1,31 @@
+# Review of the tests that changed after 0.2.0
+
+A model that wrote none of the changes read the difference of every existing test, model, oracle and simulation from fad6b65 to 15b95e3c.
+It found no eased limit, timing, workload or seed, and no deleted or disabled test class. The golden data of 0.1.0 is unchanged.
+It did not review new test files, and nobody has reviewed [its own changes](k26-weakened-tests.md).
+
+| change | as strict? |
+| --- | --- |
+| The oracle compares limits unrounded | Yes. It had shared N14 with the server. |
+| `SimulatedQuery.acceptAnyRemoval` | Yes. Only the new relocation seeds use it, and the API allows such a removal. |
+| `FleetModel`, `GatewayModel`, `ZoneScenario` | Yes. Without yards the bounds and draws are the same, and the model now decides ties too. |
+| `PlantedFaultTest` | Yes. One mutation follows its new source text, and two are new. |
+| The cluster simulation's `SimulatedCluster` and `ClusterNode` | Yes. An exit is still a violation, unless a new scenario expects it. A node's calls to itself skip the peer guard. |
+| `CommandsIT`, `GoldenClusterTest` | Yes. Two exact expectations had asserted N4 and K7, and are exact again. |
+| `UpdateWriterTest` | Yes. Numbers replace stamps, with the same seeds and order checks. The stamper's test left with its class. |
+| `RestoredFounderTest` | Yes. The image includes the new peers file, so it still reaches the divergence that it asserts. |
+| `RejoinGateTest` | Yes. The log positions are the same, in the term that forcing now sets. |
+| `ChangeFeedTest` | Yes. Its disk counts syncs instead of running them, which no earlier assertion could observe. |
+| `SimulatedDisk` | Yes. It forgets only closed files, which a power loss already skipped. |
+| `SimulatedFleet` | Yes. A refused step throws. |
+| `HttpApiTest`, `PartitionStateTest`, `LogRecoveryTest`, `FormatMigrationTest` | Yes. Exact values follow the new fields, backup markers and format versions. |
+
+The other changes add cases or options, or follow a constructor.
+
+## Ported scripts
+
+Seven of the testers' scripts had to follow a changed procedure. They were compared with their originals, and not run.
+
+- Five pass `--force-recovery-without=`, and keep their checks. One of them also fails if a founder is ready too early. They no longer exercise a start without that option.
+- One deletes the peers file before it reuses a configuration for a new cluster.
+- The script of the moved partition expected writes without forcing. It now requires none without forcing and writes with it, which is the new rule.
