@@ -21,6 +21,8 @@ Reading the same code showed four more faults of the kind:
 - A read error, such as a lack of file descriptors, gave `OUT_OF_RANGE`. It gives `UNAVAILABLE`.
 - A block that was corrupted while the node ran still counted as a copy. The read that finds it now starts a repair. A block that nobody reads is verified at the next start only.
 
+An independent tester, a model, read the first version and saw that a failed deletion of an expired file would block all writes. It is now only logged.
+
 ## Cost
 
 A node whose feed cannot be written keeps its log, and leaves a group's majority once that queue is full. A cluster of one then refuses writes.

@@ -14,7 +14,7 @@ A header line, a trailer line and a new field were rejected: programs read each 
 
 ## Cost
 
-Two bytes per line. Importing a filtered part of a backup exits with 1. Older backups, and a file truncated to 0 bytes, cannot be checked.
+Two bytes per line. Importing a filtered part of a backup exits with 1. Older backups, a file truncated to 0 bytes, and a truncated backup that is concatenated with a whole one cannot be checked.
 
 ## Tests
 

@@ -90,9 +90,12 @@ final class CsvReader {
         BadValueException ambiguity = truncation != null ? truncation : section.ambiguities.findSplitValue(cells);
         CsvRowParser.Result row = section.parser.parseCells(cells);
         String truckId = row.values().getTruckId();
+        boolean isIdComplete = section.header.columns().indexOf(Column.TRUCK_ID) < cells.size() - 1;
         if (truncation != null
                 && previousGroup != null
-                && previousGroup.key.truckId().startsWith(truckId)) {
+                && (isIdComplete
+                        ? previousGroup.key.truckId().equals(truckId)
+                        : previousGroup.key.truckId().startsWith(truckId))) {
             // The row's id or time may be incomplete, so it may be another fix of the preceding update.
             previousGroup.rejected = true;
         }

@@ -42,6 +42,12 @@ final class DamagedFileTest {
     }
 
     @Test
+    void truncatedRowWithACompleteIdSkipsNoOtherTruck() throws IOException {
+        assertThat(parseText("truck_id,lat,lon\nT10,41.8,-87.6\nT1,41.").getTruckIds())
+                .containsExactly("T10");
+    }
+
+    @Test
     void refusesALastCoordinateThatIsShorterThanAllOthers() throws IOException {
         String text = "truck_id,lat,lon\nA,41.81,-87.61\nB,41.82,-87.62\nC,41.83,-87.63\nD,41.84,-8";
 

@@ -355,13 +355,17 @@ public final class ChangeFeed {
         return Objects.requireNonNullElse(segments.higherKey(after), Long.MAX_VALUE);
     }
 
-    private void deleteExpiredSegments() throws IOException {
+    private void deleteExpiredSegments() {
         while (segments.size() > 1) {
             FeedSegment oldest = segments.firstEntry().getValue();
             if (nanoClock.getAsLong() - oldest.getLastWriteNanos() < RETENTION.toNanos()) {
                 return;
             }
-            oldest.deleteFile();
+            try {
+                oldest.deleteFile();
+            } catch (IOException exception) {
+                LOG.warn("Cannot delete an expired file in {}", directory, exception);
+            }
             segments.pollFirstEntry();
             // Entries in a gap that follows may be recent, so only the segment's own blocks count as expired.
             expiredSequence = Math.min(oldest.getLastKnownSequence(), segments.firstKey());

@@ -215,6 +215,21 @@ class ChangeFeedTest {
     }
 
     @Test
+    void undeletableExpiredFileBlocksNoWrite() throws IOException {
+        addEntries(feed, 0, 10);
+        clockNanos.addAndGet(Duration.ofMinutes(10).toNanos());
+        addEntries(feed, 10, 20);
+        Path file = directory.resolve("first").resolve("0" + FeedSegment.SUFFIX);
+        Files.delete(file);
+        Files.createDirectories(file.resolve("child"));
+        clockNanos.addAndGet(Duration.ofMinutes(2).toNanos());
+
+        addEntries(feed, 20, 30);
+
+        assertThat(readSequences(openFeed("first"), 10, 30)).isEqualTo(listSequences(10, 30));
+    }
+
+    @Test
     void unreadableFileIsUnavailableAndNotMissing() throws IOException {
         addEntries(feed, 0, 10);
         Path file = directory.resolve("first").resolve("0" + FeedSegment.SUFFIX);
