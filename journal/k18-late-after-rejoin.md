@@ -6,4 +6,6 @@
 
 **Cause.** Zones load in JVMs that are still compiling.
 
-**Test.** None. A failed attempt restarted simulated nodes at a fortieth of their speed. Answers were then 1.8 to 3.7 s old, but about as old 25 s later, so that showed slow nodes and not the rejoin. The simulation's costs do not grow with a zone's trucks.
+**Test.** `RecoveryFreshnessTest.answersAreFreshAfterARejoinWithColdLoads` is expected to fail. It injects the measured 5.5 s into each zone's load, and shows that nodes rejoin before their zones load. Answers are 3 s old, against 0.18 s without the delay. No test shows the load's own cost, or the lateness after a network partition.
+
+A failed attempt restarted simulated nodes at a fortieth of their speed. Answers were then 1.8 to 3.7 s old, but about as old 25 s later, so that showed slow nodes and not the rejoin.

@@ -6,4 +6,4 @@
 
 **Cause.** A standby has no certificates, so [a takeover](takeover.md) builds them all before its first answer. The simulation's seed 20,091,187 is still not diagnosed.
 
-**Test.** None. Simulated answers were at most 0.9 s old after a kill, even at ten times the CPU costs, which do not grow with a zone's trucks.
+**Test.** `RecoveryFreshnessTest.answersStayFreshAfterAKillWithFullSizeBuilds` is expected to fail. Simulated costs do not grow with a zone's trucks, so it injects 3 s into each build, and shows that answers wait for all of it. They are 3 s old, against 0.22 s without the delay. It would not detect a fix that only makes builds faster.

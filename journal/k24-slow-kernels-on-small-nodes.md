@@ -6,4 +6,4 @@
 
 **Cause.** Such nodes collect no type profiles. That may be the mechanism of [K10](k10-hotspot-lags.md), where kernels allocated their vectors. Its fix was not measured on small nodes.
 
-**Test.** None. The effect depends on the compiler's timing, so neither virtual time nor a work count shows it.
+**Test.** `TypeProfileFlagsTest.nodeWithLessThanOneCoreCollectsProfiles` is expected to fail, and passes with one core per node. It shows only the flags that [were measured to slow the kernels](restarts.md#profiles-are-needed). Their effect depends on the compiler's timing, so no test shows it, or the stale demo.

@@ -1,0 +1,156 @@
+package com.dellwyn.skyline.bench.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.turbo.TurboFilter;
+import ch.qos.logback.core.spi.FilterReply;
+import com.dellwyn.skyline.bench.history.AckIndex;
+import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.server.simulation.SimulatedMachine;
+import com.dellwyn.skyline.server.simulation.Simulation;
+import com.google.common.base.Preconditions;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
+
+/** Bounds the age of answers in a recovery, with the measured durations of a zone's start. */
+@Isolated
+final class RecoveryFreshnessTest {
+    private static final Duration PROMISED_AGE = Duration.ofSeconds(2);
+
+    /** The builds at scale 1.0 ended 2.2 to 3.7 s after a kill; see journal/takeover.md. */
+    private static final Duration BUILD_DURATION = Duration.ofSeconds(3);
+
+    /** The time from readiness to fresh answers in new JVMs; see journal/cold-gateways.md. */
+    private static final Duration COLD_LOAD_DURATION = Duration.ofMillis(5_500);
+
+    @AutoClose
+    private final Simulation simulation = new Simulation(1);
+
+    private final ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(3), new Violations());
+
+    @BeforeEach
+    void startLoad() {
+        run.startLoad(Duration.ofMillis(80));
+        run.watchers.add(new WatchClient(run.clients, 1, 20, true));
+        simulation.runFor(Duration.ofSeconds(12));
+    }
+
+    @Test
+    void answersStayFreshAfterAKillWithInstantBuilds() {
+        assertThat(measureAgeAfterKill(Duration.ZERO)).isLessThan(PROMISED_AGE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a standby builds its certificates only after its owner has failed",
+            withExceptions = AssertionError.class)
+    void answersStayFreshAfterAKillWithFullSizeBuilds() {
+        assertThat(measureAgeAfterKill(BUILD_DURATION)).isLessThan(PROMISED_AGE);
+    }
+
+    @Test
+    void answersAreFreshAfterARejoinWithInstantLoads() {
+        assertThat(measureAgeAfterRejoin(Duration.ZERO)).isLessThan(PROMISED_AGE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "restarted nodes rejoin before their zones have loaded",
+            withExceptions = AssertionError.class)
+    void answersAreFreshAfterARejoinWithColdLoads() {
+        assertThat(measureAgeAfterRejoin(COLD_LOAD_DURATION)).isLessThan(PROMISED_AGE);
+    }
+
+    private Duration measureAgeAfterKill(Duration buildDuration) {
+        try (var _ = new ZoneDelay("has built the certificates", buildDuration)) {
+            run.cluster.machines.get(1).stop(false);
+            return measurePeakAge();
+        }
+    }
+
+    /** As {@code rejoin_freshness} does, measures from 2 s after all nodes have rejoined. */
+    private Duration measureAgeAfterRejoin(Duration loadDuration) {
+        try (var _ = new ZoneDelay("enters SUBSCRIBING", loadDuration)) {
+            run.cluster.machines.forEach(machine -> machine.stop(false));
+            run.cluster.machines.forEach(SimulatedMachine::start);
+            Preconditions.checkState(
+                    simulation.runUntil(
+                            () -> run.cluster.testAllNodes(ClusterNode::hasRejoined), Duration.ofMinutes(1)),
+                    "the nodes did not rejoin within 1 minute");
+            simulation.runFor(Duration.ofSeconds(2));
+            return measurePeakAge();
+        }
+    }
+
+    /** Runs for 5 s, and returns the longest time in them for which an answer lacked an acknowledged update. */
+    private Duration measurePeakAge() {
+        long startNs = simulation.getTimeNs();
+        long ageNs = LongStream.generate(() -> Math.min(sampleMaxAgeNs(), simulation.getTimeNs() - startNs))
+                .limit(50)
+                .reduce(0, Math::max);
+        return Duration.ofNanos(ageNs);
+    }
+
+    private long sampleMaxAgeNs() {
+        simulation.runFor(Duration.ofMillis(100));
+        AckIndex acks = new AckIndex(run.clients.history);
+        return simulation.getTimeNs()
+                - run.clients.history.queries.stream()
+                        .mapToLong(query -> acks.findEarliestMissingAckNs(
+                                query.frames().getLast().cut()))
+                        .reduce(simulation.getTimeNs(), Math::min);
+    }
+
+    /** Blocks a zone's thread when it logs {@code eventPrefix}, because simulated costs ignore truck counts and the JIT. */
+    private final class ZoneDelay extends TurboFilter implements AutoCloseable {
+        private final LoggerContext loggerContext = (LoggerContext) LoggerFactory.getILoggerFactory();
+        private final String eventPrefix;
+        private final Duration duration;
+
+        ZoneDelay(String eventPrefix, Duration duration) {
+            this.eventPrefix = eventPrefix;
+            this.duration = duration;
+            // The simulation's own filter ends the chain.
+            loggerContext.getTurboFilterList().addFirst(this);
+        }
+
+        @Override
+        public FilterReply decide(
+                Marker marker,
+                Logger logger,
+                Level level,
+                String format,
+                Object @Nullable [] arguments,
+                Throwable cause) {
+            if (arguments != null
+                    && arguments.length > 1
+                    && arguments[1] instanceof String event
+                    && event.startsWith(eventPrefix)) {
+                long endNs = simulation.getTimeNs() + duration.toNanos();
+                Thread thread = Thread.currentThread();
+                simulation.schedule(duration, () -> LockSupport.unpark(thread));
+                while (simulation.getTimeNs() < endNs && !thread.isInterrupted()) {
+                    LockSupport.park();
+                }
+            }
+            return FilterReply.NEUTRAL;
+        }
+
+        @Override
+        public void close() {
+            loggerContext.getTurboFilterList().remove(this);
+        }
+    }
+}
