@@ -10,6 +10,8 @@ Only an exact repetition counted as a header. Another one was a bad row, and the
 
 A row that names two known columns and holds no number is the header of the rows below it.
 
+An independent tester, a model, showed that this dropped the valid row `T2,Truck,Expired,no`, and missed `truck_id,driver_rating`. The rule now also asks whether the id cell is a column name, and whether the row is valid data.
+
 ## Cost
 
 None measured. Rows with a number leave the check at that cell.

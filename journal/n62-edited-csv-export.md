@@ -12,6 +12,8 @@ The export has a last column, `field_times_ms`, which counts only while the row 
 
 Applying an edit under the unchanged time was rejected: a tie keeps the stored value, which makes retries safe.
 
+An independent tester, a model, showed that the first version skipped trucks once a column was deleted. The times of absent fields are now dropped.
+
 ## Cost
 
 One more column in the export.

@@ -39,9 +39,12 @@ final class CsvAmbiguities {
         if (cells.stream().noneMatch(LINE_BREAKS::matchesAnyOf)) {
             return false;
         }
-        // An id may hold line breaks and separators, so outside an ignored column only rows of the full width count.
+        // Ids and notes may hold line breaks and separators, so shorter rows count only between quotes in one ignored
+        // column.
         boolean isInIgnoredColumn = IntStream.range(0, cells.size())
-                .anyMatch(index -> header.isIgnored(index) && LINE_BREAKS.matchesAnyOf(cells.get(index)));
+                .anyMatch(index -> header.isIgnored(index)
+                        && LINE_BREAKS.matchesAnyOf(cells.get(index))
+                        && countSeparatorsOfLastLine(cells.get(index)) == index);
         return String.join(separator, cells)
                         .lines()
                         .map(Splitter.on(separator)::splitToList)
@@ -92,6 +95,10 @@ final class CsvAmbiguities {
             }
         }
         return null;
+    }
+
+    private int countSeparatorsOfLastLine(String cell) {
+        return CharMatcher.anyOf(separator).countIn(cell.substring(LINE_BREAKS.lastIndexIn(cell)));
     }
 
     private boolean mayBeOneValue(int index, String first, String second) {

@@ -4,9 +4,11 @@ import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -130,23 +132,32 @@ record CsvHeader(
         return lineNumber > 0;
     }
 
-    /** Returns the header that {@code row} is, or null unless it names two columns and has no number. */
+    /**
+     * Returns the header that {@code row} is, or null. Data can hold words such as Truck, so a row that {@code isValidData}
+     * accepts is a header only if its id cell is a column name.
+     */
     @Nullable
-    CsvHeader findNextHeader(List<String> row, long rowLineNumber, ColumnMapping mapping) {
+    CsvHeader findNextHeader(
+            List<String> row, long rowLineNumber, ColumnMapping mapping, Predicate<List<String>> isValidData) {
         if (lineNumber == 0
                 || row.size() > MAX_COLUMN_COUNT
                 || row.stream().anyMatch(cell -> !cell.isEmpty() && NUMBER_CHARACTERS.matchesAllOf(cell))) {
             return null;
         }
         List<String> rowNames = row.stream().map(SpreadsheetText::trimCell).toList();
-        return rowNames.stream()
-                                .map(mapping::findColumn)
-                                .filter(Objects::nonNull)
-                                .distinct()
-                                .count()
-                        > 1
-                ? createHeader(format, rowLineNumber, rowNames, 0, mapping)
-                : null;
+        int idIndex = columns.indexOf(Column.TRUCK_ID);
+        String idCell = idIndex >= 0 && idIndex < rowNames.size() ? rowNames.get(idIndex) : "";
+        boolean repeatsIdName =
+                idIndex >= 0 && Column.normalizeName(idCell).equals(Column.normalizeName(names.get(idIndex)));
+        List<Column> namedColumns = rowNames.stream()
+                .map(mapping::findColumn)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        boolean isHeader = mapping.findColumn(idCell) != null
+                ? (repeatsIdName && row.size() > 1) || namedColumns.size() > 1 || !isValidData.test(row)
+                : namedColumns.size() > 1 && !Collections.disjoint(namedColumns, columns) && !isValidData.test(row);
+        return isHeader ? createHeader(format, rowLineNumber, rowNames, 0, mapping) : null;
     }
 
     private static String describeMissingHeader(String firstLine) {

@@ -79,7 +79,11 @@ final class CsvReader {
             throw new IllegalArgumentException("line " + lineNumber + ": a quoted cell starts in this row and holds"
                     + " the rows below it; delete the stray quotes; nothing was imported");
         }
-        CsvHeader nextHeader = section.header.findNextHeader(cells, lineNumber, mapping);
+        CsvHeader nextHeader = section.header.findNextHeader(
+                cells,
+                lineNumber,
+                mapping,
+                row -> section.parser.parseCells(row).failure() == null);
         if (nextHeader != null) {
             sink.onNote("The header at line " + lineNumber + " names the columns of the rows below it.");
             section = startSection(nextHeader);

@@ -49,6 +49,24 @@ final class FieldTimesText {
         }
     }
 
+    /** Drops the times of fields whose column or cell was deleted from an export. */
+    static void clearUnusedTimes(Update.Builder update) {
+        for (FieldDescriptor timeField : update.getFieldTimesMs().getAllFields().keySet()) {
+            FieldDescriptor field = Update.getDescriptor().findFieldByName(timeField.getName());
+            if (field != null
+                    && !(field.isRepeated() ? update.getRepeatedFieldCount(field) > 0 : update.hasField(field))) {
+                update.getFieldTimesMsBuilder().clearField(timeField);
+            }
+        }
+        if (update.hasFieldTimesMs()
+                && !(update.hasPricePerMile()
+                        && update.hasRating()
+                        && update.hasHoursLeft()
+                        && update.getFixesCount() > 0)) {
+            update.getFieldTimesMsBuilder().clearFullUpdate().clearRemoval();
+        }
+    }
+
     static void setTime(FieldTimes.Builder times, String key, String text) throws BadValueException {
         FieldDescriptor field = FieldTimes.getDescriptor().findFieldByName(key.toLowerCase(Locale.ROOT));
         if (field == null || times.hasField(field)) {

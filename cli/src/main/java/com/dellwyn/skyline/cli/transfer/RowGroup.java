@@ -123,6 +123,7 @@ final class RowGroup {
             }
             update.addFixes(fix);
         }
+        FieldTimesText.clearUnusedTimes(update);
         return update.build();
     }
 

@@ -47,6 +47,33 @@ final class DamagedFileTest {
                 .containsExactly("T10");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "truck_id,category,insurance,available/A,Truck,Valid,yes/B,Truck,Expired,no/",
+                "truck_id,lat,lon,address,speed,course/A,41.5,-87.5,\"12 Main St/Chicago IL\",55,90/B,42.5,-88.5,Yard,0,0/"
+            })
+    void readsValidRowsThatResembleHeadersOrEnclosedRows(String text) throws IOException {
+        assertThat(parseText(text.replace('/', '\n')).getTruckIds()).containsExactly("A", "B");
+    }
+
+    @Test
+    void laterHeaderWithOneKnownNameIsCheckedLikeTheFirst() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parseText("truck_id,price_per_mile\nT1,2.5\ntruck_id,driver_rating\nT2,4.9\n"))
+                .withMessageContainingAll("line 3", "driver_rating");
+    }
+
+    @Test
+    void csvExportWithoutAColumnKeepsOnlyTheTimesOfItsFields() throws IOException {
+        ParsedFile file = parseText(
+                "truck_id,observed_at_ms,rating,field_times_ms\nA,9,4,observed_at=9 rating=7 fixes=6 equipment=5 full_update=5\n");
+
+        assertThat(file.updates())
+                .extracting(Update::getFieldTimesMs)
+                .containsExactly(FieldTimes.newBuilder().setRating(7).build());
+    }
+
     @Test
     void refusesALastCoordinateThatIsShorterThanAllOthers() throws IOException {
         String text = "truck_id,lat,lon\nA,41.81,-87.61\nB,41.82,-87.62\nC,41.83,-87.63\nD,41.84,-8";
