@@ -4,6 +4,9 @@ A model that wrote none of the changes read the difference of every existing tes
 It found no eased limit, timing, workload or seed, and no deleted or disabled test class. The golden data of 0.1.0 is unchanged.
 It did not review new test files, and nobody has reviewed [its own changes](k26-weakened-tests.md).
 
+One new test was changed afterwards. `AnonymousBudgetTest` now exhausts the delay budget before it expects an eviction, because [the eviction at once was a bug](connection-burst.md).
+Another model counted that as eased timing.
+
 | change | as strict? |
 | --- | --- |
 | The oracle compares limits unrounded | Yes. It had shared N14 with the server. |
@@ -28,4 +31,5 @@ Seven of the testers' scripts had to follow a changed procedure. They were compa
 
 - Five pass `--force-recovery-without=`, and keep their checks. One of them also fails if a founder is ready too early. They no longer exercise a start without that option.
 - One deletes the peers file before it reuses a configuration for a new cluster.
+- A tester's script of a rollback to one node also deletes the peers file, which [is a step of that procedure](rollback-to-one-node-waits.md).
 - The script of the moved partition expected writes without forcing. It now requires none without forcing and writes with it, which is the new rule.
