@@ -15,6 +15,7 @@ import com.dellwyn.skyline.server.proto.partition.Redirect;
 import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
+import com.dellwyn.skyline.server.proto.partition.UpdateId;
 import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
 import com.google.protobuf.ByteString;
 import java.util.zip.GZIPOutputStream;
@@ -34,6 +35,7 @@ final List<String> equipmentNames = List.of("", "e", "ee", "j\u030c");
 final List<Partition> partitions = List.of(new Partition(0), new Partition(1));
 final ByteArrayOutputStream recording = new ByteArrayOutputStream();
 long nowMs = 1_700_000_000_000L;
+long updateCount;
 
 final class Partition implements LedPartition {
     final int number;
@@ -58,7 +60,9 @@ final class Partition implements LedPartition {
 
     Effects applyCommand(Command.Builder command) {
         long elapsedMs = random.nextInt(40) == 0 ? Duration.ofHours(25).toMillis() : random.nextInt(100);
-        command.setFormatVersion(Formats.VERSION).setTimeMs(nowMs).setElapsedMs(elapsedMs);
+        long clockErrorMs = random.nextInt(10) == 0 ? random.nextInt(-600_000, 1_200_000) : 0;
+        command.setFormatVersion(Formats.VERSION).setTimeMs(nowMs + clockErrorMs).setElapsedMs(elapsedMs);
+        command.setPositionTtlMs(command.hasUpdates() ? 500 : 0);
         Effects effects = state.apply(state.getSequence() + 1, command.build());
         if (number == 0) {
             RowList.Builder step = RowList.newBuilder().addRows(command.build().toByteString());
@@ -126,8 +130,15 @@ void sendUpdate(ByteString id, int firstOwner) {
 
 FieldUpdate.Builder createUpdate() {
     FieldUpdate.Builder update = FieldUpdate.newBuilder();
-    if (random.nextInt(8) > 0) {
+    if (random.nextInt(3) > 0) {
         update.setTimeMs(nowMs + random.nextInt(-8, 4));
+    } else if (random.nextInt(4) > 0) {
+        // Some numbers repeat, and some are below their writer's floor.
+        long number = Math.max(0, ++updateCount - random.nextInt(8));
+        update.setId(UpdateId.newBuilder()
+                .setWriterId(random.nextInt(3))
+                .setNumber(number)
+                .setFirstPendingNumber(Math.max(0, number - random.nextInt(4))));
     }
     if (random.nextInt(4) == 0) {
         return update.setRemove(true);
@@ -154,6 +165,7 @@ FieldUpdate.Builder createUpdate() {
         update.setAvailable(random.nextBoolean());
     }
     if (update.hasTimeMs() && random.nextInt(4) == 0) {
+        update.setTimeMs(update.getTimeMs() + (random.nextInt(8) == 0 ? 900_000 : 0));
         UpdateTimes.Builder times = update.getTimesBuilder()
                 .setFullUpdateMs(random.nextBoolean() ? update.getTimeMs() - 3 : -1)
                 .setRemovalMs(random.nextBoolean() ? update.getTimeMs() - 4 : -1);
