@@ -16,6 +16,9 @@ final class FieldTimesText {
     private static final String NAME = Column.FIELD_TIMES_MS.fieldName;
     private static final String PREFIX = Column.OBSERVED_AT.fieldName + "=";
 
+    /** The time at which the equipment was cleared. An empty cell alone leaves the equipment as it is. */
+    private static final String CLEARED_EQUIPMENT_KEY = "cleared_equipment";
+
     private FieldTimesText() {}
 
     static String formatCell(Update truck) {
@@ -23,11 +26,12 @@ final class FieldTimesText {
             return "";
         }
         FieldTimes.Builder times = truck.getFieldTimesMs().toBuilder();
-        if (truck.getEquipment().isEmpty()) {
-            // An empty cell sets no equipment.
+        var cell = new StringBuilder(PREFIX).append(truck.getObservedAtMs());
+        if (truck.hasEquipment() && truck.getEquipment().isEmpty()) {
+            long clearedAtMs = times.hasEquipment() ? times.getEquipment() : truck.getObservedAtMs();
+            cell.append(' ').append(CLEARED_EQUIPMENT_KEY).append('=').append(clearedAtMs);
             times.clearEquipment();
         }
-        var cell = new StringBuilder(PREFIX).append(truck.getObservedAtMs());
         times.getAllFields()
                 .forEach((field, timeMs) ->
                         cell.append(' ').append(field.getName()).append('=').append(timeMs));
@@ -43,7 +47,11 @@ final class FieldTimesText {
             FieldTimes.Builder times = FieldTimes.newBuilder();
             for (String assignment : assignments.subList(1, assignments.size())) {
                 List<String> parts = Splitter.on('=').limit(2).splitToList(assignment);
-                setTime(times, parts.getFirst(), parts.getLast());
+                boolean clearsEquipment = parts.getFirst().equals(CLEARED_EQUIPMENT_KEY);
+                setTime(times, clearsEquipment ? Column.EQUIPMENT.fieldName : parts.getFirst(), parts.getLast());
+                if (clearsEquipment && !update.hasEquipment()) {
+                    update.setEquipment("");
+                }
             }
             update.setFieldTimesMs(times);
         }

@@ -36,8 +36,8 @@ final class JsonLinesReader {
     long readLines(BufferedReader reader) throws IOException {
         long rowCount = 0;
         long lineNumber = 0;
-        boolean isBackup = false;
-        boolean hasBackupEnd = false;
+        var verifier = new BackupVerifier();
+        boolean isLegacyExport = true;
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
             lineNumber++;
             String text = SpreadsheetText.trimCell(line);
@@ -48,11 +48,15 @@ final class JsonLinesReader {
                 throw new IllegalArgumentException("line " + lineNumber + ": a JSON array or a multi-line object starts"
                         + " here; expected JSON Lines, with one object per line");
             }
+            verifier.addLine(text);
+            if (BackupMarkers.isCutLine(text)) {
+                continue;
+            }
             rowCount++;
-            isBackup |= text.endsWith(BackupMarkers.CONTINUATION_SUFFIX);
-            hasBackupEnd |= text.endsWith(BackupMarkers.END_SUFFIX);
+            isLegacyExport = isLegacyExport && LegacyExports.matchesJsonLine(text);
             try (JsonParser parser = JSON.createParser(text)) {
-                sink.onUpdate(lineNumber, 1, parseUpdate(parser));
+                Update update = parseUpdate(parser);
+                sink.onUpdate(lineNumber, 1, isLegacyExport ? LegacyExports.addFieldTimes(update) : update);
             } catch (BadValueException e) {
                 sink.onError(lineNumber, e.getMessage());
             } catch (JsonProcessingException e) {
@@ -66,10 +70,10 @@ final class JsonLinesReader {
                                         .replaceFirst("(?s)( \\((start marker|for )|: enable `).*", ""));
             }
         }
-        if (isBackup && !hasBackupEnd) {
-            sink.onError(
-                    lineNumber,
-                    "the file is an export that lacks its last line, so it holds only part of the fleet; import a complete copy");
+        long lastLineNumber = lineNumber;
+        verifier.findError().ifPresent(message -> sink.onError(lastLineNumber, message));
+        if (isLegacyExport && rowCount > 0) {
+            sink.onNote(LegacyExports.NOTE);
         }
         return rowCount;
     }

@@ -2,16 +2,24 @@ package com.dellwyn.skyline.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.cli.output.ProgressBar;
+import com.dellwyn.skyline.cli.transfer.Exporter;
+import com.dellwyn.skyline.cli.transfer.FileFormat;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup restores whole, or the import fails. */
 @ExtendWith(SharedResources.class)
@@ -46,9 +54,6 @@ final class BackupIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a backup of 0.1.0 has no field_times_ms, so its times in seconds are refused",
-            withExceptions = AssertionError.class)
     void firstReleasesBackupWithATimeInSecondsRestores() throws IOException {
         String truckId = cluster.createIdPrefix();
         String line = """
@@ -56,6 +61,45 @@ final class BackupIT {
                 "fixes":[{"lat":41.0,"lon":-87.0,"weight":1.0}]}""".formatted(truckId);
 
         assertThat(startImport(List.of(line)).awaitExit().exitCode()).isZero();
+    }
+
+    @Test
+    void fixAtTheOriginRestoresOnlyFromAnExport() throws IOException {
+        String line = """
+                {"truck_id":"%s","price_per_mile":2.0,"rating":4.0,"hours_left":8.0,\
+                "fixes":[{"lat":0.0,"lon":0.0,"weight":1.0}],"observed_at_ms":1700000000000,"remove":false}""".formatted(cluster.createIdPrefix());
+
+        assertThat(startImport(List.of(line.replace(":", ": "))).awaitExit().stderr())
+                .contains("0,0, which a tracker");
+        assertThat(startImport(List.of(line)).awaitSuccess()).startsWith("1 applied");
+    }
+
+    @Test
+    void backupWithTheCutInTheBodyRestores() throws IOException {
+        assertOnlyWholeBackupRestores(cluster.distribution.startProgram(
+                "curl", "-sSf", cluster.getUrls().getFirst() + "/v1/export?cut=body"));
+    }
+
+    @Test
+    void exportSyncsItsFileAndThenItsDirectory() throws IOException {
+        Path events = directory.resolve("events.jfr");
+        try (ProgressBar progress = new ProgressBar(new PrintWriter(Writer.nullWriter()));
+                Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            new Exporter(cluster.client, FileFormat.JSONL, progress).exportToFile(directory.resolve("backup.jsonl"));
+            recording.stop();
+            recording.dump(events);
+        }
+
+        String directoryName = directory.toRealPath().toString();
+        assertThat(RecordingFile.readAllEvents(events).stream()
+                        .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                        .map(event -> event.getString("path"))
+                        .filter(path -> path != null && path.startsWith(directoryName)))
+                .satisfiesExactly(
+                        path -> assertThat(path).endsWith(".tmp"),
+                        path -> assertThat(path).isEqualTo(directoryName));
     }
 
     @Test

@@ -21,6 +21,9 @@ import java.util.stream.Stream;
 
 /** Three node processes, started and stopped with the distribution's command line. */
 final class TestCluster implements AutoCloseable {
+    /** The gateway refuses a lower time that looks like epoch seconds, which a restored truck may have. */
+    private static final long MIN_REMOVAL_TIME_MS = 10_000_000_000L;
+
     static final int PARTITION_COUNT = 4;
 
     final Distribution distribution;
@@ -73,7 +76,7 @@ final class TestCluster implements AutoCloseable {
         List<Update> removals = exportTrucks().stream()
                 .map(truck -> Update.newBuilder()
                         .setTruckId(truck.getTruckId())
-                        .setObservedAtMs(truck.getObservedAtMs() + 1)
+                        .setObservedAtMs(Math.max(truck.getObservedAtMs() + 1, MIN_REMOVAL_TIME_MS))
                         .setRemove(true)
                         .build())
                 .toList();

@@ -27,6 +27,7 @@ import com.linecorp.armeria.common.HttpResponseWriter;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -157,13 +158,21 @@ final class HttpApi {
 
     /** A failure after the first page aborts the response, so that a truncated export never looks complete. */
     private HttpResponse exportFleet(ServiceRequestContext context, HttpRequest request) {
+        String cutLocation = context.queryParams().get("cut", "header");
+        boolean hasCutInBody = cutLocation.equals("body");
+        if (!hasCutInBody && !cutLocation.equals("header")) {
+            throw Statuses.createInvalidArgument("cut is \"%s\", but must be header or body".formatted(cutLocation));
+        }
         context.clearRequestTimeout();
         HttpResponseWriter response = HttpResponse.streaming();
         BackupMarkers markers = new BackupMarkers();
         AtomicBoolean isStarted = new AtomicBoolean();
         var _ = ExportPump.copyPages(fleet, workers, page -> {
                     if (!isStarted.getAndSet(true)) {
-                        response.write(createExportHeaders(page));
+                        response.write(createExportHeaders(page, hasCutInBody));
+                        if (hasCutInBody) {
+                            response.write(HttpData.ofUtf8(BackupMarkers.formatCutLine(page)));
+                        }
                     }
                     byte[] lines =
                             JsonWriter.encodeLines(Iterables.concat(page.getTrucksList(), page.getAbsentTrucksList()));
@@ -222,13 +231,14 @@ final class HttpApi {
                 workers));
     }
 
-    static ResponseHeaders createExportHeaders(ExportPage page) {
-        return ResponseHeaders.builder(HttpStatus.OK)
-                .contentType(JSON_LINES)
-                .add(
-                        "skyline-cut",
-                        page.getCutList().stream().map(String::valueOf).collect(Collectors.joining(",")))
-                .addLong("skyline-truck-count", page.getTotalTruckCount() + page.getTotalAbsentTruckCount())
+    static ResponseHeaders createExportHeaders(ExportPage page, boolean hasCutInBody) {
+        ResponseHeadersBuilder headers = ResponseHeaders.builder(HttpStatus.OK).contentType(JSON_LINES);
+        if (!hasCutInBody) {
+            headers.add(
+                    "skyline-cut",
+                    page.getCutList().stream().map(String::valueOf).collect(Collectors.joining(",")));
+        }
+        return headers.addLong("skyline-truck-count", page.getTotalTruckCount() + page.getTotalAbsentTruckCount())
                 .addLong("skyline-absent-truck-count", page.getTotalAbsentTruckCount())
                 .build();
     }
