@@ -21,7 +21,7 @@ A model listed 32 places where the documents of 0.2.0 promised less than the bri
 | A17 to A22, A28 | Late answers | Bugs: K10 to K21 and N80 to N82. The promise is stated in full, and each open case is a known issue. |
 | A24, A26 | Time after a frame is sent | No gateway can know it. The clients measure it and expose the age, and the manual gives the resulting bound. |
 | A25 | `late_frame` and `listing` | Bugs: [K13](k13-late-fresh-frames.md) and [K19](k19-listing-gaps.md). |
-| A27 | Suspended machines | Fixed for clients ([K25](k25-frame-age-after-suspension.md)). A suspended gateway stays outside the model. |
+| A27 | Suspended machines | Fixed for clients ([K25](k25-frame-age-after-suspension.md)). Fixed for [gateways](suspended-gateway.md), unless the wall clock stops too. |
 | A29 to A32 | Refetches, candidates, rebuilds and scale | Costs and measurements, which affect no answer. The late answers among them are known issues. |
 
 ## Contradictions

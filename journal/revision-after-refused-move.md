@@ -7,3 +7,11 @@ An independent tester, a model, suspected it from the code. A scripted gateway c
 **Fix.** Errors are handled first, and a query with a retryable error gets no frames until it is resubscribed.
 
 **Test.** `WatcherTest.answerAfterARefusedMoveDoesNotGetThatMovesRevision`.
+
+## The same in the gateway
+
+**Cause.** A batch takes 1 MiB of errors. With more than that unsent, the batch still took the answer to a later move, which overtook the refusal.
+
+**Fix.** While errors remain, queries are only listed.
+
+**Test.** `ErrorOrderTest`: without the fix, the new revision came after 114 of 181 errors.

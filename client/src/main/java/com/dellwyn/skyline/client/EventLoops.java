@@ -40,6 +40,15 @@ final class EventLoops implements AutoCloseable {
             return previousTickNanos;
         }
 
+        /** Runs {@code task} on this thread: at once if the caller is on it. */
+        void runTask(Runnable task) {
+            if (eventLoop.inEventLoop()) {
+                task.run();
+            } else {
+                eventLoop.execute(task);
+            }
+        }
+
         NettyChannelBuilder configureChannel(NettyChannelBuilder builder) {
             return builder.eventLoopGroup(eventLoop)
                     .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class);

@@ -67,7 +67,10 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     private long arrivalNanos = System.nanoTime();
     private boolean connected;
 
-    /** Whether the prefetch was exhausted since the receiver was last idle, so that messages may wait inside gRPC. */
+    /** The messages that gRPC may still deliver without another request. */
+    private int requestedCount = PREFETCHED_MESSAGE_COUNT;
+
+    /** Whether messages may wait inside gRPC: from the use of the last request until a request finds no message. */
     private boolean backlogged;
 
     /** {@code receiverExecutor} must run its tasks one at a time and in order. */
@@ -202,12 +205,11 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
     @Override
     public void onMessage(PackedFrames message) {
         gateway.recordResponse();
-        int earlierCount = undeliveredCount.getAndIncrement();
-        backlogged &= earlierCount > 0;
+        undeliveredCount.incrementAndGet();
         if (!backlogged && loop.getReadUntilNanos() - arrivalNanos > 0) {
             arrivalNanos = loop.getReadUntilNanos();
         }
-        backlogged |= earlierCount + 1 >= PREFETCHED_MESSAGE_COUNT;
+        backlogged |= --requestedCount == 0;
         long messageArrivalNanos = arrivalNanos;
         receiverExecutor.execute(() -> deliverMessage(message, messageArrivalNanos));
     }
@@ -249,6 +251,13 @@ final class WatchConnection extends ClientCall.Listener<PackedFrames> {
         lastActivityNanos = System.nanoTime();
         undeliveredCount.decrementAndGet();
         // A slow listener exerts backpressure, and the gateway conflates.
+        loop.runTask(this::requestMessage);
+    }
+
+    /** On the event loop, gRPC delivers a waiting message before {@code request} returns. */
+    private void requestMessage() {
+        requestedCount++;
         call.request(1);
+        backlogged &= requestedCount == 0;
     }
 }

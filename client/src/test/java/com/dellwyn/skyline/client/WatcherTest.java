@@ -351,9 +351,10 @@ final class WatcherTest {
         }
         Thread.sleep(frameWaitTimeout.multipliedBy(2));
         release.complete(null);
-        assertThat(staleFlags.take()).isTrue();
-        for (int index = 1; index < waitingCount; index++) {
-            staleFlags.take();
+        for (int index = 0; index < waitingCount; index++) {
+            assertThat(staleFlags.take())
+                    .as("the flag of waiting frame %d", index)
+                    .isTrue();
         }
         do {
             sendAnswer(call, subscribe, 1, false, List.of(1L, 0L));

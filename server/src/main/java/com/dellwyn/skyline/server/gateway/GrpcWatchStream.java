@@ -75,8 +75,8 @@ final class GrpcWatchStream implements StreamObserver<WatchCommand>, ClientStrea
     }
 
     @Override
-    public boolean isCongested() {
-        return sendQueue.isCongested();
+    public int getSocketWindowBytes() {
+        return sendQueue.getSocketWindowBytes();
     }
 
     @Override

@@ -17,6 +17,9 @@ final class SendQueue {
     private static final AttributeKey<Http2Stream> RESERVE_OWNER =
             AttributeKey.valueOf(SendQueue.class, "reserveOwner");
 
+    /** Covers what WebSocket, HTTP/2 and TLS add to one write. */
+    private static final int MAX_FRAMING_BYTES = 128;
+
     private final Channel channel;
     private final LongSupplier nanoClock;
     private final @Nullable StreamWindow window;
@@ -52,11 +55,11 @@ final class SendQueue {
         }
     }
 
-    /** Returns false on a system other than Linux. */
-    boolean isCongested() {
-        return channel instanceof UnixChannel socket
-                && socket.isOpen()
-                && TcpInfo.hasQueuedBytes(socket.fd().intValue());
+    /** Returns how many bytes of a message the socket would transmit at once. Unlimited on a system other than Linux. */
+    int getSocketWindowBytes() {
+        return channel instanceof UnixChannel socket && socket.isOpen()
+                ? Math.max(0, TcpInfo.getWindowBytes(socket.fd().intValue()) - MAX_FRAMING_BYTES)
+                : Integer.MAX_VALUE;
     }
 
     /** Closes an HTTP/1 connection without waiting for its queue, which Armeria's abort of the response would do. */

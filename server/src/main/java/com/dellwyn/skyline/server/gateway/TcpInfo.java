@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.gateway;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -14,9 +15,15 @@ import org.jspecify.annotations.Nullable;
 final class TcpInfo {
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_INFO = 11;
+    private static final int SEGMENT_BYTES_OFFSET = 16;
+    private static final int UNACKNOWLEDGED_SEGMENTS_OFFSET = 24;
     private static final int LOST_SEGMENTS_OFFSET = 32;
+    private static final int ACKNOWLEDGED_BYTES_OFFSET = 120;
     private static final int UNSENT_BYTES_OFFSET = 144;
-    private static final int INFO_BYTES = 148;
+    private static final int SENT_BYTES_OFFSET = 200;
+    private static final int RETRANSMITTED_BYTES_OFFSET = 208;
+    private static final int PEER_WINDOW_OFFSET = 228;
+    private static final int INFO_BYTES = 232;
 
     private static final @Nullable MethodHandle GET_SOCKET_OPTION =
             System.getProperty("os.name").equals("Linux") ? linkGetSocketOption() : null;
@@ -28,10 +35,13 @@ final class TcpInfo {
 
     private TcpInfo() {}
 
-    /** Returns whether the socket has unsent bytes or lost segments, or false if that cannot be read. */
-    static boolean hasQueuedBytes(int fileDescriptor) {
+    /**
+     * Returns how many more bytes the peer's receive window admits, or 0 if the socket has unsent bytes or lost segments.
+     * Unlimited if that cannot be read. Linux reports the window from version 5.4 on.
+     */
+    static int getWindowBytes(int fileDescriptor) {
         if (GET_SOCKET_OPTION == null) {
-            return false;
+            return Integer.MAX_VALUE;
         }
         Buffers buffers = BUFFERS.get();
         buffers.length().set(JAVA_INT, 0, INFO_BYTES);
@@ -42,9 +52,26 @@ final class TcpInfo {
         } catch (Throwable e) {
             throw new IllegalStateException("getsockopt failed for file descriptor " + fileDescriptor, e);
         }
-        return result == 0
-                && (buffers.info().get(JAVA_INT, UNSENT_BYTES_OFFSET) != 0
-                        || buffers.info().get(JAVA_INT, LOST_SEGMENTS_OFFSET) != 0);
+        if (result != 0) {
+            return Integer.MAX_VALUE;
+        }
+        MemorySegment info = buffers.info();
+        if (info.get(JAVA_INT, UNSENT_BYTES_OFFSET) != 0 || info.get(JAVA_INT, LOST_SEGMENTS_OFFSET) != 0) {
+            return 0;
+        }
+        return buffers.length().get(JAVA_INT, 0) < INFO_BYTES
+                ? Integer.MAX_VALUE
+                : Math.clamp(info.get(JAVA_INT, PEER_WINDOW_OFFSET) - countBytesInFlight(info), 0, Integer.MAX_VALUE);
+    }
+
+    /** The total of sent bytes also counts segments that this machine dropped, so the segment count bounds the result. */
+    private static long countBytesInFlight(MemorySegment info) {
+        return Math.clamp(
+                info.get(JAVA_LONG, SENT_BYTES_OFFSET)
+                        - info.get(JAVA_LONG, RETRANSMITTED_BYTES_OFFSET)
+                        - info.get(JAVA_LONG, ACKNOWLEDGED_BYTES_OFFSET),
+                0,
+                (long) info.get(JAVA_INT, UNACKNOWLEDGED_SEGMENTS_OFFSET) * info.get(JAVA_INT, SEGMENT_BYTES_OFFSET));
     }
 
     @SuppressWarnings("restricted")

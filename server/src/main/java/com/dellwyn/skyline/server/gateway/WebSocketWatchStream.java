@@ -118,8 +118,8 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
     }
 
     @Override
-    public boolean isCongested() {
-        return sendQueue.isCongested();
+    public int getSocketWindowBytes() {
+        return sendQueue.getSocketWindowBytes();
     }
 
     @Override

@@ -61,8 +61,8 @@ class ClosingWriteTest implements ClientStream {
     }
 
     @Override
-    public boolean isCongested() {
-        return false;
+    public int getSocketWindowBytes() {
+        return Integer.MAX_VALUE;
     }
 
     @Override

@@ -77,6 +77,13 @@ final class RawConnection implements AutoCloseable {
         return startStream(fields);
     }
 
+    /** Returns the stream id of a WebSocket over HTTP/2. */
+    int startWebSocket() throws IOException {
+        return startStream(
+                ":method CONNECT :protocol websocket :scheme http :authority localhost :path /v1/watch sec-websocket-version 13"
+                        .split(" "));
+    }
+
     int startStream(String... fields) throws IOException {
         ByteArrayOutputStream block = new ByteArrayOutputStream();
         for (int index = 0; index < fields.length; index++) {

@@ -49,6 +49,10 @@ final class WatchClient {
         volatile long sequence;
         volatile long lastFreshSequence;
         volatile int revision;
+
+        /** The errors that the stream had received before the first entry of {@link #revision}. */
+        volatile int errorCountAtRevision;
+
         volatile int listingCount;
         volatile int resetCount;
         volatile int staleCount;
@@ -268,6 +272,7 @@ final class WatchClient {
         held.lastFreshSequence = isStale ? held.lastFreshSequence : sequence;
         assertThat(resumeToken.isEmpty()).isEqualTo(revision == held.revision);
         held.resumeToken = resumeToken.isEmpty() ? held.resumeToken : resumeToken;
+        held.errorCountAtRevision = revision == held.revision ? held.errorCountAtRevision : errors.size();
         held.isStale = isStale;
         held.sequence = sequence;
         held.revision = revision;

@@ -18,9 +18,7 @@ class WholeLengthFieldsTest {
     @Test
     void servesACommandWhereverItsHeaderIsDivided() throws IOException {
         try (RawConnection connection = RawConnection.openHttp2(fixture, 1 << 20)) {
-            int streamId = connection.startStream(
-                    ":method CONNECT :protocol websocket :scheme http :authority localhost :path /v1/watch sec-websocket-version 13"
-                            .split(" "));
+            int streamId = connection.startWebSocket();
             int queryCount = 0;
             for (int payloadByteCount : new int[] {125, 200, 0x1FE}) {
                 for (int splitOffset = 1; splitOffset < 10; splitOffset++) {
@@ -36,7 +34,7 @@ class WholeLengthFieldsTest {
         fixture.waitUntilBudgetsAreEmpty();
     }
 
-    private static byte[] encodeSubscribe(int queryId, int payloadByteCount) {
+    static byte[] encodeSubscribe(int queryId, int payloadByteCount) {
         String json = "{\"subscribe\":{\"query_id\":\"%d\",\"pickup\":{\"lat\":45,\"lon\":-96},\"threshold\":0.3}}"
                 .formatted(queryId);
         ByteBuffer frame = ByteBuffer.allocate(8 + payloadByteCount).put((byte) 0x81);

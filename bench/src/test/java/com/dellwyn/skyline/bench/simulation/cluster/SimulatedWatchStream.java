@@ -55,8 +55,8 @@ final class SimulatedWatchStream implements StreamObserver<WatchCommand>, Client
     }
 
     @Override
-    public boolean isCongested() {
-        return !responses.isReady();
+    public int getSocketWindowBytes() {
+        return responses.isReady() ? Integer.MAX_VALUE : 0;
     }
 
     @Override

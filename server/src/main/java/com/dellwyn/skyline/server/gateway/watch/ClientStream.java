@@ -12,8 +12,8 @@ public interface ClientStream {
     /** Returns how many bytes a write would pass to the socket at once: 0 while an earlier write has not reached it. */
     int getWindowBytes();
 
-    /** Returns whether new bytes would wait in the socket, behind bytes that are unsent or must be sent again. */
-    boolean isCongested();
+    /** Returns how many bytes would not wait in the socket for the client's TCP window: 0 if earlier bytes wait there. */
+    int getSocketWindowBytes();
 
     /** Writes the next part of {@code message}. The stream may keep the array, so that part must not change. */
     void writeBytes(byte[] message, int startOffset, int endOffset);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A probe's result covers every update acknowledged before the probe was sent. So a cut is fresh if each of its
  * components covers the result of some probe sent within the last {@link #VALIDITY_NANOS}. Only send times count, and
  * the clock is read for each decision: neither a delayed response nor a process pause can make an old cut fresh.
+ * The monotonic clock can stop while the machine is suspended, so that time is added to the age of the probes.
  *
  * <p>A gateway without queries needs probes only for its readiness. It sends them at an interval that grows with the
  * cluster, so that a leader gets no more from idle gateways in a large cluster than in a small one.
@@ -47,11 +48,16 @@ final class FreshnessMonitor {
     record Probe(long sentNanos, Cut confirmed) {}
 
     /** The lowest fresh cut until {@code expiryNanos}, or null if some partition has no valid probe. */
-    private record Requirement(@Nullable Cut minimum, long expiryNanos) {}
+    private record Requirement(@Nullable Cut minimum, long expiryNanos, long suspendedNanos) {}
 
     private final Supplier<CompletableFuture<long[]>> prober;
     private final LongSupplier nanoClock;
+    private final LongSupplier suspensionClock;
     private final long startNanos;
+
+    /** When the last suspension was noticed. */
+    private long wakeNanos;
+
     /** The valid probes, oldest first. */
     private final List<Probe> probes = new ArrayList<>();
 
@@ -67,15 +73,17 @@ final class FreshnessMonitor {
     private volatile Requirement requirement;
     private volatile @Nullable Probe latestProbe;
 
-    /** {@code prober} has the contract of {@link Fleet#confirmSequences}. */
-    FreshnessMonitor(Supplier<CompletableFuture<long[]>> prober, LongSupplier nanoClock) {
+    /** {@code prober} has the contract of {@link Fleet#confirmSequences}, and {@code suspensionClock} that of {@link SuspensionDetector#getSuspendedNanos}. */
+    FreshnessMonitor(Supplier<CompletableFuture<long[]>> prober, LongSupplier nanoClock, LongSupplier suspensionClock) {
+        this.suspensionClock = suspensionClock;
         this.prober = prober;
         this.nanoClock = nanoClock;
         this.startNanos = nanoClock.getAsLong();
         lastUseNanos = startNanos;
         activationNanos = startNanos;
         idleValidityEndNanos = startNanos;
-        this.requirement = new Requirement(null, startNanos);
+        wakeNanos = startNanos;
+        this.requirement = new Requirement(null, startNanos, suspensionClock.getAsLong());
     }
 
     /** Sends a probe, and completes with its result. It counts as a use. */
@@ -214,10 +222,16 @@ final class FreshnessMonitor {
 
     private @Nullable Cut findMinimumFreshCut() {
         Requirement current = requirement;
-        return (nanoClock.getAsLong() - current.expiryNanos() < 0 ? current : updateRequirement()).minimum();
+        boolean isValid = nanoClock.getAsLong() - current.expiryNanos() < 0
+                && current.suspendedNanos() == suspensionClock.getAsLong();
+        return (isValid ? current : updateRequirement()).minimum();
     }
 
     private synchronized void addProbe(Probe probe) {
+        if (probe.sentNanos() - wakeNanos < 0) {
+            // The clock does not show how long it was in flight.
+            return;
+        }
         probes.add(probe);
         probes.sort(Comparator.comparingLong(other -> other.sentNanos() - startNanos));
         latestProbe = probes.getLast();
@@ -225,13 +239,20 @@ final class FreshnessMonitor {
     }
 
     private synchronized Requirement updateRequirement() {
+        long suspendedNanos = suspensionClock.getAsLong();
         long nowNanos = nanoClock.getAsLong();
+        if (suspendedNanos != requirement.suspendedNanos()) {
+            long addedAgeNanos = Math.min(suspendedNanos - requirement.suspendedNanos(), VALIDITY_NANOS);
+            probes.replaceAll(probe -> new Probe(probe.sentNanos() - addedAgeNanos, probe.confirmed()));
+            wakeNanos = nowNanos;
+        }
         probes.removeIf(probe -> nowNanos - probe.sentNanos() >= VALIDITY_NANOS);
-        Requirement updated = new Requirement(null, nowNanos + VALIDITY_NANOS);
+        Requirement updated = new Requirement(null, nowNanos + VALIDITY_NANOS, suspendedNanos);
         if (!probes.isEmpty()) {
             Probe oldest = probes.getFirst();
             Cut minimum = Cut.create(oldest.confirmed().getPartitionCount(), this::findOldestConfirmedSequence);
-            updated = new Requirement(minimum.isFullyConfirmed() ? minimum : null, oldest.sentNanos() + VALIDITY_NANOS);
+            updated = new Requirement(
+                    minimum.isFullyConfirmed() ? minimum : null, oldest.sentNanos() + VALIDITY_NANOS, suspendedNanos);
         }
         requirement = updated;
         return updated;

@@ -217,8 +217,17 @@ final class MessageWriter implements FrameSink {
     /** Returns whether {@code requiredBytes} may be written now, and schedules another attempt if not. */
     private boolean measureCapacity(int requiredBytes) {
         capacityBytes = Math.min(stream.getWindowBytes(), MAX_IMMEDIATE_BYTES);
-        if (capacityBytes >= requiredBytes && !shouldAwaitTransmission()) {
-            return true;
+        if (capacityBytes >= requiredBytes) {
+            int socketWindowBytes = stream.getSocketWindowBytes();
+            if (socketWindowBytes >= requiredBytes) {
+                capacityBytes = Math.min(capacityBytes, socketWindowBytes);
+                isCongested = false;
+                congestedFragmentCount = 0;
+                return true;
+            }
+            if (!shouldAwaitTransmission()) {
+                return true;
+            }
         }
         if (!isPollScheduled) {
             isPollScheduled = true;
@@ -229,11 +238,6 @@ final class MessageWriter implements FrameSink {
     }
 
     private boolean shouldAwaitTransmission() {
-        if (!stream.isCongested()) {
-            isCongested = false;
-            congestedFragmentCount = 0;
-            return false;
-        }
         long nowNanos = nanoClock.getAsLong();
         if (!isCongested) {
             isCongested = true;

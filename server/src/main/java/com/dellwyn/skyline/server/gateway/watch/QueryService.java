@@ -55,7 +55,10 @@ public final class QueryService implements AutoCloseable {
             Predicate<String> isFleetEquipment) {
         this.eventLoops = eventLoops;
         this.workers = runtime::startVirtualThread;
-        FreshnessMonitor freshness = new FreshnessMonitor(fleet::confirmSequences, runtime::getMonotonicNs);
+        SuspensionDetector suspensions = new SuspensionDetector(
+                runtime::getMonotonicMs, () -> runtime.getWallTime().toEpochMilli());
+        FreshnessMonitor freshness =
+                new FreshnessMonitor(fleet::confirmSequences, runtime::getMonotonicNs, suspensions::getSuspendedNanos);
         this.services = new WatchServices(
                 runtime,
                 channels,

@@ -197,13 +197,15 @@ public final class WatchSession {
             errorByteCount -= errors.element().getSerializedSize();
             batch.addError(errors.remove());
         }
-        int firstAnswerCount = addUrgentQueries(batch, splitByteCount, nowNanos);
+        // Revisions do not count a refused move, so no new revision may overtake an error.
+        boolean mayAdvance = admitsChanges && errors.isEmpty();
+        int firstAnswerCount = addUrgentQueries(batch, mayAdvance ? splitByteCount : 0, nowNanos);
         // The flush has its own share of the batch, so that a burst of first answers cannot starve it.
         long maxByteCount = batch.getByteCount() + (admitsChanges ? splitByteCount : BATCH_SPLIT_BYTES);
         while (unflushedQueryCount > 0 && batch.getByteCount() < maxByteCount) {
             unflushedQueryCount--;
             flushIndex = (flushIndex + 1) % queries.size();
-            flushQuery(queries.get(flushIndex), batch, nowNanos, admitsChanges);
+            flushQuery(queries.get(flushIndex), batch, nowNanos, mayAdvance);
         }
         if (!batch.isEmpty() || nowNanos - writeNanos >= KEEPALIVE_NANOS) {
             sendBatch(batch, firstAnswerCount, nowNanos);

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class BlockTableTest {
     private static final int BLOCK_COUNT = 6;
 
-    private final FreshnessMonitor freshness = new FreshnessMonitor(CompletableFuture::new, () -> 0);
+    private final FreshnessMonitor freshness = new FreshnessMonitor(CompletableFuture::new, () -> 0, () -> 0);
     private final Map<String, ByteString> expected = new HashMap<>();
 
     @Test

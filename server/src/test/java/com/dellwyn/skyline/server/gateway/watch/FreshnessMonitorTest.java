@@ -28,7 +28,42 @@ class FreshnessMonitorTest {
     /** Starts near the overflow, which only differences of times survive. */
     private long nowNanos = Long.MAX_VALUE - TimeUnit.SECONDS.toNanos(10);
 
-    private final FreshnessMonitor monitor = new FreshnessMonitor(this::startProbe, () -> nowNanos);
+    private long wallOffsetMs;
+    private final SuspensionDetector suspensions = new SuspensionDetector(() -> 0, () -> wallOffsetMs);
+    private final FreshnessMonitor monitor =
+            new FreshnessMonitor(this::startProbe, () -> nowNanos, suspensions::getSuspendedNanos);
+
+    @Test
+    void suspensionExpiresStoredAndPendingProbesAlsoAfterABackwardStep() {
+        monitor.sendProbe();
+        probes.getLast().response.complete(committed);
+        monitor.sendProbe();
+        nowNanos++;
+        wallOffsetMs -= 3_600_000;
+        assertThat(monitor.isStale(new Cut(committed))).isFalse();
+
+        wallOffsetMs += 2_000;
+        assertThat(monitor.isStale(new Cut(committed))).isTrue();
+        probes.getLast().response.complete(committed);
+        assertThat(monitor.isStale(new Cut(committed))).isTrue();
+
+        monitor.sendProbe();
+        probes.getLast().response.complete(committed);
+        assertThat(monitor.isStale(new Cut(committed))).isFalse();
+    }
+
+    @Test
+    void shortSuspensionsAgeAProbeByTheirSum() {
+        monitor.sendProbe();
+        probes.getLast().response.complete(committed);
+
+        for (; wallOffsetMs < 1_850; wallOffsetMs += SuspensionDetector.MIN_STEP_MS / 2) {
+            assertThat(monitor.isStale(new Cut(committed))).isFalse();
+        }
+        wallOffsetMs += SuspensionDetector.MIN_STEP_MS;
+
+        assertThat(monitor.isStale(new Cut(committed))).isTrue();
+    }
 
     @Test
     void timesAProbeFromItsSendingNotItsResponse() {

@@ -33,6 +33,7 @@ class MessageWriterTest implements ClientStream {
     private final ByteArrayOutputStream written = new ByteArrayOutputStream();
     private final Queue<Runnable> polls = new ArrayDeque<>();
     private int windowBytes = Integer.MAX_VALUE;
+    private int socketWindowBytes = Integer.MAX_VALUE;
     private boolean isCongested;
     private boolean congestsAfterWrite;
     private boolean isStale;
@@ -81,6 +82,19 @@ class MessageWriterTest implements ClientStream {
 
         isStale = true;
         windowBytes = 1;
+        runPoll();
+        assertThat(parseFrames()).extracting(PackedFrame::getStale).containsExactly(true);
+    }
+
+    @Test
+    void withholdsTheFlagOfASmallFrameThatExceedsTheSocketWindow() throws Exception {
+        socketWindowBytes = 50;
+        congestsAfterWrite = true;
+        writeAnswers(100);
+        assertThat(parseFrames()).isEmpty();
+
+        isStale = true;
+        isCongested = false;
         runPoll();
         assertThat(parseFrames()).extracting(PackedFrame::getStale).containsExactly(true);
     }
@@ -151,8 +165,8 @@ class MessageWriterTest implements ClientStream {
     }
 
     @Override
-    public boolean isCongested() {
-        return isCongested;
+    public int getSocketWindowBytes() {
+        return isCongested ? 0 : socketWindowBytes;
     }
 
     @Override
@@ -204,8 +218,8 @@ class MessageWriterTest implements ClientStream {
     private MessageWriter writeJsonAnswer(PackedAnswer answer) {
         MessageWriter jsonWriter = new MessageWriter(
                 PlainEncoder.createForJson(), this, _ -> isStale, () -> nowNanos, (task, _) -> polls.add(task));
-        FrameBatch batch =
-                new FrameBatch(new FreshnessMonitor(CompletableFuture::new, () -> nowNanos), OptionalLong.of(3));
+        FrameBatch batch = new FrameBatch(
+                new FreshnessMonitor(CompletableFuture::new, () -> nowNanos, () -> 0), OptionalLong.of(3));
         batch.addAnswer(new Cut(new long[] {7}), answer);
         assertThat(jsonWriter.isReady()).isTrue();
         jsonWriter.write(batch);
@@ -218,8 +232,8 @@ class MessageWriterTest implements ClientStream {
 
     /** Writes one batch with a frame for each of {@code answerByteCounts}. */
     private void writeAnswers(int... answerByteCounts) {
-        FrameBatch batch =
-                new FrameBatch(new FreshnessMonitor(CompletableFuture::new, () -> nowNanos), OptionalLong.empty());
+        FrameBatch batch = new FrameBatch(
+                new FreshnessMonitor(CompletableFuture::new, () -> nowNanos, () -> 0), OptionalLong.empty());
         for (int index = 0; index < answerByteCounts.length; index++) {
             batch.addAnswer(
                     new Cut(new long[] {index, 300 - index}),

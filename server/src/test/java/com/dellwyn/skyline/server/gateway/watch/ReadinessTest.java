@@ -59,7 +59,8 @@ class ReadinessTest {
         var freshness = new FreshnessMonitor(
                 () -> CompletableFuture.completedFuture(
                         new long[] {1, nowMs.get() > 2_000 && nowMs.get() < 6_000 ? Cut.UNCONFIRMED : 1}),
-                () -> TimeUnit.MILLISECONDS.toNanos(nowMs.get()));
+                () -> TimeUnit.MILLISECONDS.toNanos(nowMs.get()),
+                () -> 0);
         List<String> transitions = new ArrayList<>();
         Reachability previous = null;
         for (; nowMs.get() < 8_000; nowMs.addAndGet(50)) {
