@@ -106,9 +106,11 @@ public final class RaftHost implements ReplicaHost {
     /** Returns why no replica of this node can take part in its group, or null. Thread-safe. */
     public @Nullable String getFailure() {
         // Reads of the log, and writes of a change feed whose queue is full, wait for the disk on that thread.
-        return context.loop().isBlocked()
-                ? "the replication thread has been blocked for over " + EventLoop.BLOCKED_TIMEOUT_MS + " ms"
-                : context.getWriteAheadLog().getFailure();
+        if (context.loop().isBlocked()) {
+            return "the replication thread has been blocked for over " + EventLoop.BLOCKED_TIMEOUT_MS + " ms";
+        }
+        String logFailure = context.getWriteAheadLog().getFailure();
+        return logFailure != null ? logFailure : context.snapshots().getFailure();
     }
 
     /** Returns the groups that had state on disk when this host started. */

@@ -16,12 +16,18 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs all work on snapshot files in order on one background thread. Futures complete on the event loop. */
 public final class SnapshotStore {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
+
+    /** Well above the time that a slow disk takes for the largest snapshot. */
+    private static final long BLOCKED_TIMEOUT_MS = 120_000;
+
+    private static final long NO_TASK = Long.MAX_VALUE;
 
     private interface FileTask<T> {
         T run() throws IOException;
@@ -33,6 +39,7 @@ public final class SnapshotStore {
     private final NodeRuntime runtime;
     private final ExecutorService thread;
     private final AtomicInteger pendingTaskCount = new AtomicInteger();
+    private volatile long taskDeadlineMs = NO_TASK;
 
     public SnapshotStore(
             int nodeId, SnapshotFiles files, EventLoop loop, ReplicationMetrics metrics, NodeRuntime runtime) {
@@ -46,6 +53,13 @@ public final class SnapshotStore {
 
     public boolean isIdle() {
         return pendingTaskCount.get() == 0;
+    }
+
+    /** Returns why the log is not compacted and no snapshot is served, or null. Thread-safe. */
+    public @Nullable String getFailure() {
+        return runtime.getMonotonicMs() > taskDeadlineMs
+                ? "the snapshot thread has been blocked for over " + BLOCKED_TIMEOUT_MS + " ms"
+                : null;
     }
 
     public CompletableFuture<Optional<Snapshot>> readSnapshot(int groupId) {
@@ -87,6 +101,7 @@ public final class SnapshotStore {
         CompletableFuture<T> future = new CompletableFuture<>();
         pendingTaskCount.incrementAndGet();
         thread.execute(() -> {
+            taskDeadlineMs = runtime.getMonotonicMs() + BLOCKED_TIMEOUT_MS;
             try {
                 T result = task.run();
                 loop.tryExecute(() -> future.complete(result));
@@ -95,6 +110,7 @@ public final class SnapshotStore {
                 metrics.diskErrors().increment();
                 loop.tryExecute(() -> future.completeExceptionally(e));
             } finally {
+                taskDeadlineMs = NO_TASK;
                 loop.tryExecute(pendingTaskCount::decrementAndGet);
             }
         });
