@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.feed.FeedRepair;
+import com.dellwyn.skyline.server.partition.feed.FeedScrubber;
 import com.dellwyn.skyline.server.partition.routing.Peers;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.state.PartitionState;
@@ -34,7 +35,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes the feeds of a node's partitions, and repairs their gaps, on two threads. */
+/** Writes the feeds of a node's partitions, verifies them, and repairs their gaps, on two threads. */
 final class FeedMaintenance implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FeedMaintenance.class);
     private static final Duration FLUSH_INTERVAL = Duration.ofMillis(200);
@@ -90,6 +91,9 @@ final class FeedMaintenance implements AutoCloseable {
                 FLUSH_INTERVAL,
                 () -> partitions.forEach(hosted -> hosted.getFeed().flushEntries()));
         TaskGuard.repeatTask(repairer, REPAIR_INTERVAL, this::repairFeeds);
+        var scrubber = new FeedScrubber(
+                () -> partitions.stream().map(HostedPartition::getFeed).toList(), runtime::getMonotonicMs);
+        TaskGuard.repeatTask(repairer, REPAIR_INTERVAL, scrubber::verifyNextPages);
     }
 
     @Override

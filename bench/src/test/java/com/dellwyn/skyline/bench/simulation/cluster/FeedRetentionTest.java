@@ -73,6 +73,28 @@ final class FeedRetentionTest {
                 .isEmpty();
     }
 
+    @Test
+    void corruptBlockIsRepairedWithoutARead() {
+        assertThat(SeedRunner.findViolations(1, FeedRetentionTest::corruptEveryCopyInTurn))
+                .isEmpty();
+    }
+
+    private static void corruptEveryCopyInTurn(Simulation simulation) {
+        ClusterRun run = startOnePartition(simulation, 3);
+        for (SimulatedMachine machine : run.cluster.machines) {
+            Path segment = machine.getDisk().getDirectory().resolve("feed/0/0.v2.feed");
+            try {
+                byte[] bytes = Files.readAllBytes(segment);
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(segment, bytes);
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+            simulation.runFor(Duration.ofSeconds(15));
+        }
+        checkFeeds(run);
+    }
+
     private static void replaceEveryDiskOverSlowLinks(Simulation simulation) {
         ClusterRun run = startOnePartition(simulation, 3);
         writeTrucks(run, 80);

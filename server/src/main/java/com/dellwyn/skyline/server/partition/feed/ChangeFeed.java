@@ -183,6 +183,28 @@ public final class ChangeFeed {
         return page.build();
     }
 
+    /** Returns the sequence of the last block in the files, as far as they are indexed. */
+    synchronized long getLastStoredSequence() {
+        return segments.isEmpty() ? 0 : segments.lastEntry().getValue().getLastKnownSequence();
+    }
+
+    /**
+     * Reads the stored page that follows {@code after}, which records a gap if it is corrupt. {@code through} of the result
+     * is above {@code after}, and tells where to continue.
+     */
+    synchronized FeedPage verifyPage(long after) {
+        FeedPage page;
+        try {
+            page = isClosed ? null : readStoredPage(after, Long.MAX_VALUE);
+        } catch (IOException _) {
+            // readStoredPage has logged the failure, and recorded the gap.
+            page = null;
+        }
+        return page != null
+                ? page
+                : FeedPage.newBuilder().setThrough(getNextStartSequence(after)).build();
+    }
+
     /** Returns whether a gap below {@code limit} follows a stored change. What precedes the first one may have expired. */
     public synchronized boolean hasInnerGap(long limit) throws IOException {
         return !segments.isEmpty() && findGap(expiredSequence > 0 ? 0 : segments.firstKey(), limit) < limit;
