@@ -41,6 +41,14 @@ final class TruckCheckTest {
                 .isEmpty();
     }
 
+    /** A greedy search reports five violations in this correct history. See journal/history-search.md. */
+    @Test
+    void acceptsNineVersionsAtOneSequenceWithTheResultsOfRetries() throws IOException {
+        TruckHistory truck = TruckHistory.readFile(Path.of("src/test/resources/history/retried-batch.json"));
+
+        assertThat(checkTruck(truck)).isEmpty();
+    }
+
     @Test
     void findsAcknowledgedUpdatesWhoseChangesAreLost() {
         assertDetected((truck, random) -> {
