@@ -13,7 +13,14 @@ public final class RowLimits {
     /** Above this share, every update that would enlarge its row is refused. */
     public static final double GROWTH_HEAP_SHARE = 0.25;
 
+    /** Above this share, no handoff adds trucks. It must not make a node refuse new trucks. */
+    private static final double HANDOFF_HEAP_SHARE = 0.95 * NEW_TRUCK_HEAP_SHARE;
+
     private RowLimits() {}
+
+    public static boolean refusesHandoffs(long rowBytes, long heapBytes) {
+        return rowBytes > HANDOFF_HEAP_SHARE * heapBytes;
+    }
 
     public static boolean refusesNewTrucks(ReplicaMemory memory) {
         return sumRowBytes(memory) > NEW_TRUCK_HEAP_SHARE * memory.getHeapBytes();

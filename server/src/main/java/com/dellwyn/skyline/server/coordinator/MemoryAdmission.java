@@ -41,7 +41,7 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
     MemoryAdmission(ZoneServices services, long standbyLimitBytes) {
         this.services = services;
         heapBytes = services.runtime().getMaxHeapBytes();
-        memory = new ZoneMemory(heapBytes);
+        memory = new ZoneMemory(heapBytes, services.partitionBytes());
         this.standbyLimitBytes = standbyLimitBytes;
     }
 

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.engine.zone.MemoryBudget;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,18 +15,31 @@ final class ZoneMemory {
     private static final double FULL_HEAP_SHARE = 0.55;
     private static final double MAX_HEAP_SHARE = 0.7;
 
+    /** The share that the two limits leave to the node's partitions. What those need beyond it lowers both. */
+    private static final double PARTITION_HEAP_SHARE = 0.2;
+
+    /** Keeps some memory for zones, so that a node whose rows are at their limit still answers queries. */
+    private static final double MAX_EXCESS_HEAP_SHARE = 0.4;
+
     /** Of one zone's query state, before and after the zones reach FULL_HEAP_SHARE. */
     private static final double MAX_QUERY_HEAP_SHARE = 0.3;
 
     private static final double MAX_QUERY_HEAP_SHARE_IF_FULL = 0.02;
 
     private final long heapBytes;
+    private final LongSupplier partitionBytes;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong detailBytes = new AtomicLong();
     private final Set<Account> accounts = ConcurrentHashMap.newKeySet();
 
+    /** Creates the accounts of a node without partitions. */
     ZoneMemory(long heapBytes) {
+        this(heapBytes, () -> 0);
+    }
+
+    ZoneMemory(long heapBytes, LongSupplier partitionBytes) {
         this.heapBytes = heapBytes;
+        this.partitionBytes = partitionBytes;
     }
 
     long getUsedBytes() {
@@ -34,7 +48,12 @@ final class ZoneMemory {
 
     /** Returns whether a zone or standbys of {@code byteCount} bytes may be added. */
     boolean hasCapacity(long byteCount) {
-        return getUsedBytes() + byteCount < FULL_HEAP_SHARE * heapBytes;
+        return getUsedBytes() + byteCount < computeLimitBytes(FULL_HEAP_SHARE);
+    }
+
+    private double computeLimitBytes(double heapShare) {
+        double excessBytes = partitionBytes.getAsLong() - PARTITION_HEAP_SHARE * heapBytes;
+        return heapShare * heapBytes - Math.clamp(excessBytes, 0, MAX_EXCESS_HEAP_SHARE * heapBytes);
     }
 
     Account openAccount() {
@@ -55,12 +74,13 @@ final class ZoneMemory {
             long ownBytes = newUsage.getTotalBytes();
             long totalBytes = usedBytes.addAndGet(ownBytes - usage.getTotalBytes());
             usage = newUsage;
-            if (totalBytes > MAX_HEAP_SHARE * heapBytes
+            if (totalBytes > computeLimitBytes(MAX_HEAP_SHARE)
                     && accounts.stream().allMatch(other -> other.usage.getTotalBytes() <= ownBytes)) {
                 hasExceededLimit = true;
                 throw new IllegalStateException(
-                        "the zones need %d MB of a heap of %d MB, and this one is the largest: %s"
-                                .formatted(totalBytes >> 20, heapBytes >> 20, newUsage));
+                        "the zones need %d MB and the partitions %d MB of a heap of %d MB, and this zone is the largest: %s"
+                                .formatted(
+                                        totalBytes >> 20, partitionBytes.getAsLong() >> 20, heapBytes >> 20, newUsage));
             }
         }
 

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
  * @param zonePool runs the zones that clients wait for
  * @param loadingPool runs the zones that load from the partitions, or prepare a planned move
  * @param coldStartPool runs the serial steps of the loads that clients wait for while the node has no live zone
+ * @param partitionBytes returns the heap that the node's replicas need
  */
 public record ZoneServices(
         int nodeId,
@@ -22,4 +24,5 @@ public record ZoneServices(
         Executor zonePool,
         Executor loadingPool,
         Executor coldStartPool,
+        LongSupplier partitionBytes,
         MeterRegistry meters) {}

@@ -95,6 +95,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
                             pools.getZonePool(),
                             pools.getLoadingPool(),
                             pools.getColdStartPool(),
+                            partitionRole::getReservedByteCount,
                             registry),
                     settings.getStandbyZones() ? (long) settings.getStandbyLimitMb() << 20 : 0));
             services.addAll(coordinatorRole.getServices());

@@ -154,6 +154,11 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         return rowByteCount;
     }
 
+    /** Returns an estimate of the copy of the trucks that a leader keeps for the zones. */
+    long getCandidateByteCount() {
+        return isServing() ? rowByteCount : 0;
+    }
+
     /** Tells open exports that only they still keep the current rows on the heap. */
     void discardRows() {
         state.getTrucks().markDiscarded();
@@ -303,6 +308,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         leaderTasks = new LeaderTasks(
                 this,
                 environment.remotes(),
+                target -> environment.remotes().hasMemoryForHandoff(partition, target),
                 environment.views(),
                 environment.positionTtl(),
                 () -> runtime.getMonotonicMs() - lastUpdateMs > IDLE_DURATION_MS,

@@ -45,6 +45,7 @@ public final class PartitionRole implements AutoCloseable {
     private final ScheduledExecutorService proposalExecutor;
     private final FeedMaintenance feeds;
     private final PartitionService service;
+    private volatile long reservedByteCount;
 
     public PartitionRole(
             int nodeId,
@@ -78,10 +79,10 @@ public final class PartitionRole implements AutoCloseable {
         service = new PartitionService(
                 partitions, exports, remotes, clock, proposalExecutor, host.getExecutor(), runtime);
         TaskGuard.repeatTask(proposalExecutor, EXPORT_CHECK_INTERVAL, exports::removeExpiredExports);
-        TaskGuard.repeatTask(
-                proposalExecutor,
-                AgeMeter.SAMPLE_INTERVAL,
-                () -> partitions.values().forEach(HostedPartition::sampleAge));
+        TaskGuard.repeatTask(proposalExecutor, AgeMeter.SAMPLE_INTERVAL, () -> {
+            partitions.values().forEach(HostedPartition::sampleAge);
+            reservedByteCount = computeReservedBytes();
+        });
     }
 
     public List<BindableService> getServices() {
@@ -137,10 +138,26 @@ public final class PartitionRole implements AutoCloseable {
         return memory.build();
     }
 
+    /** Returns a recent estimate of the heap that the local replicas need, and that zones therefore cannot use. */
+    public long getReservedByteCount() {
+        return reservedByteCount;
+    }
+
     @Override
     public void close() {
         proposalExecutor.close();
         feeds.close();
+    }
+
+    /** A node encodes one snapshot at a time, which is about as large as the rows of its replica. */
+    private long computeReservedBytes() {
+        long byteCount = 0;
+        long snapshotByteCount = 0;
+        for (HostedPartition hosted : partitions.values()) {
+            byteCount += hosted.getRowByteCount() + hosted.getCandidateByteCount();
+            snapshotByteCount = Math.max(snapshotByteCount, hosted.getRowByteCount());
+        }
+        return byteCount + snapshotByteCount;
     }
 
     private PartitionLoad measureLoad(int partition, PartitionState state) {

@@ -31,6 +31,8 @@ import com.dellwyn.skyline.server.proto.partition.ReadTruckRequest;
 import com.dellwyn.skyline.server.proto.partition.ReadTruckResponse;
 import com.dellwyn.skyline.server.proto.partition.RenewExportRequest;
 import com.dellwyn.skyline.server.proto.partition.RenewExportResponse;
+import com.dellwyn.skyline.server.proto.partition.RowMemory;
+import com.dellwyn.skyline.server.proto.partition.RowMemoryRequest;
 import com.dellwyn.skyline.server.proto.partition.SequenceGap;
 import com.dellwyn.skyline.server.proto.partition.StepRequest;
 import com.dellwyn.skyline.server.proto.partition.StepResponse;
@@ -112,6 +114,17 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     @Override
     public void getWallTime(WallTimeRequest request, StreamObserver<WallTime> observer) {
         observer.onNext(clock.createReport());
+        observer.onCompleted();
+    }
+
+    @Override
+    public void getRowMemory(RowMemoryRequest request, StreamObserver<RowMemory> observer) {
+        observer.onNext(RowMemory.newBuilder()
+                .setRowBytes(partitions.values().stream()
+                        .mapToLong(HostedPartition::getRowByteCount)
+                        .sum())
+                .setHeapBytes(runtime.getMaxHeapBytes())
+                .build());
         observer.onCompleted();
     }
 

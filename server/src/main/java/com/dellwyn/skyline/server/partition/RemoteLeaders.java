@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.partition.handoff.RemotePartitions;
 import com.dellwyn.skyline.server.partition.routing.Leaders;
 import com.dellwyn.skyline.server.partition.routing.Peers;
@@ -10,6 +11,8 @@ import com.dellwyn.skyline.server.proto.partition.ClaimsRequest;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.ConfirmRequest;
 import com.dellwyn.skyline.server.proto.partition.ConfirmResponse;
+import com.dellwyn.skyline.server.proto.partition.RowMemory;
+import com.dellwyn.skyline.server.proto.partition.RowMemoryRequest;
 import com.dellwyn.skyline.server.proto.partition.StepRequest;
 import com.dellwyn.skyline.server.proto.partition.StepResponse;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -28,6 +31,8 @@ final class RemoteLeaders implements RemotePartitions {
     private static final Duration RELAY_DELAY = Duration.ofMillis(700);
 
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(6);
+
+    private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(2);
 
     private final int nodeId;
     private final NodeRuntime runtime;
@@ -68,6 +73,25 @@ final class RemoteLeaders implements RemotePartitions {
                 && Tasks.collectResults(runtime, List.of(direct), RELAY_DELAY).isEmpty();
         return Tasks.awaitResult(runtime, needsRelay ? startRelays(request, direct) : direct, STEP_TIMEOUT)
                 .getSequence();
+    }
+
+    /**
+     * Returns whether every node that would gain the rows of a handoff has memory for them. Throws if one that does not
+     * count as down fails to answer. Blocks.
+     */
+    boolean hasMemoryForHandoff(int source, int target) {
+        ClusterView view = views.get();
+        List<Integer> sourceIds = view.getReplicaNodeIds(source);
+        List<CompletableFuture<RowMemory>> calls = view.getReplicaNodeIds(target).stream()
+                .filter(hostId -> !sourceIds.contains(hostId) && !view.isNodeDown(hostId))
+                .map(hostId -> Tasks.startBlocking(
+                        runtime,
+                        () -> peers.createBlockingStub(hostId, Lane.REQUESTS, MEMORY_TIMEOUT)
+                                .getRowMemory(RowMemoryRequest.getDefaultInstance())))
+                .toList();
+        return calls.stream()
+                .map(call -> Tasks.awaitResult(runtime, call, MEMORY_TIMEOUT))
+                .noneMatch(memory -> RowLimits.refusesHandoffs(memory.getRowBytes(), memory.getHeapBytes()));
     }
 
     /** Sends {@code request} to the leader of its partition. Blocks. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.engine.zone.MemoryBudget.Usage;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class ZoneMemoryTest {
@@ -34,6 +35,22 @@ class ZoneMemoryTest {
         assertThat(memory.hasCapacity(0)).isFalse();
         assertThat(small.findRefusal()).isNotNull();
         assertThat(large.findRefusal()).isNull();
+    }
+
+    @Test
+    void zonesLeaveThePartitionsTheirMemory() {
+        AtomicLong partitionBytes = new AtomicLong(200 * MB);
+        ZoneMemory shared = new ZoneMemory(1_000 * MB, partitionBytes::get);
+        ZoneMemory.Account zone = shared.openAccount();
+        zone.checkUsage(new Usage(540 * MB, 0, 0));
+        assertThat(shared.hasCapacity(0)).isTrue();
+
+        partitionBytes.set(400 * MB);
+
+        assertThat(shared.hasCapacity(0)).isFalse();
+        zone.checkUsage(new Usage(490 * MB, 0, 0));
+        assertThatThrownBy(() -> zone.checkUsage(new Usage(510 * MB, 0, 0)))
+                .hasMessageContaining("the partitions 400 MB");
     }
 
     @Test

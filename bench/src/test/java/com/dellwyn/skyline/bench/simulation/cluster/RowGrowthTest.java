@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowGrowthTest {
     private static final int TRUCK_COUNT = 2_000;
@@ -46,7 +45,6 @@ final class RowGrowthTest {
     }
 
     @Test
-    @ExpectedToFail(value = "handoffs do not check the memory of their target", withExceptions = AssertionError.class)
     void trucksThatGatherInOneRegionOverfillNoNode() {
         SeedRunner.runSeed(1, simulation -> {
             SimulatedCluster cluster = new SimulatedCluster(simulation, ClusterSettings.createSmall(6));
@@ -71,7 +69,29 @@ final class RowGrowthTest {
             assertThat(nodes)
                     .allSatisfy(
                             node -> assertThat(node.getRowBytes()).isLessThan(node.process.getMaxHeapBytes() * 3 / 10));
+            assertThat(listOwners(simulation, cluster)).hasSize(2);
+
+            nodes.forEach(node -> node.process.setMaxHeapBytes(10 * HEAP_BYTES));
+            simulation.runFor(Duration.ofSeconds(30));
+            assertThat(listOwners(simulation, cluster))
+                    .containsExactly(results.getLast().getPartition());
         });
+    }
+
+    /** Updates the rating of every truck, and returns the partitions that applied those updates. */
+    private static List<Integer> listOwners(Simulation simulation, SimulatedCluster cluster) {
+        UpdateRequest.Builder request = UpdateRequest.newBuilder();
+        for (int index = 0; index < TRUCK_COUNT; index++) {
+            request.addUpdatesBuilder().setTruckId("T" + index).setRating(3);
+        }
+        List<UpdateResult> results = new ArrayList<>();
+        cluster.runOnGateway(
+                1,
+                fleet -> results.addAll(
+                        fleet.applyUpdates(request.build()).join().getResultsList()));
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(results).hasSize(TRUCK_COUNT).allMatch(UpdateResult::getApplied);
+        return results.stream().map(UpdateResult::getPartition).distinct().toList();
     }
 
     private static Fix createFix(int truckIndex, int fixIndex) {

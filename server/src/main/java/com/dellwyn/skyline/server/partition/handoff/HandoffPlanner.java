@@ -57,6 +57,7 @@ public final class HandoffPlanner {
     /** By target, in the order in which targets are served. */
     private final Map<Integer, WaitingTrucks> waitingTrucks = new LinkedHashMap<>();
 
+    private Set<Integer> fullTargets = Set.of();
     private long scanNumber;
     private int nextSlot;
     private int lastFoundCount;
@@ -85,6 +86,22 @@ public final class HandoffPlanner {
             trucks.subList(batchSize, trucks.size()).forEach(truck -> addWaitingTruck(target, truck));
             return new Plan(target, trucks.subList(0, batchSize));
         });
+    }
+
+    /** Makes the next scans find only tombstones for {@code targets}. */
+    void setFullTargets(Set<Integer> targets) {
+        fullTargets = targets;
+    }
+
+    /** Returns those of {@code rows} that are not trucks. Thread-safe. */
+    List<Ownership> selectTombstones(List<Ownership> rows) {
+        return source.readState(state -> rows.stream()
+                .filter(row -> {
+                    int slot = state.getTrucks().findSlot(row.getTruckId());
+                    return slot != RowTable.NO_SLOT
+                            && !Rows.isTruck(state.getTrucks().getRow(slot));
+                })
+                .toList());
     }
 
     /** Returns whether the last scan found at least a small batch of rows that belong elsewhere. */
@@ -139,6 +156,7 @@ public final class HandoffPlanner {
         FacePoint position = FacePoint.fromE7(TruckRecord.getLatE7(row, 0), TruckRecord.getLonE7(row, 0));
         int region = view.findRegion(position);
         boolean stays = region == owner
+                || fullTargets.contains(region)
                 || view.findRegion(shiftPosition(position, HYSTERESIS, 0)) == owner
                 || view.findRegion(shiftPosition(position, -HYSTERESIS, 0)) == owner
                 || view.findRegion(shiftPosition(position, 0, HYSTERESIS)) == owner

@@ -2,17 +2,21 @@ package com.dellwyn.skyline.server.partition.handoff;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
+import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -28,12 +32,14 @@ public final class LeaderTasks {
     /** While a partition takes no updates, as after an import, it works off a backlog of handoffs faster. */
     private static final Duration IDLE_HANDOFF_INTERVAL = Duration.ofMillis(60);
 
+    private static final long FULL_TARGET_RETRY_DELAY_MS = 5_000;
     private static final Duration PREPARATION_RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(2);
     private static final Duration MIN_EXPIRY_INTERVAL = Duration.ofSeconds(1);
 
     private final NodeRuntime runtime;
     private final LedPartition local;
+    private final IntPredicate targetHasMemory;
     private final Supplier<ClusterView> views;
     private final Duration positionTtl;
     private final BooleanSupplier isIdle;
@@ -42,11 +48,16 @@ public final class LeaderTasks {
     private final HandoffPlanner planner;
     private final RowCollector collector;
     private final Set<Integer> busyTargets = ConcurrentHashMap.newKeySet();
+
+    /** By target that had no memory, the time until which it gets no trucks. */
+    private final Map<Integer, Long> fullTargetDeadlinesMs = new ConcurrentHashMap<>();
+
     private final ExecutorService executor;
 
     public LeaderTasks(
             LedPartition local,
             RemotePartitions remotes,
+            IntPredicate targetHasMemory,
             Supplier<ClusterView> views,
             Duration positionTtl,
             BooleanSupplier isIdle,
@@ -59,6 +70,7 @@ public final class LeaderTasks {
         this.isIdle = isIdle;
         this.unrecordedAgeMs = unrecordedAgeMs;
         this.local = local;
+        this.targetHasMemory = targetHasMemory;
         this.views = views;
         this.protocol = new HandoffProtocol(local, remotes);
         this.planner = new HandoffPlanner(local);
@@ -112,9 +124,25 @@ public final class LeaderTasks {
 
     private void startHandoffs() {
         resumeHandoffs();
+        fullTargetDeadlinesMs.values().removeIf(deadlineMs -> deadlineMs <= runtime.getMonotonicMs());
+        planner.setFullTargets(Set.copyOf(fullTargetDeadlinesMs.keySet()));
         planner.planHandoff(views.get(), busyTargets)
-                .ifPresent(
-                        plan -> startForTarget(plan.target(), () -> protocol.moveTrucks(plan.target(), plan.trucks())));
+                .ifPresent(plan -> startForTarget(plan.target(), () -> moveRows(plan)));
+    }
+
+    /**
+     * A truck works in any partition, so it stays if its target is full. A tombstone still moves, because it expires only at
+     * its directory. The check precedes the freeze, after which a refusal would leave the trucks locked.
+     */
+    private void moveRows(HandoffPlanner.Plan plan) {
+        List<Ownership> rows = plan.trucks();
+        if (!targetHasMemory.test(plan.target())) {
+            fullTargetDeadlinesMs.putIfAbsent(plan.target(), runtime.getMonotonicMs() + FULL_TARGET_RETRY_DELAY_MS);
+            rows = planner.selectTombstones(rows);
+        }
+        if (!rows.isEmpty()) {
+            protocol.moveTrucks(plan.target(), rows);
+        }
     }
 
     private void collectRows() {

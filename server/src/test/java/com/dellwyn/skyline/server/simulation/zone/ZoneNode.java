@@ -31,6 +31,7 @@ final class ZoneNode {
                         process::startVirtualThread,
                         process::startVirtualThread,
                         process::startVirtualThread,
+                        () -> 0,
                         meters),
                 Long.MAX_VALUE);
         network.startServer(
