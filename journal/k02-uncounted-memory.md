@@ -11,13 +11,26 @@ Admitted by the repository, which named four uncounted allocations.
 
 **Cost.** A partition for which no node has memory stays at two copies, and a drain waits. `status` names such partitions.
 
+## Handoffs
+
+A handoff did not check its target's memory, so trucks that gathered in one region took its nodes past both limits. Before the freeze, the source now asks each node that hosts the target but not the source
+for its row bytes. Above 19% of a heap only tombstones move, because they expire only at their directory, and the source asks again after 5 s. The first design, a list of full nodes from control, was not
+built: it is a second old, and missing while control has no leader.
+
+**Cost.** Up to three small calls per handoff. Trucks may stay outside their region. A node that the source cannot reach, and that does not count as down, delays handoffs to its partitions.
+Concurrent handoffs can exceed the limit by one batch per source.
+
+**Test.** `RowGrowthTest.trucksThatGatherInOneRegionOverfillNoNode`.
+
+## One heap for partitions and zones
+
+Rows could take 25% of the heap, a leader's candidates and an encoded snapshot about as much again, and zones another 70%. `PartitionRole` now estimates the first three, and `ZoneMemory` lowers its limits by what they
+take beyond 20%. Dividing only the remainder was rejected, because it lowers the limits of nodes that have enough memory.
+
+**Cost.** On a node that is near its limit for rows, zones wait or fail sooner.
+
+**Test.** `ZoneMemoryTest.zonesLeaveThePartitionsTheirMemory`.
+
 ## Open
 
-A handoff does not check its target's memory. With more than three nodes, trucks that gather in one region can take its nodes past both limits, until regions or replicas
-are rebalanced. `RowGrowthTest.trucksThatGatherInOneRegionOverfillNoNode` is expected to fail.
-
-Design: control lists in `ClusterLoad` the nodes above the limit for new trucks. `HandoffPlanner` keeps a live truck if such a node hosts the target but not the source.
-Tombstones must still move, because they expire only at their directory. The check must precede the freeze, since a refused adoption would leave trucks locked.
-
-The limits of rows, zones, gateways and exports are separate, and add up to more than the heap. A leader's candidates count only through the share for rows.
-One account per node, from which `ZoneMemory` takes what the rows and candidates leave, would close that.
+The budgets of a gateway, the captures of exports, and snapshots that are being sent or installed are outside that sum. Each is bounded, but all at their limits together exceed the heap. No run has shown that.

@@ -14,7 +14,13 @@ A header line, a trailer line and a new field were rejected: programs read each 
 
 ## Cost
 
-Two bytes per line. Importing a filtered part of a backup exits with 1. Older backups, a file truncated to 0 bytes, and a truncated backup that is concatenated with a whole one cannot be checked.
+Two bytes per line. Importing a filtered part of a backup exits with 1. Older backups and a file truncated to 0 bytes cannot be checked.
+
+## Concatenated backups
+
+A tester, a model, showed that the end marker of a whole backup hid a truncated one in the same file. A missing start or middle was not noticed either. The last line now also states the
+number of lines, in binary white space before the marker of 0.3.0. `BackupVerifier` compares the sum of those numbers with the marked lines, so their order still does not matter.
+A backup of 0.3.0 has no number, and keeps the gap. Test: `ExportRestoreTest.incompleteBackupFailsEvenIfTheFileHasALastLine`.
 
 ## Tests
 
