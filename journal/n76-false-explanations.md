@@ -7,3 +7,7 @@ Found by an independent tester, a model. It said "No truck beats it" of a truck 
 **Fix.** The note names what was compared. The probability gets digits until it is on the stated side of the threshold. Those three causes replace the threshold.
 
 **Test.** "explains other equipment" in `console.test.js`, and `model.test.js`.
+
+## The command line
+
+Another tester, a model, found the same statements in `skyline explain`: "No truck beats it" for a truck that was never compared, and the threshold as a cause for a booked truck. It now follows the console's rules. `CommandsIT` shows both.

@@ -9,6 +9,8 @@ import com.dellwyn.skyline.cli.output.AnswerTable;
 import com.dellwyn.skyline.cli.output.Json;
 import com.dellwyn.skyline.client.SkylineClient;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "explain", description = "Why not this truck? Print its probability and the trucks that beat it.")
 final class ExplainCommand extends ClientCommand {
+    /** With one of these the gateway reports a probability of 0, so the threshold is not a cause. */
+    private static final List<String> INELIGIBLE_EXCLUSIONS = List.of("equipment", "unavailable", "expired");
+
     @Parameters(paramLabel = "TRUCK_ID", description = "The truck to explain.")
     String truckId = "";
 
@@ -49,15 +54,24 @@ final class ExplainCommand extends ClientCommand {
         Member truck = toMember(response.getTruck(), response.getProbability(), response.getExpectedDistanceMiles());
         AnswerTable.formatMembers(List.of(truck), "PROBABILITY").forEach(out::println);
         out.println();
-        if (response.getExclusionsCount() > 0) {
-            out.println(
-                    "It is not in the answer, because of: " + String.join(", ", response.getExclusionsList()) + ".");
+        List<String> causes = new ArrayList<>(response.getExclusionsList());
+        if (!Collections.disjoint(causes, INELIGIBLE_EXCLUSIONS)) {
+            causes.remove("threshold");
+        }
+        if (!causes.isEmpty()) {
+            out.println("It is not in the answer, because of: " + String.join(", ", causes) + ".");
         } else if (response.getInAnswer()) {
             out.println("It is in the answer.");
         }
         String stale = AnswerTable.formatStale(response.getStale());
+        if (causes.contains("equipment")) {
+            out.println(
+                    "It is not compared with the trucks of this query, because it has other equipment" + stale + ".");
+            return;
+        }
         if (response.getRivalsCount() == 0) {
-            out.println("No truck beats it" + stale + ".");
+            String subject = request.getEquipment().isEmpty() ? "No truck" : "No truck with this equipment";
+            out.println(subject + " beats it" + stale + ".");
             return;
         }
         out.println("Trucks that beat it, the most likely first" + stale + ":");

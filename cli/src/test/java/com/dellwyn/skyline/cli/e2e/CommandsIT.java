@@ -59,7 +59,12 @@ final class CommandsIT {
                 .contains("not in the answer, because of: threshold, min_rating.");
         assertThat(cluster.startCommand("explain T2 --equipment tanker" + QUERY, minCut)
                         .awaitSuccess())
-                .matches("(?s).*\nT2 +0 .*not in the answer, because of: equipment.*");
+                .matches("(?s).*\nT2 +0 .*not in the answer, because of: equipment.*")
+                .contains("It is not compared")
+                .doesNotContain("No truck");
+        assertThat(cluster.startCommand("explain T4 --equipment dry_van" + QUERY, minCut)
+                        .awaitSuccess())
+                .contains("No truck with this equipment beats it");
     }
 
     @Test
@@ -199,6 +204,13 @@ final class CommandsIT {
                 .setAvailable(true)
                 .build()));
         assertThat(queryAsJson(cluster.formatMinCutOption())).containsOnlyKeys(prefix + "booked");
+
+        cluster.client.applyUpdates(List.of(Update.newBuilder()
+                .setTruckId(prefix + "free")
+                .setAvailable(false)
+                .build()));
+        assertThat(cluster.startCommand("explain " + prefix + "free" + QUERY).awaitSuccess())
+                .contains("because of: unavailable.");
     }
 
     @Test
