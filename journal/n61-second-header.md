@@ -12,10 +12,13 @@ A row that names two known columns and holds no number is the header of the rows
 
 An independent tester, a model, showed that this dropped the valid row `T2,Truck,Expired,no`, and missed `truck_id,driver_rating`. The rule now also asks whether the id cell is a column name, and whether the row is valid data.
 
+Another tester, a model, joined a file without a final line ending to the next header. That row failed, and the rows below it were read under the first header. So were those below a header with a numeric name or another separator.
+A failed row now stops the import if a column name is what made it fail, and a second cell is or resembles one. A row whose id cell has a digit is no header.
+
 ## Cost
 
 None measured. Rows with a number leave the check at that cell.
 
 ## Tests
 
-`DamagedFileTest.readsRowsUnderTheHeaderAboveThem`.
+`DamagedFileTest.readsRowsUnderTheHeaderAboveThem` and `rowsBelowAPossibleHeaderAreNeverReadUnderTheWrongColumns`.

@@ -17,3 +17,8 @@ Epoch milliseconds before September 2001 are refused in `observed_at`.
 ## Tests
 
 `DamagedFileTest.zoneNameHasItsOwnOffsetAllYear` and `refusesCompactDatesAndRoundedIds`, and the tests of `UpdateValidator`.
+
+## Dates in the column of milliseconds
+
+Another tester, a model, showed that `202607011200` under `observed_at_ms` was still read as 1976. The API accepts any time there, so CSV refuses only numbers in the form of a compact date or of a spreadsheet's serial date.
+`DamagedFileTest.refusesADateInTheColumnOfMilliseconds` shows it.

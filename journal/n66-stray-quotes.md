@@ -14,6 +14,9 @@ The first version refused an export of the fuzz test, whose ids hold line breaks
 
 An independent tester, a model, showed that a two-line address before two numbers was refused too. Shorter lines now count only if both quotes are in the same column.
 
+A third tester, a model, broke both directions: `"123 Main St⏎Chicago, IL, 60601"` in the third column was refused, and a stray quote before a comma merged two rows. Counting valid lines was the wrong evidence, since any text is a valid id or equipment.
+Now two valid lines must have the header's width, or one must take a number, a time or a flag from between the quotes. A line that is too wide is read with its excess in the quoted column. A multi-line cell whose lines are whole rows of text columns stays ambiguous, and is refused.
+
 ## Cost
 
 None for rows on one line, beyond a scan for line breaks.

@@ -73,6 +73,10 @@ enum Column {
         return this == OBSERVED_AT_MS ? OBSERVED_AT : this;
     }
 
+    boolean isText() {
+        return this == TRUCK_ID || this == EQUIPMENT;
+    }
+
     /** Returns whether {@code name} has one of this column's names or related words, or is one edit from such a name. */
     boolean isResembledBy(String name) {
         String normalized = normalizeName(name);

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.server.model.Quantity;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -22,6 +23,9 @@ final class CsvAmbiguities {
     private static final Pattern INTEGER = Pattern.compile("[-+$]{0,2}\\d[\\d,]*+");
     private static final Pattern UNSIGNED_INTEGER = Pattern.compile("\\d++");
     private static final Pattern NUMBER_TAIL = Pattern.compile("\\d++|\\d{3}\\.\\d++");
+    private static final Splitter LINE_SPLITTER = Splitter.onPattern("\r\n|[\r\n]");
+
+    private record LineCell(String text, boolean isQuoted) {}
 
     private final CsvHeader header;
     private final CsvRowParser parser;
@@ -34,26 +38,37 @@ final class CsvAmbiguities {
         separator = header.format().getDelimiterString();
     }
 
-    /** Returns whether a quoted cell spans lines of which at least two are valid rows without the quotes. */
+    /**
+     * Returns whether a quoted cell spans lines of which at least two are valid rows without the quotes. Ids and addresses
+     * may hold line breaks and separators, so two such lines must have the header's width, or one must take a number, a
+     * time or a flag from between the quotes.
+     */
     boolean hasEnclosedRows(List<String> cells) {
-        if (cells.stream().noneMatch(LINE_BREAKS::matchesAnyOf)) {
+        int quotedIndex = Iterables.indexOf(cells, LINE_BREAKS::matchesAnyOf);
+        if (quotedIndex < 0) {
             return false;
         }
-        // Ids and notes may hold line breaks and separators, so shorter rows count only between quotes in one ignored
-        // column.
-        boolean isInIgnoredColumn = IntStream.range(0, cells.size())
-                .anyMatch(index -> header.isIgnored(index)
-                        && LINE_BREAKS.matchesAnyOf(cells.get(index))
-                        && countSeparatorsOfLastLine(cells.get(index)) == index);
-        return String.join(separator, cells)
-                        .lines()
-                        .map(Splitter.on(separator)::splitToList)
-                        .filter(row -> (isInIgnoredColumn
-                                        || row.size() == header.names().size())
-                                && parseValidRow(row) != null)
-                        .limit(2)
-                        .count()
-                == 2;
+        int width = header.names().size();
+        boolean allowsShortRows =
+                header.isIgnored(quotedIndex) && countSeparatorsOfLastLine(cells.get(quotedIndex)) == quotedIndex;
+        int validCount = 0;
+        int fullWidthCount = 0;
+        boolean hasQuotedValue = false;
+        for (List<LineCell> line : splitIntoLines(cells)) {
+            List<LineCell> row = line;
+            if (line.size() > width && quotedIndex < width && !isValidLine(line)) {
+                // The quote may have been meant for a text with separators.
+                row = new ArrayList<>(line);
+                row.subList(quotedIndex + 1, quotedIndex + 1 + line.size() - width)
+                        .clear();
+            }
+            if ((allowsShortRows || row.size() >= width) && isValidLine(row)) {
+                validCount++;
+                fullWidthCount += line.size() == width ? 1 : 0;
+                hasQuotedValue |= hasQuotedValue(row);
+            }
+        }
+        return fullWidthCount >= 2 || (validCount >= 2 && hasQuotedValue);
     }
 
     /**
@@ -97,6 +112,37 @@ final class CsvAmbiguities {
         return null;
     }
 
+    /** Returns the lines of a row as they are read if the quotes around its line breaks are stray. */
+    private List<List<LineCell>> splitIntoLines(List<String> cells) {
+        List<List<LineCell>> lines = new ArrayList<>();
+        lines.add(new ArrayList<>());
+        for (String cell : cells) {
+            if (!LINE_BREAKS.matchesAnyOf(cell)) {
+                lines.getLast().add(new LineCell(cell, false));
+                continue;
+            }
+            for (String line : LINE_SPLITTER.split(cell)) {
+                Splitter.on(separator)
+                        .split(line)
+                        .forEach(text -> lines.getLast().add(new LineCell(text, true)));
+                lines.add(new ArrayList<>());
+            }
+            lines.removeLast();
+        }
+        return lines;
+    }
+
+    private boolean isValidLine(List<LineCell> row) {
+        return parseRowInRange(row.stream().map(LineCell::text).toList()) != null;
+    }
+
+    private boolean hasQuotedValue(List<LineCell> row) {
+        return IntStream.range(0, row.size())
+                .anyMatch(index -> row.get(index).isQuoted()
+                        && !holdsFreeText(index)
+                        && !row.get(index).text().isBlank());
+    }
+
     private int countSeparatorsOfLastLine(String cell) {
         return CharMatcher.anyOf(separator).countIn(cell.substring(LINE_BREAKS.lastIndexIn(cell)));
     }
@@ -114,11 +160,18 @@ final class CsvAmbiguities {
 
     private boolean holdsFreeText(int index) {
         Column column = header.getColumn(index);
-        return column == null || column == Column.TRUCK_ID || column == Column.EQUIPMENT;
+        return column == null || column.isText();
     }
 
     /** Returns null unless the row has values, all are in range, and its equipment is a name and not a number. */
     private @Nullable Update parseValidRow(List<String> cells) {
+        Update update = parseRowInRange(cells);
+        return update != null && (!update.hasEquipment() || LETTERS.matchesAnyOf(update.getEquipment()))
+                ? update
+                : null;
+    }
+
+    private @Nullable Update parseRowInRange(List<String> cells) {
         CsvRowParser.Result result = parser.parseCells(cells);
         if (result.failure() != null) {
             return null;
@@ -130,7 +183,6 @@ final class CsvAmbiguities {
                 && update.getFixesList().stream()
                         .allMatch(fix ->
                                 Quantity.LATITUDE.isInRange(fix.getLat()) && Quantity.LONGITUDE.isInRange(fix.getLon()))
-                && (!update.hasEquipment() || LETTERS.matchesAnyOf(update.getEquipment()))
                 && update.getAllFields().size() > 1;
         return isValid ? update : null;
     }

@@ -1,9 +1,11 @@
 package com.dellwyn.skyline.cli.transfer;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +30,9 @@ record CsvHeader(
     private static final int MAX_LINE_NUMBER = 100;
 
     private static final CharMatcher NUMBER_CHARACTERS = CharMatcher.anyOf("0123456789+-.,");
+
+    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+    private static final Splitter ANY_SEPARATOR = Splitter.on(CharMatcher.anyOf(",;\t|"));
 
     /** The width of a spreadsheet. Each unknown name is compared with all known ones. */
     private static final int MAX_COLUMN_COUNT = 16_384;
@@ -156,8 +161,44 @@ record CsvHeader(
                 .toList();
         boolean isHeader = mapping.findColumn(idCell) != null
                 ? (repeatsIdName && row.size() > 1) || namedColumns.size() > 1 || !isValidData.test(row)
-                : namedColumns.size() > 1 && !Collections.disjoint(namedColumns, columns) && !isValidData.test(row);
+                : namedColumns.size() > 1
+                        && !DIGITS.matchesAnyOf(idCell)
+                        && !Collections.disjoint(namedColumns, columns)
+                        && !isValidData.test(row);
         return isHeader ? createHeader(format, rowLineNumber, rowNames, 0, mapping) : null;
+    }
+
+    /**
+     * Returns whether {@code row}, which is neither valid data nor a header, may hold the header of the rows below it:
+     * one that follows a row without a line ending, or has unknown names or another separator.
+     */
+    boolean mayHoldHeader(List<String> row, ColumnMapping mapping) {
+        if (lineNumber == 0 || row.size() > MAX_COLUMN_COUNT) {
+            return false;
+        }
+        if (row.size() == 1) {
+            return ANY_SEPARATOR
+                            .splitToStream(row.getFirst())
+                            .filter(cell -> mapping.findColumn(cell) != null)
+                            .count()
+                    > 1;
+        }
+        boolean hasMisplacedName = false;
+        int nameCount = 0;
+        for (int index = 0; index < row.size(); index++) {
+            String cell = row.get(index);
+            Column column = getColumn(index);
+            Column namedColumn = mapping.findColumn(cell);
+            boolean excludesText = column != null ? !column.isText() : !isIgnored(index);
+            hasMisplacedName |= excludesText && namedColumn != null && namedColumn != column;
+            // The last cell of a file without a final line ending is joined to the first name of the next file.
+            boolean mayBeName = excludesText || (index == names.size() - 1 && row.size() > names.size());
+            if (namedColumn != null
+                    || (mayBeName && Arrays.stream(Column.values()).anyMatch(known -> known.isResembledBy(cell)))) {
+                nameCount++;
+            }
+        }
+        return hasMisplacedName && nameCount > 1;
     }
 
     private static String describeMissingHeader(String firstLine) {

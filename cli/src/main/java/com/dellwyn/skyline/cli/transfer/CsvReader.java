@@ -79,8 +79,9 @@ final class CsvReader {
             return;
         }
         if (section.ambiguities.hasEnclosedRows(cells)) {
-            throw new IllegalArgumentException("line " + lineNumber + ": a quoted cell starts in this row and holds"
-                    + " the rows below it; delete the stray quotes; nothing was imported");
+            throw new IllegalArgumentException(
+                    "line " + lineNumber + ": a quoted cell starts in this row and holds"
+                            + " the rows below it; delete the stray quotes, or the line breaks of the cell; nothing was imported");
         }
         CsvHeader nextHeader = section.header.findNextHeader(
                 cells,
@@ -98,6 +99,10 @@ final class CsvReader {
         BadValueException truncation = hasLineEnding ? null : section.truncation.findTruncation(cells);
         BadValueException ambiguity = truncation != null ? truncation : section.ambiguities.findSplitValue(cells);
         CsvRowParser.Result row = section.parser.parseCells(cells);
+        if ((row.failure() != null || cells.size() == 1) && section.header.mayHoldHeader(cells, mapping)) {
+            throw new IllegalArgumentException("line " + lineNumber + ": the row holds column names, but is no valid"
+                    + " header; correct it, or import concatenated files separately; nothing was imported");
+        }
         String truckId = row.values().getTruckId();
         boolean isIdComplete = section.header.columns().indexOf(Column.TRUCK_ID) < cells.size() - 1;
         if (truncation != null

@@ -52,13 +52,16 @@ final class CsvRowParser {
     }
 
     private void readCell(@Nullable Column column, int index, String cell) throws BadValueException {
-        boolean isText = column == Column.TRUCK_ID || column == Column.EQUIPMENT;
+        boolean isText = column != null && column.isText();
         String text = isText ? SpreadsheetText.unescapeCell(cell) : SpreadsheetText.trimCell(cell);
         if (text.isEmpty()) {
             return;
         }
         if (column == Column.TRUCK_ID && !cell.startsWith("'")) {
             RowParser.checkIdIsExact(text);
+        }
+        if (column == Column.OBSERVED_AT_MS) {
+            TimeParser.checkIsNoDate(text);
         }
         if (column != null) {
             rowParser.setValue(column, text);

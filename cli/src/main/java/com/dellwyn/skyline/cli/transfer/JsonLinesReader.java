@@ -162,7 +162,7 @@ final class JsonLinesReader {
         if (!seenFields.add(column.getField())) {
             throw new BadValueException(column.fieldName + " is given twice");
         }
-        boolean isText = column == Column.TRUCK_ID || column == Column.EQUIPMENT;
+        boolean isText = column.isText();
         String text = isText ? parser.getText() : SpreadsheetText.trimCell(parser.getText());
         boolean isMisplacedBoolean = parser.currentToken().isBoolean() && !BOOLEAN_COLUMNS.contains(column);
         if (!parser.currentToken().isScalarValue() || isMisplacedBoolean || (text.isEmpty() && !isText)) {

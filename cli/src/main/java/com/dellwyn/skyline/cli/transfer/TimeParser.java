@@ -32,6 +32,10 @@ final class TimeParser {
     private static final Pattern NUMBER = Pattern.compile("-?\\d{1,18}([.,]\\d{1,9})?([eE]\\+?\\d{1,2})?");
     private static final Pattern UTC_INSTANT =
             Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d(\\.\\d{3})?Z");
+    // yyyyMMddHHmm, yyMMddHHmmss, or a spreadsheet's serial date with a time of day.
+    private static final Pattern DATE_AS_NUMBER =
+            Pattern.compile("20\\d\\d%1$s|\\d\\d%1$s[0-5]\\d|\\d{5}[.,]0*+[1-9]\\d*+"
+                    .formatted("(?:0[1-9]|1[0-2])(?:0[1-9]|[12]\\d|3[01])(?:[01]\\d|2[0-3])[0-5]\\d"));
     // Smaller numbers are spreadsheet serial dates or yyyymmdd more often than times before 1973.
     private static final double MIN_EPOCH_SECONDS = 1e8;
     private static final double MAX_EPOCH_SECONDS = 1e11;
@@ -69,6 +73,16 @@ final class TimeParser {
             lastText = text;
         }
         return lastTimeMs;
+    }
+
+    /** Refuses a cell of {@code observed_at_ms} that a spreadsheet or a tracker has probably filled with a date. */
+    static void checkIsNoDate(String text) throws BadValueException {
+        if (DATE_AS_NUMBER.matcher(text).matches()) {
+            throw new BadValueException(
+                    Column.OBSERVED_AT_MS.fieldName,
+                    text,
+                    "expected epoch milliseconds, but it has the form of a date; rename the column to observed_at and pass --time-format, or write RFC 3339");
+        }
     }
 
     private static long parseEpoch(Column column, String text) throws BadValueException {

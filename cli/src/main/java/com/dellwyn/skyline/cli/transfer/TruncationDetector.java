@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.cli.transfer;
 
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -13,7 +14,9 @@ final class TruncationDetector {
     private final CsvHeader header;
     private final Map<Column, IntSummaryStatistics> decimalCounts =
             new EnumMap<>(Map.of(Column.LAT, new IntSummaryStatistics(), Column.LON, new IntSummaryStatistics()));
+    private final BitSet indexesWithEmptyCell = new BitSet();
     private int minCellCount;
+    private long completeRowCount;
 
     TruncationDetector(CsvHeader header) {
         this.header = header;
@@ -25,7 +28,11 @@ final class TruncationDetector {
 
     void addCompleteRow(List<String> cells) {
         minCellCount = Math.min(minCellCount, cells.size());
+        completeRowCount++;
         for (int index = 0; index < cells.size(); index++) {
+            if (cells.get(index).isEmpty()) {
+                indexesWithEmptyCell.set(index);
+            }
             IntSummaryStatistics counts = decimalCounts.get(header.getColumn(index));
             if (counts != null && !cells.get(index).isEmpty()) {
                 counts.accept(countDecimals(cells.get(index)));
@@ -39,8 +46,18 @@ final class TruncationDetector {
         if (cells.size() < minCellCount) {
             return createError("it has %d of %d cells".formatted(cells.size(), minCellCount));
         }
-        IntSummaryStatistics counts = decimalCounts.get(header.getColumn(cells.size() - 1));
+        Column column = header.getColumn(cells.size() - 1);
         String lastCell = cells.getLast();
+        if (column == null) {
+            return null;
+        }
+        if (lastCell.isEmpty() && isAlwaysFilled(cells.size() - 1, column)) {
+            return createError("its last cell is empty, unlike all cells above it");
+        }
+        if (!column.isText() && lastCell.endsWith(".")) {
+            return createError(BadValueException.quoteValue(lastCell) + " ends in a decimal point");
+        }
+        IntSummaryStatistics counts = decimalCounts.get(column);
         if (counts != null
                 && counts.getCount() >= MIN_SAMPLE_COUNT
                 && !lastCell.isEmpty()
@@ -48,6 +65,13 @@ final class TruncationDetector {
             return createError(BadValueException.quoteValue(lastCell) + " has fewer decimals than all values above it");
         }
         return null;
+    }
+
+    /** One row is enough for a time, because a row without one replaces newer values. */
+    private boolean isAlwaysFilled(int index, Column column) {
+        return index < minCellCount
+                && !indexesWithEmptyCell.get(index)
+                && completeRowCount >= (column.getField() == Column.OBSERVED_AT ? 1 : MIN_SAMPLE_COUNT);
     }
 
     private static BadValueException createError(String evidence) {

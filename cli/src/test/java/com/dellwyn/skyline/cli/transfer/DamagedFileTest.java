@@ -51,7 +51,10 @@ final class DamagedFileTest {
     @ValueSource(
             strings = {
                 "truck_id,category,insurance,available/A,Truck,Valid,yes/B,Truck,Expired,no/",
-                "truck_id,lat,lon,address,speed,course/A,41.5,-87.5,\"12 Main St/Chicago IL\",55,90/B,42.5,-88.5,Yard,0,0/"
+                "truck_id,lat,lon,address,speed,course/A,41.5,-87.5,\"12 Main St/Chicago IL\",55,90/B,42.5,-88.5,Yard,0,0/",
+                "truck_id,equipment,address,price,lat,lon/A,van,\"123 Main St/Chicago, IL, 60601\",2.1,41.5,-87.5/B,van,Yard,2,41,-87/",
+                "truck_id,equipment,address,price,lat,lon/A,van,\"Dock 4/123 Main St, Chicago, IL\",2.1,41.5,-87.5/B,van,Yard,2,41,-87/",
+                "truck_id,address,price/A,\"Main St, 12/Berlin\",2.1/B,Yard,2/"
             })
     void readsValidRowsThatResembleHeadersOrEnclosedRows(String text) throws IOException {
         assertThat(parseText(text.replace('/', '\n')).getTruckIds()).containsExactly("A", "B");
@@ -62,6 +65,65 @@ final class DamagedFileTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> parseText("truck_id,price_per_mile\nT1,2.5\ntruck_id,driver_rating\nT2,4.9\n"))
                 .withMessageContainingAll("line 3", "driver_rating");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "truck_id,price,rating,lat,lon/T1,2,4,41.8,-87.6truck_id,rating,price,lon,lat/T2,4,3,-87,41/",
+                "truck_id,price/T1,2truck_id,rating/T2,4/",
+                "truck_id,equipment/T1,vannotes,truck_id,equipment/late,T2,van/",
+                "truck_id,price,rating/T1,2,4/truck_id,rating,price,2026/T2,4,3,x/",
+                "truck_id,price,rating/T1,2,4/vehicle,rating,rate/T2,4,3/",
+                "truck_id,price/T1,2/truck_id;rating/T2;4,5/"
+            })
+    void rowsBelowAPossibleHeaderAreNeverReadUnderTheWrongColumns(String text) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parseText(text.replace('/', '\n')))
+                .withMessageContainingAll("column names", "nothing was imported");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Truck-17,Expired,2", "T1,yes,2,van, time", "T1,Available,2", "T1,Available,,Truck"})
+    void badValueThatIsAColumnNameSkipsOnlyItsRow(String row) throws IOException {
+        ParsedFile file = parseText("truck_id,available,price,category\n" + row + "\nB,yes,3\n");
+
+        assertThat(file.getTruckIds()).containsExactly("B");
+        assertThat(file.errors()).singleElement().asString().contains("line 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "truck_id,lat,lon,time/A,41,-87,1700000000/Z,41,-87,",
+                "truck_id,rating,price/A,4,2.5/B,4,2.5/C,4,2.5/Z,4,",
+                "truck_id,rating,price/A,4,2.5/Z,4,2."
+            })
+    void refusesALastRowThatEndsBeforeOrInsideItsLastValue(String text) throws IOException {
+        ParsedFile file = parseText(text.replace('/', '\n'));
+
+        assertThat(file.getTruckIds()).contains("A").doesNotContain("Z");
+        assertThat(file.errors()).singleElement().asString().contains("truncated");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "truck_id,price,notes/A,2,x/B,2,x/C,2,x/Z,2,",
+                "truck_id,price,equipment/A,2,van/B,2,/C,2,van/D,2,van/Z,2,",
+                "truck_id,price,equipment/A,2,van/Z,2,"
+            })
+    void readsALastRowWithAnEmptyOptionalCell(String text) throws IOException {
+        assertThat(parseText(text.replace('/', '\n')).getTruckIds()).contains("Z");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"202607011200", "260701120000", "46204.5"})
+    void refusesADateInTheColumnOfMilliseconds(String time) throws IOException {
+        ParsedFile file = parseText("truck_id,rating,observed_at_ms\nA,4," + time + "\nB,4,1700000000000.5\nC,4,9\n");
+
+        assertThat(file.getTruckIds()).containsExactlyInAnyOrder("B", "C");
+        assertThat(file.errors()).singleElement().asString().contains("line 2", time);
     }
 
     @Test
@@ -133,7 +195,12 @@ final class DamagedFileTest {
             strings = {
                 "truck_id,lat,lon,notes/A,41,-87,\"/B,41,-87,/C,41,-87,\"/",
                 "notes,truck_id,lat,lon/\",A,41,-87/\",B,41,-87/",
-                "truck_id,notes,lat,lon/A,\"call,41,-87/B,53\",41,-87/"
+                "truck_id,notes,lat,lon/A,\"call,41,-87/B,53\",41,-87/",
+                "truck_id,notes,lat,lon/A,\"Big Red, day cab,41,-87/B,width 102\",34,-118/",
+                "truck_id,notes,lat,lon/A,\"Big Red, day cab,41,-87/B,low, 102\",34,-118/",
+                "truck_id,notes,equipment,price/A,\",53,2/B,,48,3/C,\",53,4/",
+                "truck_id,notes,price,rating/A,\"call,2/B,53\",3,4/",
+                "truck_id,notes,equipment/A,\",van/B,\",reefer/"
             })
     void refusesStrayQuotesThatEncloseRows(String text) {
         assertThatIllegalArgumentException()
