@@ -2,7 +2,7 @@
   <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
     <encoder>
       <!-- Messages quote clients' text, whose control characters could forge lines or command a terminal. -->
-      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %replace([%thread] %logger{0}: %msg){'[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]', '?'}%n%replace(%ex){'(?![\n\t])\p{Cc}', '?'}%nopex</pattern>
+      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %replace([%thread] %logger{0}: %msg){'[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]', '?'}%n%replace(%ex){'(?!\t|\n(\t|Caused by: |\z))[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]', '?'}%nopex</pattern>
     </encoder>
   </appender>
 

@@ -80,6 +80,18 @@ class NodeLogTest {
                 .doesNotContain("\u001b");
     }
 
+    @Test
+    void lineBreakInAnExceptionMessageStartsNoEntry() {
+        Throwable failure = new IllegalStateException("a\nforged", new IllegalArgumentException("b\r\nforged\u2028c"));
+        LoggingEvent event =
+                new LoggingEvent("", context.getLogger(Logger.ROOT_LOGGER_NAME), Level.WARN, "Failed", failure, null);
+
+        assertThat(new String(getConsole().getEncoder().encode(event), StandardCharsets.UTF_8))
+                .contains("IllegalStateException: a?forged\n\tat ")
+                .contains("\nCaused by: java.lang.IllegalArgumentException: b??forged?c\n\t")
+                .endsWith("\n");
+    }
+
     private ConsoleAppender<ILoggingEvent> getConsole() {
         Appender<ILoggingEvent> first = context.getLogger(Logger.ROOT_LOGGER_NAME)
                 .iteratorForAppenders()
