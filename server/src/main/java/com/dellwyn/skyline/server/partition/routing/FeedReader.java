@@ -26,6 +26,9 @@ public final class FeedReader {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(1_500);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+    /** For a last attempt at a replica that has timed out but is reachable. It admits a full page at 32 KiB/s. */
+    private static final Duration SLOW_REPLICA_TIMEOUT = Duration.ofSeconds(20);
+
     private final NodeRuntime runtime;
     private final Peers peers;
     private final Supplier<ClusterView> views;
@@ -49,31 +52,42 @@ public final class FeedReader {
                 .setAfter(request.getAfter())
                 .build();
         long startNanos = runtime.getMonotonicNs();
+        Set<Integer> slowNodeIds = new LinkedHashSet<>();
         do {
-            Optional<FeedPage> page = readFromReplicas(feedRequest);
+            Set<Integer> nodeIds = new LinkedHashSet<>(List.of(leaders.getLeader(partition)));
+            nodeIds.addAll(views.get().getReplicaNodeIds(partition));
+            Optional<FeedPage> page = readFromReplicas(feedRequest, nodeIds, ATTEMPT_TIMEOUT, slowNodeIds);
             if (page.isPresent()) {
                 return FeedBlocks.decodePage(page.get());
             }
             Tasks.sleepFor(runtime, Leaders.RETRY_DELAY);
         } while (runtime.getMonotonicNs() - startNanos < TIMEOUT.toNanos());
-        throw Tasks.createUnavailable("no reachable replica of partition %d can serve the changes after sequence %d"
-                .formatted(partition, request.getAfter()));
+        return slowNodeIds.stream()
+                .findFirst()
+                .flatMap(nodeId -> readFromReplicas(feedRequest, Set.of(nodeId), SLOW_REPLICA_TIMEOUT, new HashSet<>()))
+                .map(FeedBlocks::decodePage)
+                .orElseThrow(() -> Tasks.createUnavailable(
+                        "no reachable replica of partition %d can serve the changes after sequence %d"
+                                .formatted(partition, request.getAfter())));
     }
 
-    /** Returns empty if a replica that did not answer may have the page. */
-    private Optional<FeedPage> readFromReplicas(FeedRequest request) {
+    /** Returns empty if a replica that did not answer may have the page. Adds the reachable ones that time out to {@code slowNodeIds}. */
+    private Optional<FeedPage> readFromReplicas(
+            FeedRequest request, Set<Integer> nodeIds, Duration timeout, Set<Integer> slowNodeIds) {
         int partition = request.getPartition();
-        Set<Integer> nodeIds = new LinkedHashSet<>(List.of(leaders.getLeader(partition)));
         List<Integer> replicaNodeIds = views.get().getReplicaNodeIds(partition);
-        nodeIds.addAll(replicaNodeIds);
         Set<Integer> missingNodeIds = new HashSet<>();
         boolean isExpired = false;
         for (int nodeId : nodeIds) {
             FeedPage page;
             try {
-                page = peers.createBlockingStub(nodeId, Lane.BULK, ATTEMPT_TIMEOUT)
-                        .readFeed(request);
+                page = peers.createBlockingStub(nodeId, Lane.BULK, timeout).readFeed(request);
             } catch (StatusRuntimeException exception) {
+                if (exception.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                    slowNodeIds.add(nodeId);
+                    // Polls every replica, so that the monitor knows the next one when its attempt ends.
+                    nodeIds.stream().filter(peers::isUnreachable).forEach(slowNodeIds::remove);
+                }
                 leaders.reportFailure(partition, nodeId);
                 continue;
             }

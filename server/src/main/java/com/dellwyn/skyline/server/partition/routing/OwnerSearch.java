@@ -19,6 +19,9 @@ import java.util.function.Supplier;
 final class OwnerSearch {
     private static final Duration TIMEOUT = Duration.ofMillis(300);
 
+    /** For a second call to the nodes that are slow but reachable, if a truck has not been found. */
+    private static final Duration SLOW_NODE_TIMEOUT = Duration.ofMillis(1_500);
+
     private final Peers peers;
     private final Supplier<ClusterView> views;
 
@@ -34,13 +37,35 @@ final class OwnerSearch {
         for (int partition = 0; partition < view.getPartitionCount(); partition++) {
             nodeIds.addAll(view.getReplicaNodeIds(partition));
         }
+        Map<ByteString, Ownership> owners = new ConcurrentHashMap<>();
+        askNodes(nodeIds, ids, TIMEOUT, owners, slowNodeIds -> {
+            List<ByteString> missingIds =
+                    ids.stream().filter(id -> !owners.containsKey(id)).toList();
+            if (missingIds.isEmpty() || slowNodeIds.isEmpty()) {
+                callback.accept(owners);
+            } else {
+                askNodes(slowNodeIds, missingIds, SLOW_NODE_TIMEOUT, owners, _ -> callback.accept(owners));
+            }
+        });
+    }
+
+    /** Adds the responses to {@code owners}, and passes the reachable nodes that gave none to {@code callback}. */
+    private void askNodes(
+            Set<Integer> nodeIds,
+            List<ByteString> ids,
+            Duration timeout,
+            Map<ByteString, Ownership> owners,
+            Consumer<Set<Integer>> callback) {
         FindOwnersRequest request =
                 FindOwnersRequest.newBuilder().addAllTruckIds(ids).build();
-        Map<ByteString, Ownership> owners = new ConcurrentHashMap<>();
+        Set<Integer> slowNodeIds = ConcurrentHashMap.newKeySet();
         AtomicInteger pendingCount = new AtomicInteger(nodeIds.size());
 
         for (int nodeId : nodeIds) {
-            peers.<FindOwnersResponse>startCall(nodeId, TIMEOUT, stub -> stub.findOwners(request), response -> {
+            peers.<FindOwnersResponse>startCall(nodeId, timeout, stub -> stub.findOwners(request), response -> {
+                if (response.isEmpty() && !peers.isUnreachable(nodeId)) {
+                    slowNodeIds.add(nodeId);
+                }
                 for (Ownership truck :
                         response.orElse(FindOwnersResponse.getDefaultInstance()).getTrucksList()) {
                     owners.merge(
@@ -49,7 +74,7 @@ final class OwnerSearch {
                             (left, right) -> left.getEpoch() > right.getEpoch() ? left : right);
                 }
                 if (pendingCount.decrementAndGet() == 0) {
-                    callback.accept(owners);
+                    callback.accept(slowNodeIds);
                 }
             });
         }

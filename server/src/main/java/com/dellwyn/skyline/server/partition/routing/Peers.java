@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition.routing;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc;
 import com.dellwyn.skyline.server.proto.partition.PartitionsGrpc.PartitionsBlockingStub;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.transport.Liveness;
 import com.dellwyn.skyline.server.transport.PeerChannels;
 import com.dellwyn.skyline.server.transport.PeerChannels.Lane;
 import com.google.common.util.concurrent.FutureCallback;
@@ -32,6 +33,11 @@ public final class Peers {
     public PartitionsBlockingStub createBlockingStub(int nodeId, Lane lane, Duration timeout) {
         return PartitionsGrpc.newBlockingStub(channels.getChannel(nodeId, lane))
                 .withDeadline(runtime.createDeadline(timeout));
+    }
+
+    /** See {@link Liveness#isUnreachable}. */
+    boolean isUnreachable(int nodeId) {
+        return channels.getLiveness().isUnreachable(nodeId);
     }
 
     PartitionsGrpc.PartitionsStub createUpdateStub(int nodeId) {
