@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.ExportPage;
+import com.dellwyn.skyline.server.gateway.limit.PageReadQueue;
 import com.dellwyn.skyline.server.partition.Fleet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,15 +17,15 @@ final class ExportPump {
      * the client has gone. Tasks on {@code workers} may block.
      */
     static CompletableFuture<Void> copyPages(
-            Fleet fleet, Executor workers, Function<ExportPage, CompletableFuture<?>> writer) {
+            Fleet fleet, PageReadQueue pageReads, Executor workers, Function<ExportPage, CompletableFuture<?>> writer) {
         return CompletableFuture.runAsync(
                 () -> {
                     try (Fleet.Export export = fleet.openExport().join()) {
-                        Optional<ExportPage> page = export.readPage().join();
-                        while (page.isPresent()) {
-                            writer.apply(page.get()).join();
-                            page = export.readPage().join();
-                        }
+                        Optional<CompletableFuture<?>> demand;
+                        do {
+                            demand = pageReads.readExportPage(export, export::readPage, page -> page.map(writer));
+                            demand.ifPresent(CompletableFuture::join);
+                        } while (demand.isPresent());
                     }
                 },
                 workers);

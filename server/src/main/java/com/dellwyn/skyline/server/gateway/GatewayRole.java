@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.gateway;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.gateway.limit.PageReadQueue;
 import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
 import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
@@ -107,22 +108,30 @@ public final class GatewayRole implements AutoCloseable {
             RequestBudget budget = new RequestBudget(
                     limits.maxRequestBytes(), fleet::checkBulkCapacity, eventLoops, runtime::getMonotonicNs);
             registry.gauge("skyline.gateway.body.bytes", budget, RequestBudget::getHeldByteCount);
-            ResponseBudget responses = new ResponseBudget(RESPONSE_LIMIT_FACTOR * limits.maxUnsentBytes());
+            ResponseBudget responses =
+                    new ResponseBudget(RESPONSE_LIMIT_FACTOR * limits.maxUnsentBytes(), runtime::getMonotonicNs);
             registry.gauge("skyline.gateway.response.bytes", responses, ResponseBudget::getHeldByteCount);
+            PartialCommandBudget partialCommands = new PartialCommandBudget(limits.maxUnsentBytes());
+            registry.gauge(
+                    "skyline.gateway.partial.command.bytes", partialCommands, PartialCommandBudget::getHeldByteCount);
+            PageReadQueue pageReads = new PageReadQueue(runtime, eventLoops, registry);
             ApiMetrics metrics = new ApiMetrics(registry);
             builder.decorator(metrics::serveTimed);
             RequestAdmission admission = new RequestAdmission(
                     () -> admin.getClusterLoad().getLag(), queries::measureCutAges, eventLoops, runtime, registry);
-            new HttpApi(fleet, metrics, queries, admin, workers, admission, access, budget, responses)
+            new HttpApi(fleet, metrics, queries, admin, workers, admission, access, budget, responses, pageReads)
                     .addRoutes(builder);
             builder.service(
                     "/v1/watch",
-                    WebSocketWatchStream.createService(queries).decorate(access.createDecorator(AccessLevel.READ)));
+                    WebSocketWatchStream.createService(queries, partialCommands)
+                            .decorate(access.createDecorator(AccessLevel.READ)));
             GrpcRoutes grpc = new GrpcRoutes(builder, limits.maxRequestBytes());
             grpc.addApi(
                     ServerInterceptors.intercept(
-                            new GrpcApi(fleet, metrics, queries, admin, workers, admission, responses), access),
-                    budget);
+                            new GrpcApi(fleet, metrics, queries, admin, workers, admission, responses, pageReads),
+                            access),
+                    budget,
+                    partialCommands);
             grpc.addHealthAndReflection(createHealthService());
             OperatorRoutes.addProbes(builder, this::checkReadiness);
             OperatorRoutes.addReachability(builder, queries::checkReachability);

@@ -21,6 +21,7 @@ import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.api.WatchFrame;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
+import com.dellwyn.skyline.server.gateway.limit.PageReadQueue;
 import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
 import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.gateway.watch.PackedEncoder;
@@ -48,6 +49,7 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
     private final Executor workers;
     private final RequestAdmission admission;
     private final ResponseBudget responseBudget;
+    private final PageReadQueue pageReads;
 
     /** The end of an outage completes thousands of calls at once, which must not delay the loops' timers. */
     private final Map<EventLoop, Executor> responseExecutors = new ConcurrentHashMap<>();
@@ -59,7 +61,8 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
             ClusterAdmin admin,
             Executor workers,
             RequestAdmission admission,
-            ResponseBudget responseBudget) {
+            ResponseBudget responseBudget,
+            PageReadQueue pageReads) {
         this.fleet = fleet;
         this.metrics = metrics;
         this.queries = queries;
@@ -67,6 +70,7 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
         this.workers = workers;
         this.admission = admission;
         this.responseBudget = responseBudget;
+        this.pageReads = pageReads;
     }
 
     @Override
@@ -113,19 +117,23 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
 
     @Override
     public void getChanges(ChangesRequest request, StreamObserver<ChangesResponse> responses) {
-        sendResult(responses, () -> fleet.getChanges(UnknownFields.requireNone(request)));
+        sendResult(
+                responses,
+                () -> pageReads.readFeedPage(
+                        ServiceRequestContext.current(), () -> fleet.getChanges(UnknownFields.requireNone(request))));
     }
 
     @Override
     public void exportFleet(ExportRequest request, StreamObserver<ExportPage> responses) {
         PageWriter writer = new PageWriter((ServerCallStreamObserver<ExportPage>) responses);
-        var _ = ExportPump.copyPages(fleet, workers, writer::writePage).whenComplete((_, failure) -> {
-            if (failure == null) {
-                responses.onCompleted();
-            } else {
-                responses.onError(Errors.convertToStatus(failure).asRuntimeException());
-            }
-        });
+        var _ = ExportPump.copyPages(fleet, pageReads, workers, writer::writePage)
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        responses.onCompleted();
+                    } else {
+                        responses.onError(Errors.convertToStatus(failure).asRuntimeException());
+                    }
+                });
     }
 
     @Override

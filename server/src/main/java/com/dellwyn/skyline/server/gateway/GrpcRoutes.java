@@ -29,7 +29,7 @@ final class GrpcRoutes {
         this.maxRequestBytes = maxRequestBytes;
     }
 
-    void addApi(ServerServiceDefinition api, RequestBudget budget) {
+    void addApi(ServerServiceDefinition api, RequestBudget budget, PartialCommandBudget partialCommands) {
         server.service(
                 createBuilder(maxRequestBytes)
                         .addService(selectMethods(api, true))
@@ -40,11 +40,13 @@ final class GrpcRoutes {
                 createBuilder(MAX_SMALL_MESSAGE_BYTES)
                         .addService(selectMethods(api, false))
                         .build(),
-                service -> service.decorate((delegate, context, request) -> {
-                    // The limit on a request would bound the sum of a stream's commands.
-                    context.setMaxRequestLength(0);
-                    return GrpcWatchResponse.serveCall(delegate, context, request);
-                }));
+                service -> partialCommands
+                        .meterCommands(service, account -> new GrpcCommandScanner(account)::scanChunk)
+                        .decorate((delegate, context, request) -> {
+                            // The limit on a request would bound the sum of a stream's commands.
+                            context.setMaxRequestLength(0);
+                            return GrpcWatchResponse.serveCall(delegate, context, request);
+                        }));
     }
 
     /** These calls need no token, so they get no share of the budget. */

@@ -10,6 +10,7 @@ import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.gateway.json.JsonReader;
 import com.dellwyn.skyline.server.gateway.json.JsonWriter;
+import com.dellwyn.skyline.server.gateway.limit.PageReadQueue;
 import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
 import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
@@ -57,6 +58,7 @@ final class HttpApi {
     private final AccessControl access;
     private final RequestBudget budget;
     private final ResponseBudget responseBudget;
+    private final PageReadQueue pageReads;
 
     /** A JSON tree takes many times the memory of its text, so only a few requests are decoded at a time. */
     private final Semaphore decoderPermits = new Semaphore(MAX_DECODER_COUNT, true);
@@ -70,7 +72,8 @@ final class HttpApi {
             RequestAdmission admission,
             AccessControl access,
             RequestBudget budget,
-            ResponseBudget responseBudget) {
+            ResponseBudget responseBudget,
+            PageReadQueue pageReads) {
         this.fleet = fleet;
         this.metrics = metrics;
         this.queries = queries;
@@ -80,6 +83,7 @@ final class HttpApi {
         this.access = access;
         this.budget = budget;
         this.responseBudget = responseBudget;
+        this.pageReads = pageReads;
     }
 
     void addRoutes(ServerBuilder server) {
@@ -150,10 +154,11 @@ final class HttpApi {
                         "%s is an unknown parameter; the only parameter is after".formatted(name));
             }
         }
-        return createResponse(fleet.getChanges(ChangesRequest.newBuilder()
+        ChangesRequest message = ChangesRequest.newBuilder()
                 .setPartition(parsePathInteger(context, "partition"))
                 .setAfter(parseInteger("after", context.queryParams().get("after", "0"), Long.MAX_VALUE))
-                .build()));
+                .build();
+        return createResponse(pageReads.readFeedPage(context, () -> fleet.getChanges(message)));
     }
 
     /** A failure after the first page aborts the response, so that a truncated export never looks complete. */
@@ -167,7 +172,7 @@ final class HttpApi {
         HttpResponseWriter response = HttpResponse.streaming();
         BackupMarkers markers = new BackupMarkers();
         AtomicBoolean isStarted = new AtomicBoolean();
-        var _ = ExportPump.copyPages(fleet, workers, page -> {
+        var _ = ExportPump.copyPages(fleet, pageReads, workers, page -> {
                     if (!isStarted.getAndSet(true)) {
                         response.write(createExportHeaders(page, hasCutInBody));
                         if (hasCutInBody) {

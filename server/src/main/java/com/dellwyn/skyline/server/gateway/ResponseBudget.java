@@ -7,21 +7,35 @@ import io.netty.channel.Channel;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the encoded unary responses that clients have not read, which a gRPC call without a deadline holds for ever. Past
- * the limit, the connection that holds the most is reset. One response alone may exceed the limit. Thread-safe.
+ * the limit, the connection that holds the most is reset, and a stalled one before any other. One response alone may exceed the
+ * limit. Thread-safe.
  */
 final class ResponseBudget {
     /** The limit on requests in progress bounds the smaller responses. */
     private static final int MIN_COUNTED_BYTES = 4 << 10;
 
+    /** A connection is stalled once its oldest response is {@link #STALL_TIMEOUT_NS} older than all need at this rate. */
+    private static final int MIN_BYTES_PER_SECOND = 64 << 10;
+
+    private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private record Response(int byteCount, long startNs) {}
+
+    private record Backlog(Channel channel, long byteCount, boolean isStalled) {}
+
     private final long maxByteCount;
-    private final Table<Channel, ServiceRequestContext, Integer> byteCounts = HashBasedTable.create();
+    private final LongSupplier nanoClock;
+    private final Table<Channel, ServiceRequestContext, Response> responses = HashBasedTable.create();
     private long heldByteCount;
 
-    ResponseBudget(long maxByteCount) {
+    ResponseBudget(long maxByteCount, LongSupplier nanoClock) {
         this.maxByteCount = maxByteCount;
+        this.nanoClock = nanoClock;
     }
 
     synchronized long getHeldByteCount() {
@@ -41,23 +55,32 @@ final class ResponseBudget {
         if (!channel.isOpen()) {
             return;
         }
-        byteCounts.put(channel, context, byteCount);
+        responses.put(channel, context, new Response(byteCount, nanoClock.getAsLong()));
         heldByteCount += byteCount;
-        while (heldByteCount > maxByteCount && byteCounts.size() > 1) {
-            Channel largest = Collections.max(byteCounts.rowKeySet(), Comparator.comparingLong(this::sumBytes));
-            heldByteCount -= sumBytes(largest);
-            byteCounts.row(largest).clear();
-            PublicPortGuard.resetConnection(largest);
+        while (heldByteCount > maxByteCount && responses.size() > 1) {
+            Backlog victim = Collections.max(
+                    responses.rowKeySet().stream().map(this::measureBacklog).toList(),
+                    Comparator.comparing(Backlog::isStalled).thenComparingLong(Backlog::byteCount));
+            heldByteCount -= victim.byteCount();
+            responses.row(victim.channel()).clear();
+            PublicPortGuard.resetConnection(victim.channel());
         }
     }
 
     private synchronized void removeBytes(Channel channel, ServiceRequestContext context) {
-        heldByteCount -= Objects.requireNonNullElse(byteCounts.remove(channel, context), 0);
+        Response response = responses.remove(channel, context);
+        heldByteCount -= response == null ? 0 : response.byteCount();
     }
 
-    private long sumBytes(Channel channel) {
-        return byteCounts.row(channel).values().stream()
-                .mapToLong(Integer::longValue)
-                .sum();
+    private Backlog measureBacklog(Channel channel) {
+        long nowNs = nanoClock.getAsLong();
+        long byteCount = 0;
+        long maxAgeNs = 0;
+        for (Response response : responses.row(channel).values()) {
+            byteCount += response.byteCount();
+            maxAgeNs = Math.max(maxAgeNs, nowNs - response.startNs());
+        }
+        long transferNs = TimeUnit.SECONDS.toNanos(byteCount) / MIN_BYTES_PER_SECOND;
+        return new Backlog(channel, byteCount, maxAgeNs > STALL_TIMEOUT_NS + transferNs);
     }
 }

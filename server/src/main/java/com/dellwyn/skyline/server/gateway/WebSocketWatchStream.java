@@ -50,8 +50,8 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
         var _ = output.whenComplete().whenCompleteAsync((_, _) -> session.close(), eventLoop);
     }
 
-    static HttpService createService(QueryService queries) {
-        return WebSocketService.builder((context, input) -> startStream(queries, context, input))
+    static HttpService createService(QueryService queries, PartialCommandBudget partialCommands) {
+        HttpService service = WebSocketService.builder((context, input) -> startStream(queries, context, input))
                 .subprotocols("skyline")
                 // AccessControl checks the origin, and admits clients that send none.
                 .allowedOrigins("*")
@@ -60,8 +60,8 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
                 .fallbackService((_, _) -> Errors.createResponse(
                                 Status.INVALID_ARGUMENT.withDescription("/v1/watch requires a WebSocket upgrade"))
                         .toHttpResponse())
-                .build()
-                .decorate(WholeLengthFields::serveWebSocket);
+                .build();
+        return partialCommands.meterCommands(service, account -> new WholeLengthFields(account)::alignChunk);
     }
 
     private static WebSocket startStream(QueryService queries, ServiceRequestContext context, WebSocket input) {

@@ -1,36 +1,33 @@
 package com.dellwyn.skyline.server.gateway;
 
 import com.linecorp.armeria.common.HttpData;
-import com.linecorp.armeria.common.HttpRequest;
-import com.linecorp.armeria.common.HttpResponse;
-import com.linecorp.armeria.server.HttpService;
-import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 
 /**
  * Divides the input of one WebSocket so that no chunk ends within a frame's length. Armeria 1.35.0 misreads a 16-bit length
- * that spans two chunks. Version 1.44.0 makes this class unnecessary: see journal/n53-websocket-split-length.md.
+ * that spans two chunks. Version 1.44.0 makes that unnecessary: see journal/n53-websocket-split-length.md. It also reports
+ * the ends of messages to the {@link PartialCommandBudget}.
  */
 final class WholeLengthFields {
     private static final int MASK_BYTES = 4;
+    private static final int FINAL_FLAG = 0x80;
+    private static final int CONTROL_FLAG = 0x08;
 
     /** The current frame's bytes up to the end of its length, which are passed on once they are complete. */
     private final ByteBuffer header = ByteBuffer.allocate(2 + Long.BYTES);
 
+    private final PartialCommandBudget.Account account;
     private long remainingFrameBytes;
 
-    private WholeLengthFields() {}
+    /** Whether a fragment has ended, and the last fragment of its message has not. */
+    private boolean isWithinMessage;
 
-    /** A decorator. */
-    static HttpResponse serveWebSocket(HttpService delegate, ServiceRequestContext context, HttpRequest request)
-            throws Exception {
-        HttpRequest aligned = request.mapData(new WholeLengthFields()::alignChunk);
-        context.updateRequest(aligned);
-        return delegate.serve(context, aligned);
+    WholeLengthFields(PartialCommandBudget.Account account) {
+        this.account = account;
     }
 
-    private HttpData alignChunk(HttpData chunk) {
+    HttpData alignChunk(HttpData chunk) {
         try (chunk) {
             ByteBuf input = chunk.byteBuf().duplicate();
             ByteBuffer output = ByteBuffer.allocate(header.position() + input.readableBytes());
@@ -39,12 +36,28 @@ final class WholeLengthFields {
                     int byteCount = (int) Math.min(remainingFrameBytes, input.readableBytes());
                     output.put(input.readSlice(byteCount).nioBuffer());
                     remainingFrameBytes -= byteCount;
+                    if (remainingFrameBytes == 0) {
+                        onFrameEnd(header.get(0));
+                    }
                 } else if (tryCompleteHeader(input.readByte())) {
                     output.put(header.flip());
                     header.clear();
                 }
             }
+            account.onChunkEnd(output.capacity(), isWithinMessage || remainingFrameBytes > 0);
             return HttpData.wrap(output.array(), 0, output.position());
+        }
+    }
+
+    /** A control frame may come between the fragments of a message. */
+    private void onFrameEnd(byte firstByte) {
+        if ((firstByte & CONTROL_FLAG) == 0) {
+            isWithinMessage = (firstByte & FINAL_FLAG) == 0;
+        }
+        if (isWithinMessage) {
+            account.onFragmentEnd();
+        } else {
+            account.onCommandEnd();
         }
     }
 

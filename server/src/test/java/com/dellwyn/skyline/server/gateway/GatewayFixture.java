@@ -186,6 +186,7 @@ final class GatewayFixture implements AutoCloseable {
                 "queries",
                 "unsent.bytes",
                 "body.bytes",
+                "partial.command.bytes",
                 "response.bytes")) {
             waitUntilAsserted(() -> assertThat(readGauge(name)).as(name).isZero());
         }

@@ -165,6 +165,13 @@ final class WatchClient {
         webSocket.sendText(text, true).join();
     }
 
+    /** Stops early if the connection is closed. */
+    void sendEmptyFragments(int fragmentCount) {
+        for (int index = 0; index < fragmentCount && !webSocket.isOutputClosed(); index++) {
+            webSocket.sendText("", false).exceptionally(_ -> webSocket).join();
+        }
+    }
+
     void setPaused(boolean isPausedNow) {
         isPaused = isPausedNow;
         requestMessage();
