@@ -3,7 +3,6 @@ package com.dellwyn.skyline.server.control;
 import com.dellwyn.skyline.server.proto.Membership;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
-import com.google.common.collect.Maps;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -43,13 +42,19 @@ final class RemovalCheck {
 
     /** Any control group with a leader supersedes an earlier one, since it merges what the views know. */
     boolean isRemovalProven(int groupId) {
+        // A copy, because calls complete on other threads meanwhile.
+        Map<Integer, Membership> answers = new TreeMap<>();
+        calls.forEach((peerId, call) -> {
+            if (call.state() == Future.State.SUCCESS) {
+                answers.put(peerId, call.resultNow());
+            }
+        });
         return provesRemoval(
                 nodeId,
                 groupId == ReplicaHost.CONTROL_GROUP_ID
                         ? Membership.getDefaultInstance()
                         : MembershipExchange.describeMembership(replica, false),
-                Maps.transformValues(
-                        Maps.filterValues(calls, call -> call.state() == Future.State.SUCCESS), Future::resultNow));
+                answers);
     }
 
     /**

@@ -3,8 +3,12 @@ package com.dellwyn.skyline.server.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.proto.Membership;
+import com.dellwyn.skyline.server.replication.Replica;
+import com.google.common.reflect.Reflection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 final class RemovalCheckTest {
@@ -31,6 +35,25 @@ final class RemovalCheckTest {
         assertThat(provesRemoval(Map.of(2, NO_REPLICA, 3, LOCAL, 4, unknown))).isFalse();
         assertThat(provesRemoval(Map.of(2, NO_REPLICA, 3, NO_REPLICA, 4, unknown)))
                 .isTrue();
+    }
+
+    @Test
+    void callThatCompletesDuringACheckCountsInTheNext() {
+        var call = new CompletableFuture<Membership>() {
+            @Override
+            public State state() {
+                State state = super.state();
+                complete(createMembership(20, true, 2, 3, 4));
+                return state;
+            }
+        };
+        Replica<?> replica = Reflection.newProxy(
+                Replica.class,
+                (_, method, _) -> method.getName().equals("getMemberNodeIds") ? List.of(1, 2) : OptionalLong.of(10));
+        var check = new RemovalCheck(1, replica, List.of(), _ -> call, 0);
+
+        assertThat(check.isRemovalProven(0)).isFalse();
+        assertThat(check.isRemovalProven(0)).isTrue();
     }
 
     private static boolean provesRemoval(Map<Integer, Membership> answers) {
