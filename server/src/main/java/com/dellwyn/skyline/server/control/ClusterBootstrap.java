@@ -142,7 +142,7 @@ final class ClusterBootstrap {
         LOG.warn(
                 "The control group has lost its log. Restoring state version {} from a node's view",
                 newestState.getVersion());
-        return Optional.of(newestState.toBuilder()
+        return Optional.of(Lineage.recordLostVersions(newestState).toBuilder()
                 .setVersion(newestState.getVersion() + RESTORED_VERSION_GAP)
                 .clearGrowths()
                 .addAllGrowths(SoleMemberFence.listGrowths(newestState))

@@ -71,6 +71,7 @@ public final class ControlAgent implements AutoCloseable {
     private final ProcessFence fence;
     private final PeersFile peers;
     private final FoundingSurvey founding;
+    private final RollbackFence rollbacks;
     private final Set<Integer> lostNodeIds = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -116,6 +117,7 @@ public final class ControlAgent implements AutoCloseable {
                 views,
                 () -> replicas.findFailures().isPresent(),
                 runtime);
+        rollbacks = new RollbackFence(options, views, client, runtime);
         this.founding = new FoundingSurvey(options, client, peers, lostNodeIds, runtime);
         if (roles.getRecoveredGroupIds().contains(ReplicaHost.CONTROL_GROUP_ID)) {
             views.markControlReplicaStored();
@@ -168,6 +170,7 @@ public final class ControlAgent implements AutoCloseable {
         if (!views.getClusterId().isEmpty()) {
             seeds.startVerifying(views.getClusterId(), () -> stopping || client.hasRejoined(), failure);
         }
+        rollbacks.startChecking(failure);
         service.start();
         started = true;
         runtime.createThreadFactory("control-agent", Thread.MAX_PRIORITY)
@@ -274,7 +277,9 @@ public final class ControlAgent implements AutoCloseable {
             views.setControlFounderIds(result.founderIds());
             views.saveState();
         }
-        applyState(result.newestState());
+        if (Lineage.findForkVersion(result.newestState(), view.getState()).isEmpty()) {
+            applyState(result.newestState());
+        }
     }
 
     /** Deletes a control replica whose group was created with other members than {@code expectedIds}. */
@@ -320,6 +325,11 @@ public final class ControlAgent implements AutoCloseable {
         if (!hasNews && runtime.getMonotonicMs() - acceptedAtMs < getReportIntervalMs()) {
             return;
         }
+        int recipientId = client.getRecipientId();
+        if (!rollbacks.mayReportTo(recipientId, isLeaderSilent())) {
+            client.selectNextCandidate();
+            return;
+        }
         ProcessIdentity identity = fence.getIdentity();
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setMember(member)
@@ -339,19 +349,24 @@ public final class ControlAgent implements AutoCloseable {
         ReportResponse response = client.sendReport((offersView ? report.clone().setState(state) : report).build());
         offersView &= !response.getAccepted();
         if (response.getRequestsState()) {
-            response = client.sendReport(report.clone().setState(state).build());
+            // That leader may have no state, so the client has selected another node for the next report.
+            response = client.sendReportTo(
+                    recipientId, report.clone().setState(state).build());
         }
-        onResponse(report.build(), response);
+        onResponse(recipientId, report.build(), response);
     }
 
-    private void onResponse(NodeReport report, ReportResponse response) {
+    private void onResponse(int recipientId, NodeReport report, ReportResponse response) {
         if (!response.getSupersededReason().isEmpty()) {
             throw new ClusterMismatchException(response.getSupersededReason());
         }
-        if (response.hasState()) {
-            applyState(response.getState());
-        } else if (response.hasStateSourceNodeId()) {
-            applyState(client.fetchLocalState(response.getStateSourceNodeId()).getState());
+        ClusterState state = response.hasStateSourceNodeId()
+                ? client.fetchLocalState(response.getStateSourceNodeId()).getState()
+                : response.getState();
+        if (response.getAccepted()
+                ? rollbacks.acceptsLeaderState(state)
+                : rollbacks.acceptsPeerView(recipientId, state)) {
+            applyState(state);
         }
         if (!response.getAccepted()) {
             failureLog.warn("The control group has no leader. This node goes on with state version "

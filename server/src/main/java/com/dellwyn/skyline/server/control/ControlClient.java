@@ -18,6 +18,7 @@ import io.grpc.BindableService;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -35,6 +36,10 @@ final class ControlClient implements ClusterAdmin {
     private final ReportExchange reports;
     private final BooleanSupplier hasStorageFailure;
     private volatile int leaderId;
+
+    /** The last leader that accepted a report, if it had no state. Reports move on, but only it knows what it waits for. */
+    private volatile OptionalInt statelessLeaderId = OptionalInt.empty();
+
     private volatile boolean rejoined;
     private volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
     private int nextCandidateIndex;
@@ -63,7 +68,7 @@ final class ControlClient implements ClusterAdmin {
         reports.setLocalReport(report.toBuilder().clearState().build());
         ReportResponse response = ReportResponse.getDefaultInstance();
         try {
-            response = createStub(leaderId, CALL_TIMEOUT_MS).sendReport(report);
+            response = sendReportTo(leaderId, report);
         } catch (StatusRuntimeException e) {
             selectNextCandidate();
             throw e;
@@ -71,6 +76,9 @@ final class ControlClient implements ClusterAdmin {
             clusterLoad = response.getAccepted()
                     ? response.getClusterLoad()
                     : clusterLoad.toBuilder().clearLag().build();
+        }
+        if (response.getAccepted()) {
+            statelessLeaderId = response.getStateVersion() == 0 ? OptionalInt.of(leaderId) : OptionalInt.empty();
         }
         if (response.hasLeaderNodeId()) {
             if (!response.getLeaderPeerAddress().isEmpty()) {
@@ -81,6 +89,22 @@ final class ControlClient implements ClusterAdmin {
             selectNextCandidate();
         }
         return response;
+    }
+
+    ReportResponse sendReportTo(int nodeId, NodeReport report) {
+        return createStub(nodeId, CALL_TIMEOUT_MS).sendReport(report);
+    }
+
+    /** Returns the node that the next {@link #sendReport} calls. */
+    int getRecipientId() {
+        return leaderId;
+    }
+
+    LocalStateResponse fetchStateUnlessMember(int nodeId, int memberId) {
+        return createStub(nodeId, CALL_TIMEOUT_MS)
+                .getLocalState(LocalStateRequest.newBuilder()
+                        .setUnlessMemberId(memberId)
+                        .build());
     }
 
     LocalStateResponse fetchLocalState(int nodeId) {
@@ -96,7 +120,7 @@ final class ControlClient implements ClusterAdmin {
     @Override
     public CompletableFuture<StatusResponse> getStatus() {
         return CompletableFuture.supplyAsync(
-                        () -> createStub(leaderId, CALL_TIMEOUT_MS)
+                        () -> createStub(statelessLeaderId.orElse(leaderId), CALL_TIMEOUT_MS)
                                 .getClusterStatus(StatusRequest.getDefaultInstance()),
                         runtime::startVirtualThread)
                 .thenCompose(this::completeStatus)
@@ -151,7 +175,7 @@ final class ControlClient implements ClusterAdmin {
                 && !StateView.getHostNodeIds(state.getControlGroup()).contains(nodeId);
     }
 
-    private void selectNextCandidate() {
+    void selectNextCandidate() {
         List<Integer> candidateIds = Stream.concat(
                         StateView.getHostNodeIds(views.get().getState().getControlGroup()).stream(), seedIds.stream())
                 .distinct()

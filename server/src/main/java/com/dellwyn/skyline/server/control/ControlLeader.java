@@ -28,6 +28,7 @@ final class ControlLeader {
     private final ControlStateMachine stateMachine;
     private final Replica<Boolean> replica;
     private final long term;
+    private final long epochId;
     private final Planner planner;
     private final SoleMemberFence fence;
     private final ClusterBootstrap bootstrap;
@@ -59,11 +60,20 @@ final class ControlLeader {
         this.stateMachine = stateMachine;
         this.replica = replica;
         this.term = term;
+        epochId = runtime.createUniqueId();
         this.planner = new Planner(options.policy());
     }
 
     boolean isCurrent() {
         return stateMachine.getLeaderTerm() == term;
+    }
+
+    /** Must precede the first report, so that every confirmed view on a restored copy has forked from the later history. */
+    void beginEpoch() {
+        ClusterState state = stateMachine.getState();
+        if (state.getVersion() > 0) {
+            commitState(state.toBuilder().setVersion(state.getVersion() + 1).build());
+        }
     }
 
     ReportResponse acceptReport(NodeReport report) {
@@ -77,6 +87,9 @@ final class ControlLeader {
                     .asRuntimeException();
         }
         int senderId = report.getMember().getNodeId();
+        if (report.getChecksHistory()) {
+            return createHistoryVerdict(report, state).build();
+        }
         Optional<String> supersededReason = ProcessFence.findSupersededReason(report.getIdentity(), state);
         if (supersededReason.isPresent()) {
             return ReportResponse.newBuilder()
@@ -174,22 +187,32 @@ final class ControlLeader {
                 || StateView.findMember(state, senderId).isPresent()) {
             return Optional.empty();
         }
-        ReportResponse.Builder response = ReportResponse.newBuilder().setLeaderNodeId(options.getNodeId());
         if (!report.hasState()) {
-            return Optional.of(response.setRequestsState(true).build());
+            return Optional.of(ReportResponse.newBuilder()
+                    .setLeaderNodeId(options.getNodeId())
+                    .setRequestsState(true)
+                    .build());
         }
         if (ViewOffers.listClaimedGroups(senderId, report.getState(), state).isEmpty()) {
             return Optional.empty();
         }
+        return Optional.of(createHistoryVerdict(report, state)
+                .setLeaderNodeId(options.getNodeId())
+                .build());
+    }
+
+    /** Returns a response that ends the sender if the view in {@code report} is of an abandoned history. */
+    private ReportResponse.Builder createHistoryVerdict(NodeReport report, ClusterState state) {
+        ReportResponse.Builder response = ReportResponse.newBuilder();
         if (ViewOffers.isAbandoned(
-                senderId,
+                report.getMember().getNodeId(),
                 report.getState(),
                 state,
                 reports.createObservation(runtime.getMonotonicMs(), state.getMembersCount()))) {
             response.setSupersededReason(
                     "This node joined after the copies from which the other nodes were restored. Restore their later data directories, or move this data_dir aside and start this node again");
         }
-        return Optional.of(response.build());
+        return response;
     }
 
     /** Returns whether the state has changed. */
@@ -214,7 +237,7 @@ final class ControlLeader {
     }
 
     private void commitState(ClusterState state) {
-        if (!replica.propose(state.toByteArray()).join()) {
+        if (!replica.propose(Lineage.recordEpoch(state, epochId).toByteArray()).join()) {
             throw Status.UNAVAILABLE
                     .withDescription("State version %d was already taken".formatted(state.getVersion()))
                     .asRuntimeException();

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.DrainNodeRequest;
 import com.dellwyn.skyline.api.DrainNodeResponse;
 import com.dellwyn.skyline.api.StatusRequest;
 import com.dellwyn.skyline.api.StatusResponse;
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.ControlGrpc;
 import com.dellwyn.skyline.server.proto.GrowthNotice;
@@ -86,10 +87,14 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
 
     @Override
     public void getLocalState(LocalStateRequest request, StreamObserver<LocalStateResponse> observer) {
+        StateView view = views.get();
+        boolean listsMember = request.hasUnlessMemberId()
+                && view.findMember(request.getUnlessMemberId()).isPresent();
         respond(
                 observer,
                 () -> LocalStateResponse.newBuilder()
-                        .setState(views.get().getState())
+                        .setListsMember(listsMember)
+                        .setState(listsMember ? ClusterState.getDefaultInstance() : view.getState())
                         .addAllFounderNodeIds(options.getFounderIds())
                         .addAllControlFounderIds(views.getControlFounderIds())
                         .build());
@@ -149,17 +154,24 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
         return Optional.ofNullable(leader).filter(ControlLeader::isCurrent);
     }
 
-    private void onTick() {
+    private void startLeaderIfElected() {
         LocalReplica local = localReplica;
         if (findLeader().isEmpty() && local != null) {
             long term = local.stateMachine().getLeaderTerm();
             leader = null;
             if (term != ControlStateMachine.NOT_LEADER) {
                 LOG.info("This node leads the control group in term {}", term);
-                leader = new ControlLeader(options, views, local.stateMachine(), local.replica(), term, runtime);
+                ControlLeader elected =
+                        new ControlLeader(options, views, local.stateMachine(), local.replica(), term, runtime);
+                elected.beginEpoch();
+                leader = elected;
             }
         }
+    }
+
+    private void onTick() {
         try {
+            startLeaderIfElected();
             findLeader().ifPresent(ControlLeader::runRoundIfDue);
         } catch (RuntimeException e) {
             Status status = Status.fromThrowable(e);

@@ -24,6 +24,9 @@ public final class ProcessFence {
     private static final Metadata.Key<ProcessIdentity> IDENTITY_KEY =
             Metadata.Key.of("skyline-process-bin", ProtoUtils.metadataMarshaller(ProcessIdentity.getDefaultInstance()));
 
+    private static final Metadata.Key<ClusterState> LINEAGE_KEY =
+            Metadata.Key.of("skyline-lineage-bin", ProtoUtils.metadataMarshaller(ClusterState.getDefaultInstance()));
+
     private final ControlOptions options;
     private final ViewStore views;
     private final long processId;
@@ -43,6 +46,7 @@ public final class ProcessFence {
                     MethodDescriptor<Q, R> method, CallOptions callOptions, Channel next) {
                 Metadata headers = new Metadata();
                 headers.put(IDENTITY_KEY, getIdentity());
+                headers.put(LINEAGE_KEY, Lineage.extractEpochs(views.get().getState()));
                 return MetadataUtils.newAttachHeadersInterceptor(headers).interceptCall(method, callOptions, next);
             }
         };
@@ -65,14 +69,21 @@ public final class ProcessFence {
         return identity.build();
     }
 
-    /** Returns why this node refuses the Raft stream with {@code headers}, which would end that of the id's holder. */
+    /** Returns why this node refuses the Raft stream with {@code headers}, which would end that of the id's holder, or mix two histories. */
     Optional<String> findStreamRefusal(Metadata headers) {
         ProcessIdentity caller = headers.get(IDENTITY_KEY);
         if (caller == null) {
             return Optional.empty();
         }
         int callerId = caller.getNodeId();
-        return findSupersededReason(caller, views.get().getState())
+        StateView view = views.get();
+        ClusterState callerLineage = headers.get(LINEAGE_KEY);
+        if (callerLineage != null
+                && view.findMember(callerId).isEmpty()
+                && Lineage.findForkVersion(callerLineage, view.getState()).isPresent()) {
+            return Optional.of("Node %d is no member, and its view is from another history".formatted(callerId));
+        }
+        return findSupersededReason(caller, view.getState())
                 .or(() -> views.get()
                         .findMember(callerId)
                         .map(Member::getPeerAddress)

@@ -23,7 +23,7 @@ public final class AbandonedHistory {
         this.reports = reports;
     }
 
-    /** From now on a fenced replica can confirm the local membership too, because earlier voters may be gone for good. */
+    /** From now on a fenced voter of an earlier membership can confirm the local one too, because the others may be gone for good. */
     public void trustFencedReplicas() {
         trustsFencedReplicas = true;
     }
@@ -48,22 +48,27 @@ public final class AbandonedHistory {
     private List<Set<Integer>> listEarlierMemberships(boolean countsFencedReplicas) {
         return reports.values().stream()
                 // An unfenced replica has verified its membership, which fenced ones cannot overrule.
-                .filter(report -> precedesLocalReplica(report) && !isConfirmed(countsFencedReplicas && report.fenced()))
+                .filter(report -> precedesLocalReplica(report)
+                        && !isConfirmed(
+                                countsFencedReplicas && report.fenced()
+                                        ? report.members().nodeIds()
+                                        : Set.of()))
                 .map(report -> report.members().nodeIds())
                 // The old disk of a sole voter is within the failure model.
                 .filter(nodeIds -> nodeIds.size() > 1)
                 .toList();
     }
 
-    private boolean isConfirmed(boolean countsFencedReplicas) {
+    /** A fenced replica counts only if it is in {@code earlierNodeIds}. Any other may be of the same abandoned history. */
+    private boolean isConfirmed(Set<Integer> earlierNodeIds) {
         return reports.entrySet().stream()
                 .filter(entry -> entry.getKey() != localNodeId)
-                .map(Map.Entry::getValue)
-                .anyMatch(report -> (countsFencedReplicas || !report.fenced())
-                        && report.members().nodeIds().contains(localNodeId));
+                .filter(entry -> earlierNodeIds.contains(entry.getKey())
+                        || !entry.getValue().fenced())
+                .anyMatch(entry -> entry.getValue().members().nodeIds().contains(localNodeId));
     }
 
-    private boolean precedesLocalReplica(Report report) {
+    boolean precedesLocalReplica(Report report) {
         Report local = reports.get(localNodeId);
         return local != null
                 && local.voterNodeIds().contains(localNodeId)

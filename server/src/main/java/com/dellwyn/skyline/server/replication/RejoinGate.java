@@ -335,8 +335,12 @@ public final class RejoinGate {
         for (int previousCount = 0; required.size() > previousCount; ) {
             previousCount = required.size();
             placements.entrySet().stream()
-                    .filter(entry ->
-                            followsAllViews || (required.contains(entry.getKey()) && mayHaveDeletedLog(entry.getKey())))
+                    .filter(entry -> followsAllViews
+                            || (required.contains(entry.getKey())
+                                    // Old disks on all voters must not revive a group that one of their views shows
+                                    // elsewhere.
+                                    && (mayHaveDeletedLog(entry.getKey())
+                                            || !entry.getValue().contains(entry.getKey()))))
                     .forEach(entry -> required.addAll(entry.getValue()));
         }
         return required;
@@ -360,11 +364,13 @@ public final class RejoinGate {
 
     /**
      * Returns whether a leader does not count this replica as a voter, and a majority of its voters knows no later
-     * term. Nothing then relies on this replica, and it can join while the member that it replaces is down.
+     * term. Nothing then relies on this replica, and it can join while the member that it replaces is down. A leader
+     * from before the local replica's promotion may have been restored, and confirms nothing.
      */
     private boolean isConfirmedNonVoter() {
         return streamConfirmedLeaders(voter -> !voter.unverified())
-                .anyMatch(leader -> !leader.voterNodeIds().contains(localNodeId));
+                .anyMatch(leader ->
+                        !leader.voterNodeIds().contains(localNodeId) && !history.precedesLocalReplica(leader));
     }
 
     /** A fenced voter may have an old disk, and have forgotten a later term that it shared only with a lost node. */

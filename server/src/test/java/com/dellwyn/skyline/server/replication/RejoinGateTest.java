@@ -6,7 +6,6 @@ import com.dellwyn.skyline.server.proto.RaftPosition;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RejoinGateTest {
     private static final List<Integer> VOTERS = List.of(1, 2, 3);
@@ -194,9 +193,6 @@ class RejoinGateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restored voter whose peers stay down counts as one old disk",
-            withExceptions = AssertionError.class)
     void twoAbandonedReplicasDoNotOverruleARestoredVoterWhosePeersAreDown() {
         addFencedReport(1, Positions.of(5, 30), List.of(1, 2, 5), 20);
         addFencedReport(5, Positions.of(5, 30), List.of(1, 2, 5), 20);
@@ -204,6 +200,38 @@ class RejoinGateTest {
         gate.getHistory().trustFencedReplicas();
 
         assertThat(gate.tryUnfence()).isFalse();
+        assertThat(gate.getAwaitedNodeIds()).containsExactly(3, 4);
+
+        gate.acceptLoss(Set.of(3, 4));
+        assertThat(gate.tryUnfence()).isTrue();
+    }
+
+    @Test
+    void restoredLeaderDoesNotAdmitAnAbandonedReplicaAsANonVoter() {
+        List<Integer> restoredIds = List.of(2, 3, 4);
+        addFencedReport(1, Positions.of(5, 30), List.of(1, 2, 5), 20);
+        addMemberReport(2, Positions.of(2, 10), restoredIds, 0, 0);
+        addMemberReport(3, Positions.of(2, 10), restoredIds, 0, 2);
+
+        assertThat(gate.tryUnfence()).isFalse();
+    }
+
+    @Test
+    void fencedEarlierVoterConfirmsTheReplicaWhileItsPeerIsGone() {
+        addFencedReport(1, Positions.of(5, 30), VOTERS, 20);
+        addFencedReport(2, Positions.of(2, 10), List.of(2, 3, 4), 0);
+        addFencedReport(3, Positions.of(5, 30), VOTERS, 20);
+        gate.getHistory().trustFencedReplicas();
+
+        assertThat(gate.tryUnfence()).isTrue();
+    }
+
+    @Test
+    void oldDisksDoNotReviveAGroupThatAVotersViewShowsElsewhere() {
+        VOTERS.forEach(nodeId -> addFencedReport(nodeId, Positions.of(2, 10), VOTERS, 0));
+        gate.addPlacement(2, List.of(4, 5, 6));
+
+        assertThat(gate.getAwaitedNodeIds()).containsExactly(4, 5, 6);
     }
 
     @Test

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The control group loses its log or its latest versions, after replicas have moved. */
 final class ControlRestoreTest {
@@ -29,6 +28,8 @@ final class ControlRestoreTest {
     private static final List<Integer> OLD_IDS = List.of(4, 5, 6);
     private static final List<Integer> GATEWAY_IDS = List.of(7);
     private static final List<Integer> NEW_IDS = List.of(8, 9, 10);
+    private static final List<Integer> FIRST_IDS = List.of(1, 2, 3);
+    private static final List<Integer> ALL_SEED_IDS = List.of(1, 2, 3, 4, 5, 6);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -51,42 +52,91 @@ final class ControlRestoreTest {
         restoreEarlierCopies(replacedCount, startsAllTogether, List.of(1, 2, 3));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "nodes of an abandoned history overwrite restored logs if the seeds give their addresses",
-            withExceptions = AssertionError.class)
-    void seedsThatJoinedAfterARestoredCopyDoNotTakeItsPartitions() {
-        List<Integer> seedIds = List.of(1, 2, 3, 4, 5, 6);
-        restoreEarlierCopies(2, false, seedIds);
-        restoreEarlierCopies(3, false, seedIds);
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, false", "2, true", "3, false", "3, true"})
+    void seedsThatJoinedAfterARestoredCopyDoNotTakeItsPartitions(int replacedCount, boolean startsAllTogether) {
+        restoreEarlierCopies(replacedCount, startsAllTogether, ALL_SEED_IDS);
+    }
+
+    /** The restored nodes have served, and only one of them runs with the later nodes. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void laterNodesDoNotOverwriteARestoredNodeWhosePeersAreDown(int replacedCount) {
+        OperatedCluster.runSeeds(3, operator -> {
+            List<Integer> laterIds = rollBackReplacements(operator, replacedCount, ALL_SEED_IDS);
+            operator.startNodes(FIRST_IDS);
+            operator.waitUntilReady(FIRST_IDS);
+            List<Update> fleet = operator.storeFleet(1);
+            operator.killNodes(FIRST_IDS);
+            List<CompletableFuture<String>> exits =
+                    laterIds.stream().map(operator.cluster::expectExit).toList();
+
+            operator.startNodes(laterIds);
+            operator.startNodes(List.of(3));
+            operator.runFor(30);
+            operator.startNodes(List.of(1, 2));
+            operator.runFor(15);
+
+            assertThat(exits).allMatch(exit -> exit.getNow("").contains("joined after the copies"));
+            FIRST_IDS.forEach(id -> assertThat(operator.exportFleet(id)).hasSameElementsAs(fleet));
+        });
+    }
+
+    /** The restored nodes have not served. One that meets a working later cluster alone equals an old disk, and joins it. */
+    @ParameterizedTest
+    @CsvSource({"2, 0, 3", "2, 15, 3", "3, 0, 3", "3, 15, 6"})
+    void oneHistorySurvivesIfTheLaterNodesStartFirst(int replacedCount, int intervalSeconds, int expectedNodeCount) {
+        OperatedCluster.runSeeds(3, operator -> {
+            List<Integer> laterIds = rollBackReplacements(operator, replacedCount, ALL_SEED_IDS);
+            List<CompletableFuture<String>> exits =
+                    laterIds.stream().map(operator.cluster::expectExit).toList();
+
+            operator.startNodes(laterIds);
+            for (int nodeId : FIRST_IDS.reversed()) {
+                operator.runFor(intervalSeconds);
+                operator.startNodes(List.of(nodeId));
+            }
+            operator.runFor(20);
+
+            assertThat(exits).allMatch(exit -> exit.isDone() == (expectedNodeCount == FIRST_IDS.size()));
+            List<Update> fleet = operator.storeFleet(1);
+            ALL_SEED_IDS
+                    .subList(0, expectedNodeCount)
+                    .forEach(id -> assertThat(operator.exportFleet(id)).hasSameElementsAs(fleet));
+        });
+    }
+
+    /** Replaces nodes by later ones, stops all, and restores the first nodes' earlier disks. Returns the later nodes. */
+    private static List<Integer> rollBackReplacements(
+            OperatedCluster operator, int replacedCount, List<Integer> seedIds) {
+        List<Integer> laterIds = List.of(4, 5, 6).subList(0, replacedCount);
+        operator.cluster.start();
+        operator.storeFleet(1);
+        operator.runFor(2);
+        operator.killNodes(FIRST_IDS);
+        Map<Integer, SimulatedDisk.Image> copies =
+                Maps.toMap(FIRST_IDS, id -> operator.getMachine(id).getStoredFiles());
+        operator.startNodes(FIRST_IDS);
+        operator.startNodes(laterIds);
+        operator.waitUntilReady(laterIds);
+        FIRST_IDS.subList(0, replacedCount).forEach(id -> operator.drainNode(id, 4));
+        operator.storeFleet(4);
+        operator.killNodes(FIRST_IDS);
+        operator.killNodes(laterIds);
+        operator.setSeeds(seedIds);
+        copies.forEach((id, copy) -> operator.getMachine(id).restoreDisk(copy));
+        operator.runFor(2);
+        return laterIds;
     }
 
     private static void restoreEarlierCopies(int replacedCount, boolean startsAllTogether, List<Integer> seedIds) {
         OperatedCluster.runSeeds(3, operator -> {
-            List<Integer> firstIds = List.of(1, 2, 3);
-            List<Integer> laterIds = List.of(4, 5, 6).subList(0, replacedCount);
-            operator.cluster.start();
-            operator.storeFleet(1);
-            operator.runFor(2);
-            operator.killNodes(firstIds);
-            Map<Integer, SimulatedDisk.Image> copies =
-                    Maps.toMap(firstIds, id -> operator.getMachine(id).getStoredFiles());
-            operator.startNodes(firstIds);
-            operator.startNodes(laterIds);
-            operator.waitUntilReady(laterIds);
-            firstIds.subList(0, replacedCount).forEach(id -> operator.drainNode(id, 4));
-            operator.storeFleet(4);
-
-            operator.killNodes(firstIds);
-            operator.killNodes(laterIds);
-            operator.setSeeds(seedIds);
-            copies.forEach((id, copy) -> operator.getMachine(id).restoreDisk(copy));
-            operator.runFor(2);
-            operator.startNodes(firstIds);
+            List<Integer> laterIds = rollBackReplacements(operator, replacedCount, seedIds);
+            operator.startNodes(FIRST_IDS);
             List<Update> fleet = operator.storeFleet(1);
             if (startsAllTogether) {
-                operator.killNodes(firstIds);
-                operator.startNodes(firstIds);
+                operator.killNodes(FIRST_IDS);
+                operator.startNodes(FIRST_IDS);
             }
             List<CompletableFuture<String>> exits =
                     laterIds.stream().map(operator.cluster::expectExit).toList();
@@ -96,7 +146,7 @@ final class ControlRestoreTest {
             assertThat(operator.exportFleet(1)).hasSameElementsAs(fleet);
             operator.storeFleet(1);
             assertThat(operator.getStatus(1).getPartitionsList())
-                    .allMatch(partition -> partition.getReplicasList().containsAll(firstIds));
+                    .allMatch(partition -> partition.getReplicasList().containsAll(FIRST_IDS));
             assertThat(exits).allMatch(exit -> exit.getNow("").contains("joined after the copies"));
         });
     }

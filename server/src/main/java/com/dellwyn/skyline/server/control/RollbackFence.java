@@ -1,0 +1,147 @@
+package com.dellwyn.skyline.server.control;
+
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.LocalStateResponse;
+import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.ReportResponse;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps restored nodes apart from those that joined after their copies and still have their directories. Both sides have
+ * one cluster id, and {@code seeds} can give each the other's addresses. Its calls block.
+ */
+final class RollbackFence {
+    private static final Logger LOG = LoggerFactory.getLogger(RollbackFence.class);
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    /** A rollback restarts all nodes. One that has run for longer must not be ended by old images of drained nodes. */
+    private static final long CHECK_DURATION_MS = 60_000;
+
+    private final ControlOptions options;
+    private final ViewStore views;
+    private final ControlClient client;
+    private final NodeRuntime runtime;
+    private final ThrottledLog refusalLog;
+
+    RollbackFence(ControlOptions options, ViewStore views, ControlClient client, NodeRuntime runtime) {
+        this.options = options;
+        this.views = views;
+        this.client = client;
+        this.runtime = runtime;
+        refusalLog = new ThrottledLog(LOG, runtime);
+    }
+
+    /**
+     * Returns whether this node may report to {@code nodeId}. Restored nodes get until {@code isLeaderSilent} to elect their
+     * own control leader. Before its first state, their disks equal old disks of the later history. One thread only.
+     */
+    boolean mayReportTo(int nodeId, boolean isLeaderSilent) {
+        if (isKnownNode(nodeId)) {
+            return true;
+        }
+        try {
+            ClusterState state = client.fetchLocalState(nodeId).getState();
+            return state.getVersion() == 0 || (isLeaderSilent && !refusesControlGroup(state));
+        } catch (StatusRuntimeException e) {
+            return false;
+        }
+    }
+
+    /** Returns whether this node may apply {@code state}, which a control leader has sent. One thread only. */
+    boolean acceptsLeaderState(ClusterState state) {
+        return !refusesControlGroup(state);
+    }
+
+    /** Returns whether this node may apply the view of {@code nodeId}, which no control leader has confirmed. */
+    boolean acceptsPeerView(int nodeId, ClusterState view) {
+        if (Lineage.findForkVersion(view, views.get().getState()).isPresent()) {
+            return false;
+        }
+        if (isKnownNode(nodeId)) {
+            return true;
+        }
+        // That control group may need the local replica's answer to elect a leader.
+        addAddressHints(view);
+        return false;
+    }
+
+    /** Asks the seeds in the background whether a rollback has abandoned this node, and reports that to {@code failure}. */
+    void startChecking(CompletableFuture<?> failure) {
+        if (views.get()
+                        .findMember(options.getNodeId())
+                        .map(Member::getAddressSinceVersion)
+                        .orElse(0L)
+                == 0) {
+            return;
+        }
+        long deadlineMs = runtime.getMonotonicMs() + CHECK_DURATION_MS;
+        options.seedIds().stream()
+                .filter(seedId -> seedId != options.getNodeId())
+                .forEach(seedId -> runtime.startVirtualThread(() -> {
+                    try {
+                        while (!checkSeed(seedId) && runtime.getMonotonicMs() < deadlineMs) {
+                            runtime.sleepFor(CHECK_INTERVAL);
+                        }
+                    } catch (InterruptedException | RuntimeException e) {
+                        failure.completeExceptionally(e);
+                    }
+                }));
+    }
+
+    /** Returns true if the view of {@code seedId} lists this node. Throws if its control leader finds this node abandoned. */
+    private boolean checkSeed(int seedId) {
+        try {
+            LocalStateResponse answer = client.fetchStateUnlessMember(seedId, options.getNodeId());
+            ClusterState view = views.get().getState();
+            if (Lineage.hasJoinedAfterFork(options.getNodeId(), view, answer.getState())) {
+                addAddressHints(answer.getState());
+                NodeReport check = NodeReport.newBuilder()
+                        .setMember(options.member())
+                        .setClusterId(view.getClusterId())
+                        .setStateVersion(view.getVersion())
+                        .setState(view)
+                        .setChecksHistory(true)
+                        .build();
+                ReportResponse response = client.sendReportTo(seedId, check);
+                if (response.hasLeaderNodeId()) {
+                    response = client.sendReportTo(response.getLeaderNodeId(), check);
+                }
+                if (!response.getSupersededReason().isEmpty()) {
+                    throw new ClusterMismatchException(response.getSupersededReason());
+                }
+            }
+            return answer.getListsMember();
+        } catch (StatusRuntimeException e) {
+            return false;
+        }
+    }
+
+    private boolean isKnownNode(int nodeId) {
+        StateView view = views.get();
+        return view.getVersion() == 0 || view.findMember(nodeId).isPresent();
+    }
+
+    /** A control group on old disks has forked too, but its nodes are from before the fork, and it merges the views. */
+    private boolean refusesControlGroup(ClusterState state) {
+        boolean isRefused = StateView.getHostNodeIds(state.getControlGroup()).stream()
+                .anyMatch(nodeId ->
+                        Lineage.hasJoinedAfterFork(nodeId, state, views.get().getState()));
+        if (isRefused) {
+            refusalLog.warn(
+                    "This node has run on a restored copy, and does not follow the control group of nodes %s, which joined after that copy. Start the other restored nodes. If that group is the intended one, move this data_dir aside and restart this node"
+                            .formatted(StateView.getHostNodeIds(state.getControlGroup())));
+        }
+        return isRefused;
+    }
+
+    private void addAddressHints(ClusterState state) {
+        state.getMembersList().forEach(member -> views.addAddressHint(member.getNodeId(), member.getPeerAddress()));
+    }
+}
