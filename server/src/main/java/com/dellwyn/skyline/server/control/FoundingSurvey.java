@@ -105,7 +105,7 @@ final class FoundingSurvey {
      * one, the voters create a new group, since the initial members of the lost one may be gone.
      */
     Result surveyControlGroup(GroupPlacement group) {
-        Map<Integer, LocalStateResponse> answers = fetchAnswers(removeLostNodes(StateView.getHostNodeIds(group)));
+        Map<Integer, LocalStateResponse> answers = fetchAnswers(StateView.getHostNodeIds(group));
         answers.values().removeIf(answer -> answer.getState().getVersion() == 0);
         for (LocalStateResponse answer : answers.values()) {
             if (answer.getControlFounderIdsCount() > 0) {

@@ -53,6 +53,25 @@ final class FoundingTest {
     }
 
     @Test
+    void foundersOnNewMachinesRestoreTheClusterOfARunningMember() {
+        OperatedCluster.runSeeds(4, operator -> {
+            operator.setRoles(List.of(4), Roles.GATEWAY);
+            operator.cluster.start();
+            operator.setSeeds(FOUNDER_IDS);
+            for (int round = 0; round < 5; round++) {
+                operator.eraseNodes(FOUNDER_IDS);
+                operator.runFor(1 + round);
+                operator.startNodes(FOUNDER_IDS);
+                operator.waitUntil(
+                        "a view", () -> operator.cluster.getNode(1).views.get().getVersion() > 0);
+
+                assertThat(operator.cluster.getNode(1).views.getClusterId())
+                        .isEqualTo(operator.cluster.getNode(4).views.getClusterId());
+            }
+        });
+    }
+
+    @Test
     void lastSeedRejoinsWithAnEmptyDirectory() {
         OperatedCluster.runSeeds(3, operator -> {
             operator.cluster.start();

@@ -202,6 +202,13 @@ public final class RaftGroup {
         stop();
     }
 
+    /** Raft cannot undo applied entries, and they may be the only copy, so the operator decides on them. */
+    void stopWithLostEntries() {
+        stopCause = "it has entries that a forced recovery has discarded, and needs an empty data_dir";
+        LOG.warn("The replica of group {} stops, because {}", id, stopCause);
+        stop();
+    }
+
     /** See {@link RaftReplica#getFailure}. Thread-safe. */
     @Nullable
     String getFailure() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.dellwyn.skyline.server.proto.RaftEmpty;
 import com.dellwyn.skyline.server.proto.RaftEnvelope;
 import com.dellwyn.skyline.server.replication.HistoryStatus;
+import com.dellwyn.skyline.server.replication.Incarnations;
 import com.dellwyn.skyline.server.replication.KnownVoters;
 import com.dellwyn.skyline.server.replication.Positions;
 import com.dellwyn.skyline.server.replication.RejoinGate;
@@ -137,7 +138,7 @@ final class ReplicaLink implements Transport {
                         nodeId,
                         response.getTerm(),
                         RaftEnvelope.AppendResult.newBuilder()
-                                .setMatchIndex(response.getLastLogIndex())
+                                .setMatchIndex(limitMatchIndex(response.getLastLogIndex()))
                                 .setQuerySequence(response.getQuerySequenceNumber())
                                 .setFlowSequence(response.getFlowControlSequenceNumber()));
             case AppendEntriesFailureResponse response -> rejectAppend(nodeId, response);
@@ -179,6 +180,10 @@ final class ReplicaLink implements Transport {
     }
 
     private void onAppend(int leaderNodeId, RaftEnvelope envelope) {
+        if (envelope.getTerm() >= group.getState().term() && contradictsCommittedEntries(envelope.getAppend())) {
+            group.stopWithLostEntries();
+            return;
+        }
         arbiter.onAppend();
         liveLeaderUntilMs = host.loop().getTimeMs() + LIVE_LEADER_SILENCE_MS;
         if (!group.getLog().isSynced()) {
@@ -194,6 +199,32 @@ final class ReplicaLink implements Transport {
         currentAppend = envelope.getAppend();
         group.getNode().handle(MessageCodec.decodeMessage(leaderNodeId, accepted));
         currentAppend = RaftEnvelope.Append.getDefaultInstance();
+    }
+
+    /** Only a forced recovery without this node gives a leader other entries at indices that are committed here. */
+    private boolean contradictsCommittedEntries(RaftEnvelope.Append append) {
+        long commitIndex = group.getState().commitIndex();
+        long previousIndex = append.getPrevious().getIndex();
+        if (commitIndex == 0 || previousIndex > commitIndex) {
+            return false;
+        }
+        int entryCount = (int) Math.min(append.getEntriesCount(), commitIndex - previousIndex);
+        int leaderTerm = entryCount == 0
+                ? append.getPrevious().getTerm()
+                : append.getEntries(entryCount - 1).getTerm();
+        int committedTerm = group.getEntryTerm(commitIndex);
+        return previousIndex + entryCount == commitIndex ? leaderTerm != committedTerm : leaderTerm > committedTerm;
+    }
+
+    /** MicroRaft acknowledges its commit index without a comparison, but a later incarnation may lack those entries. */
+    private long limitMatchIndex(long matchIndex) {
+        long sentIndex = currentAppend.getPrevious().getIndex() + currentAppend.getEntriesCount();
+        return matchIndex > sentIndex
+                        && Incarnations.getIncarnation(
+                                        group.getEntryTerm(group.getState().commitIndex()))
+                                < Incarnations.getIncarnation(group.getState().term())
+                ? sentIndex
+                : matchIndex;
     }
 
     private void rejectAppend(int leaderNodeId, AppendEntriesFailureResponse response) {
