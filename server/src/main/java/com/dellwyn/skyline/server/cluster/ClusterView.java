@@ -17,6 +17,11 @@ public interface ClusterView {
 
     int getNodeCount();
 
+    /** Returns the cluster id, or empty before the first state. */
+    default String getClusterId() {
+        return "";
+    }
+
     /** Returns whether control has marked {@code nodeId} as down. */
     default boolean isNodeDown(int nodeId) {
         return false;

@@ -149,6 +149,11 @@ public final class StateView implements ClusterView {
     }
 
     @Override
+    public String getClusterId() {
+        return state.getClusterId();
+    }
+
+    @Override
     public int getNodeCount() {
         return state.getMembersCount();
     }

@@ -1,12 +1,13 @@
 package com.dellwyn.skyline.server.model;
 
+import com.google.common.hash.Hashing;
 import io.grpc.Status;
 import java.util.random.RandomGenerator;
 
 /**
  * A sequence is the base of a partition's log plus a log index, plus what restarts have skipped. The first command of a log draws the base at random, so
  * a sequence by itself shows whether it is from another cluster. Sequences stay below 2^53, which a double holds
- * exactly. A log that version 0.1.0 began has base 0. See journal/cluster-identity.md.
+ * exactly. A log that version 0.1.0 began has base 0, until it moves to a base that follows from its cluster id. See journal/cluster-identity.md.
  */
 public final class Sequences {
     /** Over 15 years of indices at 200 entries a second. */
@@ -14,15 +15,21 @@ public final class Sequences {
 
     private static final long BASE_COUNT = 90_000;
 
+    /** The bases from this one on are for logs that began at base 0. A few logs of versions 0.2.0 and 0.3.0 have drawn them. */
+    private static final long FIRST_DERIVED_BASE_INDEX = 89_000;
+
     /** A client may subtract up to this much from a sequence, to read the feed from before it. */
     private static final long MARGIN = 1_000_000;
 
     /** Above every drawn base. After a loss of entries, a log continues at this plus the Unix time in milliseconds. */
     private static final long RECOVERY_BASE = BASE_SPACING * BASE_COUNT;
 
+    /** 2.5 years of skips. The rest of a base is for the entries until the next restart. */
+    private static final long MAX_RESTART_OFFSET = 80_000_000_000L;
+
     private static final long END_SEQUENCE = 1L << 53;
 
-    /** One skip takes at most this fraction of the remaining sequences, so that a wrong clock cannot exhaust them. */
+    /** A limited skip takes at most this fraction of the remaining sequences, so that a wrong clock cannot exhaust them. */
     private static final int MAX_SKIP_DIVISOR = 16;
 
     /** A restart of all replicas takes longer, so no abandoned log has used the last 1,000 sequences of a skip. */
@@ -31,16 +38,34 @@ public final class Sequences {
     private Sequences() {}
 
     /**
-     * Returns the sequence at which a log continues if its entry at {@code lastSequence} is {@code elapsedMs} old. A
-     * restored copy of all disks cannot be told from a restart, so this skips one sequence per millisecond, which is more
-     * than the abandoned continuation has used.
+     * Returns the sequence at which a log continues if its entry at {@code lastSequence} is {@code elapsedMs} old, and it had
+     * run for {@code unskippedMs} before. A restored copy of all disks cannot be told from a restart, so this skips one
+     * sequence per millisecond, which is more than any other copy has used or skipped. A log that would fill its base
+     * continues as after a recovery, where the clock itself orders all copies.
      */
-    public static long computeRestartSequence(long lastSequence, long elapsedMs) {
+    public static long computeRestartSequence(long lastSequence, long unskippedMs, long elapsedMs, long nowMs) {
+        if (getBase(lastSequence) == RECOVERY_BASE) {
+            return Math.max(computeRecoverySequence(nowMs), computeLimitedSkip(lastSequence, elapsedMs));
+        }
+        long sequence = lastSequence + unskippedMs + elapsedMs;
+        return sequence < getBase(lastSequence) + MAX_RESTART_OFFSET
+                ? sequence
+                // The offset from the base is part of a stream's term, so a wrong clock must not lower it.
+                : computeRecoverySequence(Math.max(nowMs, BASE_SPACING));
+    }
+
+    /** Returns {@code lastSequence} plus {@code elapsedMs}, or plus less if that may be wrong enough to exhaust the base. */
+    public static long computeLimitedSkip(long lastSequence, long elapsedMs) {
         long base = getBase(lastSequence);
         long endSequence = base == RECOVERY_BASE ? END_SEQUENCE : base + BASE_SPACING - MARGIN;
         long halfMaxSkip = Math.max(1, (endSequence - lastSequence) / MAX_SKIP_DIVISOR / 2);
         // Beyond the limit, a later restart from the same copy must still skip more.
         return lastSequence + (elapsedMs < halfMaxSkip ? elapsedMs : halfMaxSkip + elapsedMs % halfMaxSkip);
+    }
+
+    /** Returns whether a restart must move the log of {@code sequence} out of its base, however recent its last entry is. */
+    public static boolean isBaseFull(long sequence) {
+        return sequence < RECOVERY_BASE && sequence - getBase(sequence) >= MAX_RESTART_OFFSET;
     }
 
     /** Returns a sequence above those of every earlier log, whose base may be unknown. */
@@ -49,7 +74,19 @@ public final class Sequences {
     }
 
     public static long drawBase(RandomGenerator random) {
-        return BASE_SPACING * random.nextLong(1, BASE_COUNT);
+        return BASE_SPACING * random.nextLong(1, FIRST_DERIVED_BASE_INDEX);
+    }
+
+    /** Returns the base to which a log of base 0 moves. It is not drawn, because every restored copy must move to the same. */
+    public static long deriveBase(String clusterId, int partition) {
+        long hash = Hashing.murmur3_128().hashUnencodedChars(clusterId).asLong();
+        return BASE_SPACING
+                * (FIRST_DERIVED_BASE_INDEX + Math.floorMod(hash + partition, BASE_COUNT - FIRST_DERIVED_BASE_INDEX));
+    }
+
+    /** Returns whether {@code sequence} is from a log that version 0.1.0 began, and that has not moved to a base yet. */
+    public static boolean lacksBase(long sequence) {
+        return sequence > 0 && getBase(sequence) == 0;
     }
 
     /** Returns the sequence of the command at {@code index}. Its {@code proposedBase} counts only if it is the first. */
@@ -62,7 +99,14 @@ public final class Sequences {
         return sequence > 0
                 && knownSequence > 0
                 && getBase(sequence) != getBase(knownSequence)
-                && knownSequence < RECOVERY_BASE;
+                && knownSequence < RECOVERY_BASE
+                && !mayHaveMoved(Math.min(sequence, knownSequence), Math.max(sequence, knownSequence));
+    }
+
+    private static boolean mayHaveMoved(long earlierSequence, long laterSequence) {
+        return lacksBase(earlierSequence)
+                && getBase(laterSequence) >= BASE_SPACING * FIRST_DERIVED_BASE_INDEX
+                && laterSequence < RECOVERY_BASE;
     }
 
     /** Throws OUT_OF_RANGE if the request's {@code field} is from another log than {@code knownSequence}. */

@@ -319,6 +319,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
                         state.getSequence(),
                         Incarnations.getIncarnation(term),
                         hasServed,
+                        Sequences.deriveBase(environment.views().get().getClusterId(), partition),
                         environment.clock().getTimeMs());
         if (restart.isPresent()) {
             leaderTasks.startPreparation(() -> {

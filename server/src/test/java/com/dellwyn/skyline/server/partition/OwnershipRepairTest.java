@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.partition.handoff.ClaimReader;
 import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
 import com.dellwyn.skyline.server.partition.handoff.LedPartition;
@@ -342,7 +343,8 @@ class OwnershipRepairTest implements RemotePartitions {
             kept.forEach(this::appendEntry);
             applyCommand(Command.newBuilder()
                     .setRestart(state.getRestarts()
-                            .planRestart(state.getSequence(), ++incarnation, false, nowMs)
+                            .planRestart(
+                                    state.getSequence(), ++incarnation, false, Sequences.deriveBase("", number), nowMs)
                             .orElseThrow()));
             state = Snapshots.restoreState(number, Snapshots.captureState(state).get());
         }

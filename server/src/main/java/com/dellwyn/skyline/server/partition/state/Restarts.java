@@ -20,19 +20,34 @@ public final class Restarts {
     /** Only proposals depend on it, because a snapshot before format 3 lacks it. */
     private long lastEntryTimeMs;
 
+    /**
+     * By how much the clock has run ahead of the sequences since their last skip. A restored earlier copy skips that
+     * running time, so this log must skip it too. Only proposals depend on it.
+     */
+    private long unskippedMs;
+
     Restarts() {}
 
     /**
      * Returns the entry that a new leader must commit before it serves, if any.
      *
      * @param hasLed whether this process has served the log before, which rules out a restore since
+     * @param derivedBase see {@link Sequences#deriveBase}
      */
-    public Optional<Restart> planRestart(long sequence, int incarnation, boolean hasLed, long nowMs) {
+    public Optional<Restart> planRestart(long sequence, int incarnation, boolean hasLed, long derivedBase, long nowMs) {
         long elapsedMs = Math.abs(nowMs - lastEntryTimeMs);
-        long minSequence = Sequences.computeRestartSequence(sequence, elapsedMs);
+        long minSequence = lastEntryTimeMs == 0
+                ? Sequences.computeLimitedSkip(sequence, elapsedMs)
+                : Sequences.computeRestartSequence(sequence, unskippedMs, elapsedMs, nowMs);
+        if (Sequences.lacksBase(minSequence)) {
+            minSequence += derivedBase;
+        }
         if (incarnation > state.getIncarnation()) {
             minSequence = Math.max(minSequence, Sequences.computeRecoverySequence(nowMs));
-        } else if (hasLed || sequence == 0 || elapsedMs <= Sequences.MIN_RESTART_MS) {
+        } else if (sequence == 0
+                || ((hasLed || elapsedMs <= Sequences.MIN_RESTART_MS)
+                        && !Sequences.isBaseFull(sequence)
+                        && !Sequences.lacksBase(sequence))) {
             return Optional.empty();
         }
         return Optional.of(Restart.newBuilder()
@@ -45,11 +60,15 @@ public final class Restarts {
     public long assignSequence(long previousSequence, long index, Command command) {
         long nextSequence =
                 Sequences.computeNext(previousSequence, command.getSequenceBase(), index + getSkippedCount());
+        long sequence = Math.max(nextSequence, command.getRestart().getMinSequence());
+        if (lastEntryTimeMs != 0) {
+            unskippedMs =
+                    Math.max(0, unskippedMs + command.getTimeMs() - lastEntryTimeMs - (sequence - previousSequence));
+        }
         lastEntryTimeMs = command.getTimeMs();
         if (!command.hasRestart()) {
-            return nextSequence;
+            return sequence;
         }
-        long sequence = Math.max(nextSequence, command.getRestart().getMinSequence());
         RestartState.Builder next =
                 state.toBuilder().setSkippedSequenceCount(sequence - Sequences.computeNext(sequence, 0, index));
         if (next.getGapsCount() == MAX_GAP_COUNT) {
@@ -113,11 +132,12 @@ public final class Restarts {
     }
 
     void saveTo(SnapshotHeader.Builder header) {
-        header.setRestarts(state).setLastEntryTimeMs(lastEntryTimeMs);
+        header.setRestarts(state).setLastEntryTimeMs(lastEntryTimeMs).setUnskippedMs(unskippedMs);
     }
 
     void restoreFrom(SnapshotHeader header) {
         state = header.getRestarts();
         lastEntryTimeMs = header.getLastEntryTimeMs();
+        unskippedMs = header.getUnskippedMs();
     }
 }

@@ -6,17 +6,22 @@ import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.proto.partition.Command;
 import com.dellwyn.skyline.server.proto.partition.UpdateBatches;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartsTest {
     private static final long BASE = 300_000_000_000L;
 
     private PartitionState state = new PartitionState(0);
     private long index;
+    private long base = BASE;
+    private String clusterId = "first";
     private long nowMs = 1_800_000_000_000L;
 
     @ParameterizedTest
@@ -68,9 +73,6 @@ class RestartsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the earlier copy skips the running time of the later one, which itself does not",
-            withExceptions = AssertionError.class)
     void laterCopySkipsTheSequencesOfARestoredEarlierCopy() {
         assertLaterCopySkipsAbandonedSequence(0);
     }
@@ -78,6 +80,50 @@ class RestartsTest {
     @Test
     void forcedRecoveryOfALaterCopySkipsTheSequencesOfARestoredEarlierCopy() {
         assertLaterCopySkipsAbandonedSequence(1);
+    }
+
+    @Test
+    void logsOfTheFirstReleaseKeepTheirCursorsAndRefuseLaterOnesOfEachOther() {
+        base = 0;
+        long oldCursor = appendUpdate();
+        List<byte[]> copy = Snapshots.captureState(state).get();
+        restartAfter(Duration.ZERO, 0);
+        long cursor = appendUpdate();
+        assertThat(Sequences.isForeign(oldCursor, cursor)).isFalse();
+        assertThat(state.getRestarts().findGap(oldCursor)).isEmpty();
+        assertThat(state.getRestarts().findGap(oldCursor + 50)).isPresent();
+
+        state = Snapshots.restoreState(0, copy);
+        index = 1;
+        restartAfter(Duration.ofSeconds(2), 0);
+        assertThat(state.getRestarts().findGap(cursor)).isPresent();
+        assertThat(Sequences.isForeign(cursor, appendUpdate())).isFalse();
+
+        clusterId = "second";
+        state = Snapshots.restoreState(0, copy);
+        index = 1;
+        restartAfter(Duration.ZERO, 0);
+        assertThat(Sequences.isForeign(cursor, appendUpdate())).isTrue();
+    }
+
+    /** Runs, restarts and restores of any earlier copy, over enough years to fill a base. */
+    @ParameterizedTest
+    @ValueSource(longs = {60_000, 2_000_000_000L})
+    void noOrderOfRestoresRepeatsASequence(long maxStepMs) {
+        RandomGenerator random = new SplittableRandom(1);
+        List<Map.Entry<Long, List<byte[]>>> copiesWithIndex = new ArrayList<>();
+        long highestSequence = appendUpdate();
+        for (int round = 0; round < 200; round++) {
+            copiesWithIndex.add(Map.entry(index, Snapshots.captureState(state).get()));
+            Map.Entry<Long, List<byte[]>> copy = copiesWithIndex.get(random.nextInt(copiesWithIndex.size()));
+            state = Snapshots.restoreState(0, copy.getValue());
+            index = copy.getKey();
+            restartAfter(Duration.ofMillis(2_000 + random.nextLong(maxStepMs)), 0);
+
+            assertThat(state.getSequence() - Sequences.MIN_RESTART_MS).isGreaterThan(highestSequence);
+            nowMs += random.nextLong(maxStepMs);
+            highestSequence = appendUpdate();
+        }
     }
 
     private void assertLaterCopySkipsAbandonedSequence(int incarnation) {
@@ -101,7 +147,7 @@ class RestartsTest {
     private void restartAfter(Duration downtime, int incarnation) {
         nowMs += downtime.toMillis();
         state.getRestarts()
-                .planRestart(state.getSequence(), incarnation, false, nowMs)
+                .planRestart(state.getSequence(), incarnation, false, Sequences.deriveBase(clusterId, 0), nowMs)
                 .ifPresent(restart -> applyCommand(Command.newBuilder().setRestart(restart)));
     }
 
@@ -112,7 +158,7 @@ class RestartsTest {
 
     private void applyCommand(Command.Builder builder) {
         Command command = builder.setFormatVersion(Formats.VERSION)
-                .setSequenceBase(BASE)
+                .setSequenceBase(base)
                 .setTimeMs(nowMs++)
                 .build();
         var _ = state.apply(state.getRestarts().assignSequence(state.getSequence(), ++index, command), command);
