@@ -14,6 +14,10 @@
 | Stamp locally, and stamp again after a refusal | After a lost response the client cannot tell a refusal from its own first attempt. |
 | The last few numbers in each row | A row has room for about 16 writers, and every update would copy them. |
 
-**Cost.** About 25 bytes of log per numbered update, and 32 bytes of heap while it is pending, by the layout; throughput was not measured. New clients need new gateways. Still open: a stamp protected forever, but a writer is remembered for an hour, among the 20,000 most recent. An attempt that is delayed beyond that applies again.
+**Cost.** About 25 bytes of log per numbered update, and 32 bytes of heap while it is pending, by the layout; throughput was not measured. New clients need new gateways.
 
-**Tests.** `NumberedUpdateTest` (`attemptThatIsDelayedForTwoHoursDoesNotApplyAgain` is expected to fail), `WritersTest`, `UpdateWriterTest`, `CommandsIT`, `updates.test.js`, `test_updates.py`.
+**A delayed attempt applied again.** A stamp had protected forever, but a writer was remembered for an hour, among the 20,000 most recent. An attempt now carries `first_sent_at_ms`. Evicting a writer raises the partition's watermark to its newest one, handoffs carry the watermark, and an attempt up to it gets `UNKNOWN`. Safety needs no clock: the watermark is made of the values that the attempts repeat. The refusal returns a time that is accepted, so a watermark from a wrong clock blocks nobody. A client changes the time only while no earlier attempt can apply.
+
+The clients first took that time from their wall clock. A client whose clock is ahead and whose first gateway is down would then end with `UNKNOWN`. They now send 0, which every partition refuses with the cluster's time, and continue on their monotonic clock. That costs each client one more round trip, and each numbered update 7 bytes of log. For a sender without the field no fix is possible: its delayed first attempt equals a new writer's.
+
+**Tests.** `NumberedUpdateTest`, `WritersTest`, `UpdateWriterTest`, `CommandsIT`, `updates.test.js`, `test_updates.py`.

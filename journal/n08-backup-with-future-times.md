@@ -6,7 +6,7 @@
 
 **Cause.** The limit of 5 minutes also applied to exported times.
 
-**Fix.** An update with `field_times_ms` may have any time. An unknown truck stores it as it is, and the fix of N7 lowers it later. For a known truck the wrong times are lowered first, so the backup undoes no correct update. A bare tombstone has no `field_times_ms`: the export adds an empty one if the time needs it, and `import` does so for an older backup. Adding it to every tombstone would have changed every export.
+**Fix.** An update with `field_times_ms` may have any time. An unknown truck stores it as it is, and the fix of N7 lowers it later. For a known truck the wrong times are lowered first, so the backup undoes no correct update. The export gives a bare tombstone an empty `field_times_ms`, and `import` does so for an older backup.
 
 **Cost.** A sender that sets `field_times_ms` is no longer told that its clock is ahead.
 

@@ -37,6 +37,7 @@
  * @property {string[]} [missing_fields]
  * @property {boolean} [removed]
  * @property {boolean} [partly_superseded]
+ * @property {number} [cluster_time_ms] For the client library.
  * @property {ApiError} [error]
  */
 

@@ -10,9 +10,10 @@ const MAX_CONCURRENT_BATCH_COUNT = 4;
 /**
  * @typedef {object} PendingUpdate
  * @property {string} truckId
- * @property {string} json The same in every attempt, with a time or a number, which makes a retry safe.
+ * @property {string} json With a time, or else it is sent with `number` and `firstSentAtMs`, which make a retry safe.
  * @property {boolean} needsNumber
  * @property {number} [number] Set at the first attempt of an update without a time.
+ * @property {number} firstSentAtMs By the cluster's clock. Until that is known, it is 0, which a partition refuses.
  * @property {(result: UpdateResult) => void} resolve
  * @property {number} attemptCount
  * @property {number} deadlineMs Set at the first attempt.
@@ -35,6 +36,8 @@ export class UpdateWriter {
   #nextNumber = 0;
   /** @type {Set<number | undefined>} In ascending order. */
   #pendingNumbers = new Set();
+  /** @type {number | undefined} The cluster's clock minus the local monotonic one. */
+  #clockOffsetMs;
 
   /** @param {Gateways} gateways */
   constructor(gateways) {
@@ -50,8 +53,14 @@ export class UpdateWriter {
       try {
         this.#enqueueUpdate({
           truckId: String(update.truck_id ?? ""),
-          json: encodeMessage({ ...update, truck_id: update.truck_id ?? "", update_number: undefined }),
+          json: encodeMessage({
+            ...update,
+            truck_id: update.truck_id ?? "",
+            update_number: undefined,
+            first_sent_at_ms: undefined,
+          }),
           needsNumber: update.observed_at_ms === undefined || update.observed_at_ms === null,
+          firstSentAtMs: 0,
           resolve,
           attemptCount: 0,
           deadlineMs: 0,
@@ -103,9 +112,12 @@ export class UpdateWriter {
       batch.push(...queue.splice(0, endIndex < 0 ? Infinity : endIndex));
     }
     for (const pending of batch.filter(({ needsNumber }) => needsNumber)) {
-      pending.needsNumber = false;
-      this.#pendingNumbers.add((pending.number = this.#nextNumber++));
-      pending.json = `{"update_number":${pending.number},${pending.json.slice(1)}`;
+      if (pending.number === undefined) {
+        this.#pendingNumbers.add((pending.number = this.#nextNumber++));
+      }
+      if (pending.firstSentAtMs === 0 && this.#clockOffsetMs !== undefined) {
+        setSendTime(pending, Math.round(performance.now() + this.#clockOffsetMs));
+      }
     }
     return batch;
   }
@@ -123,7 +135,7 @@ export class UpdateWriter {
     const url = this.#gateways.currentUrl;
     const [firstPendingNumber = this.#nextNumber] = this.#pendingNumbers;
     const header = `"writer_id":"${this.#writerId}","first_pending_number":${firstPendingNumber}`;
-    const body = `{${header},"updates":[${batch.map(({ json }) => json).join(",")}]}`;
+    const body = `{${header},"updates":[${batch.map(encodeAttempt).join(",")}]}`;
     /** @type {{results?: UpdateResult[], error?: ApiError} | null} */
     const response = await this.#gateways
       .callOnce("/v1/updates", body, attemptCount, deadlineMs)
@@ -139,11 +151,12 @@ export class UpdateWriter {
       return;
     }
     const error = response?.error ?? { code: "UNKNOWN", message: `${url} did not return ${batch.length} results` };
+    /** @type {UpdateResult[]} */
     const results =
       response?.results?.length === batch.length
         ? response.results
         : batch.map(({ truckId }) => ({ truck_id: truckId, error }));
-    if (results.some((result) => result.error && isOutcomeUnknown(result.error.code))) {
+    if (results.some((result) => result.error && !result.cluster_time_ms && isOutcomeUnknown(result.error.code))) {
       // The gateway may be cut off from the partitions.
       this.#gateways.recordFailure(url);
     }
@@ -159,14 +172,23 @@ export class UpdateWriter {
     const retries = [];
     let retryDelayMs = 0;
     batch.forEach((pending, index) => {
-      const { error } = results[index];
+      const { error, cluster_time_ms: clusterTimeMs } = results[index];
+      if (clusterTimeMs) {
+        this.#clockOffsetMs = clusterTimeMs - performance.now();
+      }
+      // Attempts with different send times could both apply.
+      const isFinal = clusterTimeMs && pending.mayBeApplied && pending.firstSentAtMs !== 0;
       const delayMs = error && this.#gateways.findRetryDelayMs(error.code, pending.attemptCount, pending.deadlineMs);
       if (!error) {
         pending.resolve(results[index]);
-      } else if (delayMs === undefined) {
+      } else if (delayMs === undefined || isFinal) {
         pending.resolve({ truck_id: pending.truckId, error: describeFinalError(error, pending) });
       } else {
-        pending.mayBeApplied ||= isOutcomeUnknown(error.code);
+        if (!clusterTimeMs) {
+          pending.mayBeApplied ||= isOutcomeUnknown(error.code);
+        } else if (pending.needsNumber) {
+          setSendTime(pending, clusterTimeMs);
+        }
         retries.push(pending);
         retryDelayMs ||= delayMs;
         return;
@@ -201,6 +223,21 @@ export class UpdateWriter {
     }
     this.#sendBatches();
   }
+}
+
+/**
+ * No earlier attempt may be able to apply.
+ * @param {PendingUpdate} pending
+ * @param {number} timeMs
+ */
+function setSendTime(pending, timeMs) {
+  pending.firstSentAtMs = timeMs;
+  pending.mayBeApplied = false;
+}
+
+/** @param {PendingUpdate} pending */
+function encodeAttempt({ json, needsNumber, number, firstSentAtMs }) {
+  return needsNumber ? `{"update_number":${number},"first_sent_at_ms":${firstSentAtMs},${json.slice(1)}` : json;
 }
 
 /**

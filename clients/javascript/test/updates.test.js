@@ -38,6 +38,24 @@ test("a retry undoes no later update, and precedes its truck's next one", async 
   assert.deepEqual([response?.truck.rating, response?.truck.hours_left], [2, 3]);
 });
 
+test("the send time changes only while no earlier attempt can apply", async (context) => {
+  const newClient = createClient({ attemptTimeoutMs: 60_000 });
+  context.after(() => newClient.close());
+  /** @type {number[]} */
+  const sendTimesMs = [];
+  context.mock.method(globalThis, "fetch", async (/** @type {string} */ _, /** @type {{body: string}} */ request) => {
+    const attemptCount = sendTimesMs.push(JSON.parse(request.body).updates[0].first_sent_at_ms);
+    if (attemptCount === 1 || attemptCount === 4) {
+      throw new Error("the response is lost");
+    }
+    return Response.json({ results: [{ error: { code: "UNKNOWN" }, cluster_time_ms: attemptCount * 1000 }] });
+  });
+
+  assert.equal((await newClient.submitUpdate({ truck_id: "js-send-time", rating: 1 })).error?.code, "UNKNOWN");
+
+  assert.deepEqual(sendTimesMs, [0, 0, 2000, 3000, 3000]);
+});
+
 test("an item that cannot be encoded or parsed fails alone", async () => {
   const valid = createTruck("js-bad-item", "a");
   const nested = { ...valid, raw: JSON.parse("[".repeat(40) + "]".repeat(40)) };

@@ -16,15 +16,27 @@ _MAX_CONCURRENT_BATCH_COUNT = 4
 @dataclass(slots=True)
 class _PendingUpdate:
     truck_id: str
-    # The same in every attempt, with a time or a number, which makes a retry safe.
+    # With a time, or else it is sent with number and first_sent_at_ms, which make a retry safe.
     json: str
     result: asyncio.Future[UpdateResult]
     needs_number: bool = False
     number: int = -1
+    # By the cluster's clock. Until that is known, it is 0, which a partition refuses.
+    first_sent_at_ms: int = 0
     max_batch_size: int = _MAX_BATCH_UPDATE_COUNT
     attempt_count: int = 0
     deadline: float = 0.0
     may_be_applied: bool = False
+
+    def encode_attempt(self) -> str:
+        if not self.needs_number:
+            return self.json
+        return f'{{"update_number":{self.number},"first_sent_at_ms":{self.first_sent_at_ms},{self.json[1:]}'
+
+    def set_send_time(self, time_ms: int) -> None:
+        """No earlier attempt may be able to apply."""
+        self.first_sent_at_ms = time_ms
+        self.may_be_applied = False
 
     def fail_with(self, error: ApiError) -> None:
         if self.may_be_applied and error["code"] not in UNKNOWN_OUTCOME_CODES:
@@ -57,12 +69,15 @@ class UpdateWriter:
         self._writer_id = secrets.randbits(63)
         self._next_number = 0
         self._pending_numbers: OrderedDict[int, None] = OrderedDict()
+        # The cluster's clock minus the local monotonic one.
+        self._clock_offset_ms: float | None = None
 
     def submit_update(self, update: Update) -> asyncio.Future[UpdateResult]:
         pending = _PendingUpdate("", "", self._loop.create_future())
         try:
             fields: dict[str, object] = {"truck_id": "", **update}
             fields.pop("update_number", None)
+            fields.pop("first_sent_at_ms", None)
             pending.truck_id = str(fields["truck_id"])
             pending.needs_number = fields.get("observed_at_ms") is None
             pending.json = encode_message(fields)
@@ -121,15 +136,16 @@ class UpdateWriter:
             pending.deadline = pending.deadline or new_deadline
             if pending.needs_number and pending.number < 0:
                 pending.number = self._next_number
-                pending.json = f'{{"update_number":{pending.number},{pending.json[1:]}'
                 self._pending_numbers[pending.number] = None
                 self._next_number += 1
+            if pending.needs_number and pending.first_sent_at_ms == 0 and self._clock_offset_ms is not None:
+                pending.set_send_time(round(time.monotonic() * 1000 + self._clock_offset_ms))
         return batch
 
     async def _send_batch(self, batch: list[_PendingUpdate]) -> None:
         first_pending_number = next(iter(self._pending_numbers), self._next_number)
         header = f'"writer_id":{self._writer_id},"first_pending_number":{first_pending_number}'
-        body = "{" + header + ',"updates":[' + ",".join(pending.json for pending in batch) + "]}"
+        body = "{" + header + ',"updates":[' + ",".join(pending.encode_attempt() for pending in batch) + "]}"
         attempt_count = max(pending.attempt_count for pending in batch)
         url = self._gateways.current_url
         try:
@@ -145,7 +161,8 @@ class UpdateWriter:
         if len(results) != len(batch):
             message = f"{url} did not return {len(batch)} results"
             results = [{"truck_id": "", "error": {"code": "UNKNOWN", "message": message}}] * len(batch)
-        if any("error" in result and result["error"]["code"] in UNKNOWN_OUTCOME_CODES for result in results):
+        codes = {result["error"]["code"] for result in results if "error" in result and "cluster_time_ms" not in result}
+        if not codes.isdisjoint(UNKNOWN_OUTCOME_CODES):
             # The gateway may be cut off from the partitions.
             self._gateways.record_failure(url)
         self._complete_batch(batch, results)
@@ -168,11 +185,18 @@ class UpdateWriter:
                 continue
             code = result["error"]["code"]
             delay_seconds = self._gateways.find_retry_delay_seconds(code, pending.attempt_count, pending.deadline)
-            if delay_seconds is None:
+            cluster_time_ms = result.get("cluster_time_ms")
+            if cluster_time_ms:
+                self._clock_offset_ms = cluster_time_ms - time.monotonic() * 1000
+            # Attempts with different send times could both apply.
+            if delay_seconds is None or (cluster_time_ms and pending.may_be_applied and pending.first_sent_at_ms):
                 self._pending_numbers.pop(pending.number, None)
                 pending.fail_with(result["error"])
             else:
-                pending.may_be_applied |= code in UNKNOWN_OUTCOME_CODES
+                if not cluster_time_ms:
+                    pending.may_be_applied |= code in UNKNOWN_OUTCOME_CODES
+                elif pending.needs_number:
+                    pending.set_send_time(cluster_time_ms)
                 retries.append(pending)
                 retry_delay_seconds = retry_delay_seconds or delay_seconds
         if retries:

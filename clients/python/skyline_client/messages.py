@@ -51,6 +51,7 @@ class UpdateResult(TypedDict, total=False):
     missing_fields: list[str]
     removed: bool
     partly_superseded: bool
+    cluster_time_ms: int
     error: ApiError
 
 

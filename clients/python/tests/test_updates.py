@@ -40,6 +40,21 @@ class UpdatesTest(unittest.IsolatedAsyncioTestCase):
         response = await self.client.get_truck("py-retry-order/a")
         self.assertEqual(response and (response["truck"]["rating"], response["truck"]["hours_left"]), (1, 2))
 
+    async def test_send_time_changes_only_while_no_earlier_attempt_can_apply(self) -> None:
+        send_times_ms = []
+
+        async def refuse_attempt(path: str, body: str, *arguments: object) -> object:
+            send_times_ms.append(json.loads(body)["updates"][0]["first_sent_at_ms"])
+            if len(send_times_ms) in (1, 4):
+                raise SkylineError("UNAVAILABLE", "the response is lost")
+            return {"results": [{"error": {"code": "UNKNOWN"}, "cluster_time_ms": len(send_times_ms) * 1000}]}
+
+        with mock.patch.object(self.client._gateways, "call_once", refuse_attempt):
+            result = await self.client.submit_update({"truck_id": "py-send-time", "rating": 1})
+
+        self.assertEqual(result["error"]["code"], "UNKNOWN")
+        self.assertEqual(send_times_ms, [0, 0, 2000, 3000, 3000])
+
     async def test_item_that_cannot_be_encoded_or_parsed_fails_alone(self) -> None:
         valid = create_truck("py-bad-item", "a")
         circular: dict[str, object] = {}

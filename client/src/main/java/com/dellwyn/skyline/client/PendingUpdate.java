@@ -36,21 +36,30 @@ final class PendingUpdate {
             Consumer<UpdateResult> resultListener) {
         this.retryListener = retryListener;
         this.resultListener = resultListener;
-        this.update = update.hasUpdateNumber()
-                ? update.toBuilder().clearUpdateNumber().build()
+        this.update = update.hasUpdateNumber() || update.hasFirstSentAtMs()
+                ? update.toBuilder().clearUpdateNumber().clearFirstSentAtMs().build()
                 : update;
         this.numbers = numbers;
         this.deadlineNanos = deadlineNanos;
         encodingError = findEncodingError(update);
     }
 
-    /** Returns the message of every attempt. The first call assigns its number. */
+    /** Returns the message of every attempt. The first call assigns its number, and its send time if that is known. */
     Update prepareUpdate() {
         update = numbers.assignNumber(update);
+        if (lacksSendTime()) {
+            setSendTime(numbers.estimateClusterTimeMs());
+        }
         return update;
     }
 
     boolean shouldRetry(UpdateResult result, long nowNanos) {
+        if (result.hasClusterTimeMs()) {
+            numbers.recordClusterTime(result.getClusterTimeMs());
+            if (update.hasUpdateNumber() && !canChangeSendTime()) {
+                return false;
+            }
+        }
         return result.hasError() && RetryPolicy.isRetryable(result.getError().getCode()) && !isExpired(nowNanos);
     }
 
@@ -60,7 +69,11 @@ final class PendingUpdate {
 
     /** Notes the result of an attempt that will be repeated. */
     void recordAttempt(UpdateResult result) {
-        possiblyApplied |= !NOT_APPLIED_CODES.contains(result.getError().getCode());
+        if (!result.hasClusterTimeMs()) {
+            possiblyApplied |= !NOT_APPLIED_CODES.contains(result.getError().getCode());
+        } else if (update.hasUpdateNumber() && canChangeSendTime()) {
+            setSendTime(result.getClusterTimeMs());
+        }
         if (result.hasError()) {
             lastError = result.getError();
         }
@@ -92,6 +105,22 @@ final class PendingUpdate {
                 .setTruckId(update.getTruckId())
                 .setError(error)
                 .build();
+    }
+
+    private boolean lacksSendTime() {
+        return update.hasUpdateNumber() && update.getFirstSentAtMs() == 0;
+    }
+
+    /** Attempts with different send times could both apply. */
+    private boolean canChangeSendTime() {
+        return !possiblyApplied || lacksSendTime();
+    }
+
+    private void setSendTime(long timeMs) {
+        if (timeMs != 0) {
+            update = update.toBuilder().setFirstSentAtMs(timeMs).build();
+            possiblyApplied = false;
+        }
     }
 
     private static @Nullable Error findEncodingError(Update update) {

@@ -4,13 +4,18 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import java.security.SecureRandom;
 import java.util.LinkedHashSet;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 
-/** The {@code writer_id} and the update numbers of one writer, by which partitions recognize a retry. Thread-safe. */
+/** The {@code writer_id}, the update numbers and the send times by which partitions recognize a retry. Thread-safe. */
 final class UpdateNumbers {
     private final long writerId = new SecureRandom().nextLong();
     private final SequencedSet<Long> pendingNumbers = new LinkedHashSet<>();
     private long nextNumber;
+
+    /** The cluster's clock minus the local monotonic one. */
+    private OptionalLong clockOffsetMs = OptionalLong.empty();
 
     /** Returns {@code update} with the next number, unless it has a time or a number. */
     synchronized Update assignNumber(Update update) {
@@ -18,7 +23,23 @@ final class UpdateNumbers {
             return update;
         }
         pendingNumbers.add(nextNumber);
-        return update.toBuilder().setUpdateNumber(nextNumber++).build();
+        return update.toBuilder()
+                .setUpdateNumber(nextNumber++)
+                .setFirstSentAtMs(0)
+                .build();
+    }
+
+    /** Returns the cluster's time, or 0 before a result has reported it. A partition refuses 0, and reports the time. */
+    synchronized long estimateClusterTimeMs() {
+        return clockOffsetMs.isPresent() ? getMonotonicMs() + clockOffsetMs.getAsLong() : 0;
+    }
+
+    synchronized void recordClusterTime(long timeMs) {
+        clockOffsetMs = OptionalLong.of(timeMs - getMonotonicMs());
+    }
+
+    private static long getMonotonicMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     synchronized void releaseNumber(long number) {

@@ -210,6 +210,29 @@ final class UpdateWriterTest {
     }
 
     @Test
+    void sendTimeChangesOnlyWhileNoEarlierAttemptCanApply() {
+        List<Long> sendTimesMs = new CopyOnWriteArrayList<>();
+        gateway.updateHandler = request -> {
+            sendTimesMs.add(request.getUpdates(0).getFirstSentAtMs());
+            int attemptCount = sendTimesMs.size();
+            if (attemptCount == 1 || attemptCount == 4) {
+                throw Status.UNAVAILABLE.asRuntimeException();
+            }
+            UpdateResponse.Builder response = createResponse(request, _ -> "UNKNOWN").toBuilder();
+            response.getResultsBuilder(0).setClusterTimeMs(attemptCount * 1_000_000L);
+            return response.build();
+        };
+        try (var client = new SkylineClient(options.setAttemptTimeout(Duration.ofMinutes(2)))) {
+            assertThat(applyOne(client).getCode()).isEqualTo("UNKNOWN");
+            assertThat(sendTimesMs).containsExactly(0L, 0L, 2_000_000L, 3_000_000L, 3_000_000L);
+
+            List<UpdateRequest> requests = recordRequests();
+            applyOne(client);
+            assertThat(requests.getFirst().getUpdates(0).getFirstSentAtMs()).isBetween(5_000_000L, 5_120_000L);
+        }
+    }
+
+    @Test
     void updateWithoutATimeGetsANumberAndGivenTimesStay() {
         List<UpdateRequest> requests = recordRequests();
         Update timed = createUpdate("A").toBuilder().setObservedAtMs(7).build();
@@ -221,9 +244,15 @@ final class UpdateWriterTest {
         assertThat(requests)
                 .flatExtracting(UpdateRequest::getUpdatesList)
                 .containsExactly(
-                        createUpdate("A").toBuilder().setUpdateNumber(0).build(),
+                        createUpdate("A").toBuilder()
+                                .setUpdateNumber(0)
+                                .setFirstSentAtMs(0)
+                                .build(),
                         timed,
-                        createUpdate("A").toBuilder().setUpdateNumber(1).build());
+                        createUpdate("A").toBuilder()
+                                .setUpdateNumber(1)
+                                .setFirstSentAtMs(0)
+                                .build());
         assertThat(requests).extracting(UpdateRequest::getFirstPendingNumber).containsExactly(0L, 1L, 1L);
         assertThat(requests)
                 .extracting(UpdateRequest::getWriterId)

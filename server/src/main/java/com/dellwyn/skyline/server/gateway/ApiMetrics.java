@@ -54,6 +54,10 @@ final class ApiMetrics {
         int appliedCount = 0;
         int supersededCount = 0;
         for (UpdateResult result : response.getResultsList()) {
+            if (result.hasClusterTimeMs()) {
+                // The first attempt of every client gets this result, and is repeated.
+                continue;
+            }
             if (result.hasError()) {
                 countFailures(result.getError().getCode(), 1);
             } else if (result.getApplied()) {

@@ -8,7 +8,6 @@ import com.dellwyn.skyline.server.partition.export.ExportCut;
 import com.dellwyn.skyline.server.partition.routing.Leaders;
 import com.dellwyn.skyline.server.partition.routing.Peers;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
-import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
 import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.Capture;
@@ -179,9 +178,7 @@ final class FleetExport implements Fleet.Export {
             if (Rows.isTruck(row)) {
                 page.addTrucks(RowMessages.toUpdate(row));
             } else {
-                page.addAbsentTrucks(UpdateValidator.makeRestorable(
-                        RowMessages.toUpdate(row),
-                        peers.getRuntime().getWallTime().toEpochMilli()));
+                page.addAbsentTrucks(RowMessages.toUpdate(row));
             }
         }
         return new PartitionPage(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.Member;
 import com.dellwyn.skyline.api.SkylineRequest;
@@ -111,7 +112,10 @@ final class GoldenClusterTest {
             throws IOException {
         List<Update> expected = new ArrayList<>();
         for (JsonNode json : responses.get("export")) {
-            expected.add(parseJson(json, Update.newBuilder()).build());
+            Update.Builder update = parseJson(json, Update.newBuilder());
+            // Before version 0.4.0, a removal without values lacked the empty field_times_ms.
+            expected.add(
+                    (update.getRemove() ? update.mergeFieldTimesMs(FieldTimes.getDefaultInstance()) : update).build());
         }
         List<Update> trucks = new ArrayList<>();
         List<Update> absentTrucks = new ArrayList<>();

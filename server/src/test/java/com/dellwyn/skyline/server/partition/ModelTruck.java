@@ -22,8 +22,14 @@ final class ModelTruck {
     private final List<FieldUpdate> updates = new ArrayList<>();
     private Value expiredFixes;
 
+    /** The newest time of a removed truck whose tombstone has expired. */
+    private long expiredRemovalMs = -1;
+
     Outcome applyUpdate(FieldUpdate update, long nowMs) {
-        long newestMs = updates.stream().mapToLong(FieldUpdate::getTimeMs).max().orElse(-1);
+        if (update.hasTimeMs() && update.getTimeMs() <= expiredRemovalMs) {
+            return Outcome.SUPERSEDED;
+        }
+        long newestMs = findNewestTimeMs();
         List<Object> before = describeState();
         updates.add(
                 update.hasTimeMs()
@@ -49,7 +55,14 @@ final class ModelTruck {
 
     void forgetTombstone() {
         assertThat(exists()).isFalse();
+        if (findRemovalTimeMs() >= 0) {
+            expiredRemovalMs = findNewestTimeMs();
+        }
         updates.clear();
+    }
+
+    private long findNewestTimeMs() {
+        return updates.stream().mapToLong(FieldUpdate::getTimeMs).max().orElse(expiredRemovalMs);
     }
 
     void assertMatches(byte[] row) {

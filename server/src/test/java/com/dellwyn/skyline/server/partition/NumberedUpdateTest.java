@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
+import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
@@ -11,6 +12,7 @@ import com.dellwyn.skyline.server.proto.partition.UpdateId;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +23,9 @@ class NumberedUpdateTest {
     private final SimulatedFleet fleet = new SimulatedFleet(3);
     private final SimulatedPartition source = fleet.partitions.get(0);
     private final SimulatedPartition target = fleet.partitions.get(1);
+
+    /** The {@code first_sent_at_ms} of the next updates. Clients of version 0.3.0 send none. */
+    private OptionalLong sendTimeMs = OptionalLong.empty();
 
     @Test
     void retryDoesNotUndoAnotherWritersUpdateAfterARestartOrAHandoff() {
@@ -62,14 +67,75 @@ class NumberedUpdateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an attempt that is delayed beyond its writer's retention applies again",
-            withExceptions = AssertionError.class)
     void attemptThatIsDelayedForTwoHoursDoesNotApplyAgain() {
+        sendTimeMs = OptionalLong.of(1);
+        assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.APPLIED);
+        source.advanceAge(Duration.ofHours(2));
+        assertThat(getWriterByteCount(source)).isZero();
+        assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.SEND_TIME_REFUSED);
+
+        source.restartFromSnapshot();
+        moveTruck("A", source, 1);
+
+        assertThat(applyUpdate(target, "A", 1, 0, 0)).isEqualTo(Outcome.SEND_TIME_REFUSED);
+    }
+
+    /** Such an attempt equals the first one of a new writer. */
+    @Test
+    @ExpectedToFail(
+            value = "an attempt without first_sent_at_ms applies again after its writer's eviction",
+            withExceptions = AssertionError.class)
+    void delayedAttemptWithoutASendTimeDoesNotApplyAgain() {
         applyUpdate(source, "A", 1, 0, 0);
         source.advanceAge(Duration.ofHours(2));
 
         assertThat(applyUpdate(source, "A", 1, 0, 0)).isNotEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void attemptThatIsDelayedBehindManyWritersDoesNotApplyAgain() {
+        sendTimeMs = OptionalLong.of(1);
+        applyUpdate(source, "A", 0, 0, 0);
+        source.advanceAge(Duration.ofSeconds(2));
+        sendTimeMs = OptionalLong.of(2_000);
+        UpdateBatch.Builder batch = UpdateBatch.newBuilder().setSessionId(1);
+        for (int writerId = 1; writerId <= 20_000; writerId++) {
+            batch.addOperations(createOperation("A", writerId, 0, 0));
+        }
+        source.executeBatch(batch);
+        source.advanceAge(Duration.ofSeconds(2));
+
+        assertThat(applyUpdate(source, "A", 0, 1, 1)).isEqualTo(Outcome.APPLIED);
+        sendTimeMs = OptionalLong.of(1);
+        assertThat(applyUpdate(source, "B", 0, 0, 0)).isEqualTo(Outcome.SEND_TIME_REFUSED);
+        assertThat(applyUpdate(source, "A", 0, 0, 0)).isNotEqualTo(Outcome.APPLIED);
+    }
+
+    /** The clock was a day ahead when it raised the watermark. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_000, 86_400_000, 200_000_000})
+    void refusalStopsTheLaterUpdatesOfItsTruckAndReturnsAnAcceptedTime(long refusedMs) {
+        source.nowMs = 86_400_000;
+        sendTimeMs = OptionalLong.of(source.nowMs);
+        applyUpdate(source, "A", 1, 0, 0);
+        source.nowMs = 1_000;
+        source.advanceAge(Duration.ofHours(2));
+        sendTimeMs = OptionalLong.of(refusedMs);
+
+        BatchResult result =
+                source.executeOperation(createOperation("A", 2, 0, 0).addUpdates(TestUpdates.createStoredTruck(0)));
+
+        assertThat(result.getOutcomesList()).containsExactly(Outcome.SEND_TIME_REFUSED, Outcome.SEND_TIME_REFUSED);
+        sendTimeMs = OptionalLong.of(result.getAcceptedSendTimeMs());
+        assertThat(applyUpdate(source, "A", 2, 0, 0)).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void attemptThatOutlastsATombstoneCreatesNoTruckInAnotherPartition() {
+        sendTimeMs = OptionalLong.of(1);
+        target.nowMs = Duration.ofHours(25).toMillis();
+
+        assertThat(applyUpdate(target, "A", 1, 0, 0)).isEqualTo(Outcome.SEND_TIME_REFUSED);
     }
 
     @ParameterizedTest
@@ -111,11 +177,31 @@ class NumberedUpdateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a writer of many trucks stays in every partition that a handoff has copied it to",
-            withExceptions = AssertionError.class)
-    void formerOwnerFreesAWriterOfManyTrucks() {
-        assertFormerOwnerFreesWriter(100);
+    void thousandsOfBulkWritersTakeBoundedMemoryAndRepeatNoUpdate() {
+        int writerCount = 3_000;
+        for (int writerId = 1; writerId <= writerCount; writerId++) {
+            sendTimeMs = OptionalLong.of(writerId);
+            UpdateBatch.Builder batch =
+                    UpdateBatch.newBuilder().setSessionId(1).setNumber(writerId).setFirstPendingNumber(writerId);
+            for (int number = 0; number < 66; number++) {
+                batch.addOperations(createOperation("T" + number, writerId, number, number));
+            }
+            source.executeBatch(batch);
+        }
+        source.advanceAge(Duration.ofSeconds(2));
+        source.advanceAge(Duration.ofSeconds(2));
+        assertThat(getWriterByteCount(source)).isLessThan(2_000 * 300);
+        source.advanceAge(Duration.ofMinutes(2));
+
+        moveTruck("T0", source, 1);
+        moveTruck("T0", target, 2);
+
+        assertThat(fleet.partitions).allMatch(partition -> getWriterByteCount(partition) < 256 * 300);
+        for (int writerId = 1; writerId <= writerCount; writerId += 7) {
+            sendTimeMs = OptionalLong.of(writerId);
+            assertThat(applyUpdate(fleet.partitions.get(2), "T0", writerId, 0, 0))
+                    .isNotEqualTo(Outcome.APPLIED);
+        }
     }
 
     @Test
@@ -169,17 +255,17 @@ class NumberedUpdateTest {
         return partition.state.getWriters().getByteCount();
     }
 
-    private static Outcome applyUpdate(
+    private Outcome applyUpdate(
             SimulatedPartition partition, String truckId, long writerId, long number, long firstPendingNumber) {
         return partition
                 .executeOperation(createOperation(truckId, writerId, number, firstPendingNumber))
                 .getOutcomes(0);
     }
 
-    private static Operation.Builder createOperation(
-            String truckId, long writerId, long number, long firstPendingNumber) {
+    private Operation.Builder createOperation(String truckId, long writerId, long number, long firstPendingNumber) {
         UpdateId.Builder id =
                 UpdateId.newBuilder().setWriterId(writerId).setNumber(number).setFirstPendingNumber(firstPendingNumber);
+        sendTimeMs.ifPresent(id::setFirstSentAtMs);
         return Operation.newBuilder()
                 .setTruckId(ByteString.copyFromUtf8(truckId))
                 .setGrant(Grant.newBuilder().setEpoch(1))

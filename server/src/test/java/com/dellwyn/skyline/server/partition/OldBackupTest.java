@@ -2,20 +2,32 @@ package com.dellwyn.skyline.server.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.server.partition.handoff.RowCollector;
 import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
 import com.dellwyn.skyline.server.partition.state.RowMessages;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
+import com.dellwyn.skyline.server.proto.partition.Outcome;
+import com.dellwyn.skyline.server.proto.partition.UpdateBatch;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup is imported some time after its truck was removed. */
 class OldBackupTest {
-    private final SimulatedPartition partition = new SimulatedPartition(0);
+    private static final FieldUpdate TRUCK = TestUpdates.createStoredTruck(-90);
+    private static final FieldUpdate REMOVAL =
+            FieldUpdate.newBuilder().setRemove(true).build();
+    private static final List<FieldUpdate> PARTIAL_UPDATES = List.of(
+            TRUCK.toBuilder().clearPrice().build(),
+            FieldUpdate.newBuilder().setPrice(7_000).build());
+
+    private SimulatedPartition partition = new SimulatedPartition(0);
 
     @Test
     void removalHoldsWhileItsTombstoneLasts() {
@@ -23,11 +35,113 @@ class OldBackupTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a backup restores a truck whose tombstone has expired",
-            withExceptions = AssertionError.class)
     void removalHoldsAfterItsTombstoneHasExpired() {
         assertRemovalHoldsAfter(Duration.ofHours(50));
+    }
+
+    @Test
+    void expiredRemovalRemovesNoTruckThatPartialUpdatesCreated() {
+        applyUpdate(TRUCK.toBuilder().setAvailable(false).build());
+        Update truck = exportRow();
+        applyUpdate(REMOVAL);
+        Update removal = exportRow();
+        expireTombstones();
+        PARTIAL_UPDATES.forEach(this::applyUpdate);
+        Update expected = exportRow();
+
+        // The second round has a cluster that was restored from the newest backup.
+        for (int round = 0; round < 2; round++) {
+            assertThat(importRow(removal)).isEqualTo(Outcome.SUPERSEDED);
+            assertThat(importRow(truck)).isEqualTo(Outcome.SUPERSEDED);
+            assertThat(exportRow()).isEqualTo(expected);
+            assertThat(partition.state.getTrucks().getTruckCount()).isOne();
+            partition = new SimulatedPartition(0);
+            importRow(expected);
+        }
+        applyUpdate(REMOVAL);
+        PARTIAL_UPDATES.forEach(this::applyUpdate);
+        assertThat(partition.state.getTrucks().getTruckCount()).isZero();
+    }
+
+    @Test
+    void valuesOfAnExpiredTombstoneCompleteNoTruck() {
+        applyUpdate(REMOVAL);
+        PARTIAL_UPDATES.forEach(this::applyUpdate);
+        Update removal = exportRow();
+        expireTombstones();
+
+        assertThat(importRow(removal)).isEqualTo(Outcome.SUPERSEDED);
+        assertThat(partition.state.getTrucks().getRowCount()).isZero();
+    }
+
+    @Test
+    void lostTruckIsRestoredAlthoughAnotherWasRemovedLater() {
+        applyUpdate(REMOVAL.toBuilder().setTimeMs(900).build());
+        expireTombstones();
+
+        assertThat(importRow(createExportedTruck("lost", 5))).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void backupFromBeforeAnEvictedRemovalIsRefused() {
+        int truckCount = 25_500;
+        List<Operation.Builder> operations = IntStream.range(0, truckCount)
+                .mapToObj(index -> Operation.newBuilder().setTruckId(ByteString.copyFromUtf8("T" + index)))
+                .toList();
+        UpdateBatch.Builder removals = UpdateBatch.newBuilder().setSessionId(1);
+        for (int index = 0; index < truckCount; index++) {
+            removals.addOperations(operations
+                    .get(index)
+                    .setGrant(Grant.newBuilder().setEpoch(1))
+                    .addUpdates(REMOVAL.toBuilder().setTimeMs(index + 10)));
+        }
+        partition.executeBatch(removals);
+        expireTombstones();
+
+        assertThat(importRow(createExportedTruck("T0", 5))).isEqualTo(Outcome.BACKUP_TOO_OLD);
+        assertThat(importRow(createExportedTruck("T25000", 5))).isEqualTo(Outcome.SUPERSEDED);
+        applyUpdate("T1", FieldUpdate.newBuilder().setPrice(1).setTimeMs(50_000).build());
+        assertThat(importRow(createExportedTruck("T1", 5))).isEqualTo(Outcome.BACKUP_TOO_OLD);
+        assertThat(partition.state.getTrucks().getTruckCount()).isZero();
+        assertThat(importRow(createExportedTruck("lost", 3_000))).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an export lacks the expired removals of absent trucks",
+            withExceptions = AssertionError.class)
+    void expiredRemovalHoldsInAClusterThatWasRestoredSince() {
+        applyUpdate(TRUCK);
+        Update truck = exportRow();
+        applyUpdate(REMOVAL);
+        expireTombstones();
+        List<Update> newBackup =
+                partition.listRows().stream().map(_ -> exportRow()).toList();
+        partition = new SimulatedPartition(0);
+        newBackup.forEach(this::importRow);
+
+        assertThat(importRow(truck)).isEqualTo(Outcome.SUPERSEDED);
+    }
+
+    private static Update createExportedTruck(String truckId, long timeMs) {
+        Update.Builder truck = TestUpdates.createTruck(truckId, 0).setObservedAtMs(timeMs);
+        truck.getFieldTimesMsBuilder().setFullUpdate(timeMs);
+        return truck.build();
+    }
+
+    private void expireTombstones() {
+        partition.advanceAge(Duration.ofHours(50));
+        new RowCollector(partition, new SimulatedFleet(1)).expireTombstones(1);
+        assertThat(partition.state.getTrucks().getRowCount()).isZero();
+        partition.restartFromSnapshot();
+    }
+
+    private Update exportRow() {
+        return RowMessages.toUpdate(partition.state.getTrucks().getRow(0));
+    }
+
+    private Outcome importRow(Update exported) {
+        return applyUpdate(exported.getTruckId(), UpdateValidator.validateUpdate(exported, 0));
     }
 
     private void assertRemovalHoldsAfter(Duration delay) {
@@ -44,11 +158,17 @@ class OldBackupTest {
     }
 
     private void applyUpdate(FieldUpdate update) {
-        Operation.Builder operation = Operation.newBuilder().setTruckId(ByteString.copyFromUtf8("T"));
+        applyUpdate("T", update);
+    }
+
+    private Outcome applyUpdate(String truckId, FieldUpdate update) {
+        Operation.Builder operation = Operation.newBuilder().setTruckId(ByteString.copyFromUtf8(truckId));
         Grant grant = partition
                 .executeOperation(operation.clone().setFirstOwner(0))
                 .getRedirects(0)
                 .getGrant();
-        partition.executeOperation(operation.setGrant(grant).addUpdates(update));
+        return partition
+                .executeOperation(operation.setGrant(grant).addUpdates(update))
+                .getOutcomes(0);
     }
 }

@@ -11,7 +11,10 @@ import com.dellwyn.skyline.server.proto.partition.Operation;
 import com.dellwyn.skyline.server.proto.partition.Outcome;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition whose only clock is wrong for a while. */
@@ -74,11 +77,7 @@ class WrongClockTest {
         assertThat(live.frames.getLast().trucks()).hasSize(1);
     }
 
-    /** The same log results if the clock was right, is a minute behind now, and the price is 59 s late. */
     @Test
-    @ExpectedToFail(
-            value = "a single clock that was under 5 minutes ahead blocks updates for that long",
-            withExceptions = AssertionError.class)
     void timeFromAClockThatWasAMinuteAheadBlocksNoUpdate() {
         applyUpdate(partition, NOW_MS + 60_000, TRUCK);
         partition.advanceAge(Duration.ofSeconds(1));
@@ -88,9 +87,6 @@ class WrongClockTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a backup's wrong times win once they are under 5 minutes ahead",
-            withExceptions = AssertionError.class)
     void backupWithWrongTimesUndoesNoUpdateAfterTheClockHasReachedThem() {
         applyUpdate(partition, NOW_MS + DAY_MS, TRUCK);
         FieldUpdate backup = UpdateValidator.validateUpdate(exportRow(partition), NOW_MS);
@@ -99,6 +95,103 @@ class WrongClockTest {
         applyUpdate(partition, NOW_MS + DAY_MS, backup);
 
         assertThat(exportRow(partition).getPricePerMile()).isEqualTo(7);
+    }
+
+    /** The same log results if the clock is right and the price is a minute late. */
+    @Test
+    @ExpectedToFail(
+            value = "while the only clock is ahead, its times supersede a tracker's",
+            withExceptions = AssertionError.class)
+    void clockThatIsStillAheadBlocksNoUpdate() {
+        applyUpdate(partition, NOW_MS + 60_000, TRUCK);
+        partition.advanceAge(Duration.ofSeconds(1));
+
+        assertThat(applyUpdate(partition, NOW_MS + 61_000, createPrice(2, NOW_MS + 1_000)))
+                .isEqualTo(Outcome.APPLIED);
+    }
+
+    /** The clock steps back by a minute, 10 s after it assigned a time. The offsets are from the present clock. */
+    @ParameterizedTest
+    @CsvSource({"-11000, SUPERSEDED", "-9000, APPLIED", "20000, APPLIED", "40000, SUPERSEDED", "51000, APPLIED"})
+    void stepLowersATimeOnlyForALaterUpdateThatAgreesWithThePresentClock(long offsetMs, Outcome expected) {
+        applyUpdate(partition, NOW_MS + 50_000, TRUCK);
+        partition.advanceAge(Duration.ofSeconds(10));
+        partition.restartFromSnapshot();
+
+        assertThat(applyUpdate(partition, NOW_MS, createPrice(2, NOW_MS + offsetMs)))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void lateUpdateLowersNoTimeWithoutAStepAndNoTimeOfATracker() {
+        applyUpdate(partition, NOW_MS, TRUCK);
+        partition.advanceAge(Duration.ofSeconds(10));
+        assertThat(applyUpdate(partition, NOW_MS + 10_000, createPrice(2, NOW_MS - 1)))
+                .isEqualTo(Outcome.SUPERSEDED);
+
+        applyUpdate(partition, NOW_MS + 10_000, createPrice(3, NOW_MS + 200_000));
+        applyUpdate(partition, NOW_MS + 10_000, TRUCK);
+
+        assertThat(applyUpdate(partition, NOW_MS + 11_000, createPrice(4, NOW_MS + 11_000)))
+                .isEqualTo(Outcome.SUPERSEDED);
+    }
+
+    /** Both backups have wrong times, and the row no longer has those of the first when it is corrected. */
+    @ParameterizedTest
+    @CsvSource({"60000, true", "60000, false", "340000, true", "340000, false", "86400000, true", "86400000, false"})
+    void noBackupFromBeforeACorrectionUndoesARemovalOrAReturn(long leadMs, boolean endsRemoved) {
+        applyUpdate(partition, NOW_MS + leadMs, TRUCK);
+        Update truck = exportRow(partition);
+        applyUpdate(partition, NOW_MS + leadMs + 5, REMOVAL);
+        Update removal = exportRow(partition);
+        applyUpdate(
+                partition,
+                NOW_MS + 10,
+                (endsRemoved ? REMOVAL : TRUCK)
+                        .toBuilder().setTimeMs(NOW_MS + 100).build());
+        Update expected = exportRow(partition);
+        assertThat(expected.getRemove()).isEqualTo(endsRemoved);
+        SimulatedPartition restored = new SimulatedPartition(0);
+        importRow(restored, NOW_MS + 200, expected);
+
+        for (SimulatedPartition target : List.of(partition, restored)) {
+            target.restartFromSnapshot();
+            for (long delayMs : new long[] {200, leadMs - 1_000, 2 * leadMs}) {
+                assertThat(importRow(target, NOW_MS + delayMs, truck)).isEqualTo(Outcome.SUPERSEDED);
+                assertThat(importRow(target, NOW_MS + delayMs, removal)).isEqualTo(Outcome.SUPERSEDED);
+            }
+            assertThat(exportRow(target)).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void backupFromAfterACorrectionRestoresLostUpdates() {
+        SimulatedPartition copy = new SimulatedPartition(0);
+        for (SimulatedPartition target : List.of(partition, copy)) {
+            applyUpdate(target, NOW_MS + DAY_MS, TRUCK);
+            applyUpdate(target, NOW_MS, createPrice(7_000, NOW_MS + 100));
+        }
+        applyUpdate(partition, NOW_MS + 200, createPrice(8_000, NOW_MS + 200));
+
+        importRow(copy, NOW_MS + 300, exportRow(partition));
+
+        assertThat(exportRow(copy).getPricePerMile()).isEqualTo(8);
+    }
+
+    @Test
+    void secondImportUndoesNoUpdateThatPrecededTheFirst() {
+        applyUpdate(partition, NOW_MS + DAY_MS, TRUCK);
+        SimulatedPartition live = new SimulatedPartition(0);
+        applyUpdate(live, NOW_MS, TRUCK.toBuilder().setPrice(7_000).build());
+
+        importRow(live, NOW_MS, exportRow(partition));
+        importRow(live, NOW_MS + DAY_MS, exportRow(partition));
+
+        assertThat(exportRow(live).getPricePerMile()).isEqualTo(7);
+    }
+
+    private static Outcome importRow(SimulatedPartition target, long clockMs, Update exported) {
+        return applyUpdate(target, clockMs, UpdateValidator.validateUpdate(exported, clockMs));
     }
 
     private static Outcome applyUpdate(SimulatedPartition target, long clockMs, FieldUpdate update) {

@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong wall clocks and the expiry of positions, on three nodes. */
 final class ClusterTimeTest {
@@ -103,9 +102,6 @@ final class ClusterTimeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restart of all replicas loses an idle partition's age since its last entry",
-            withExceptions = AssertionError.class)
     void frequentRestartsOfAllNodesDoNotPreventExpiry() {
         SeedRunner.runSeed(1, simulation -> {
             SimulatedCluster cluster = startCluster(simulation, 300);

@@ -6,9 +6,7 @@ import com.dellwyn.skyline.server.proto.partition.Freeze;
 import com.dellwyn.skyline.server.proto.partition.Handoff;
 import com.dellwyn.skyline.server.proto.partition.Ownership;
 import com.dellwyn.skyline.server.proto.partition.Release;
-import com.dellwyn.skyline.server.proto.partition.RowList;
 import com.dellwyn.skyline.server.proto.partition.Settle;
-import com.dellwyn.skyline.server.proto.partition.WriterState;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,37 +50,36 @@ public final class HandoffProtocol {
 
     /** Runs the remaining steps of the latest handoff to {@code target}. */
     public void finishHandoff(int target) {
-        record Progress(Handoff handoff, RowList frozenRows, List<WriterState> writers, long ageMs) {}
+        record Progress(Handoff handoff, Adopt.Builder adopt) {}
         while (true) {
-            Progress progress = source.readState(state -> new Progress(
-                    state.getHandoffs().getOutgoing(target),
-                    state.getHandoffs().copyFrozenRows(target),
-                    state.getWriters()
-                            .copyForTrucks(
-                                    state.getHandoffs().getOutgoing(target).getTruckIdsList(), state.getAgeMs()),
-                    state.getAgeMs()));
+            Progress progress = source.readState(state -> {
+                Handoff outgoing = state.getHandoffs().getOutgoing(target);
+                return new Progress(
+                        outgoing,
+                        Adopt.newBuilder()
+                                .setSource(source.getPartition())
+                                .setFreezeSequence(outgoing.getFreezeSequence())
+                                .setSourceAgeMs(state.getAgeMs())
+                                .addAllWriters(
+                                        state.getWriters().copyForTrucks(outgoing.getTruckIdsList(), state.getAgeMs()))
+                                .setWriterWatermarkMs(state.getWriters().getWatermarkMs())
+                                .setTrucks(state.getHandoffs().copyFrozenRows(target)));
+            });
             Handoff handoff = progress.handoff();
             if (handoff.getFreezeSequence() == getSettledFreezeSequence(target)) {
                 return;
             }
             if (handoff.getReleaseSequence() == 0) {
-                adoptAndRelease(handoff, progress.frozenRows(), progress.writers(), progress.ageMs());
+                adoptAndRelease(handoff, progress.adopt());
             } else {
                 settleHandoff(handoff);
             }
         }
     }
 
-    private void adoptAndRelease(Handoff handoff, RowList frozenRows, List<WriterState> writers, long ageMs) {
-        long adoptSequence = remotes.commitStep(
-                handoff.getPeer(),
-                Command.newBuilder()
-                        .setAdopt(Adopt.newBuilder()
-                                .setSource(source.getPartition())
-                                .setFreezeSequence(handoff.getFreezeSequence())
-                                .setSourceAgeMs(ageMs)
-                                .addAllWriters(writers)
-                                .setTrucks(frozenRows)));
+    private void adoptAndRelease(Handoff handoff, Adopt.Builder adopt) {
+        long adoptSequence =
+                remotes.commitStep(handoff.getPeer(), Command.newBuilder().setAdopt(adopt));
         source.commitCommand(Command.newBuilder()
                 .setRelease(Release.newBuilder()
                         .setTarget(handoff.getPeer())

@@ -36,6 +36,10 @@ public final class LeaderTasks {
     private static final Duration PREPARATION_RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(2);
     private static final Duration MIN_EXPIRY_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MIN_AGE_ENTRY_INTERVAL = Duration.ofSeconds(1);
+
+    /** A restart of all replicas loses about one part in this many of the leadership before it. */
+    private static final int AGE_ENTRY_DIVISOR = 20;
 
     private final NodeRuntime runtime;
     private final LedPartition local;
@@ -102,6 +106,33 @@ public final class LeaderTasks {
                     maxDelay.multipliedBy(6).dividedBy(10),
                     () -> collector.expirePositions(
                             positionTtl, unrecordedAgeMs.getAsLong() > maxDelay.toMillis() / 10));
+            executor.execute(() -> runAttempt(() -> {
+                if (local.readState(state -> state.getRestarts().getSkippedCount()) > 0) {
+                    recordAgeUntil(maxDelay);
+                }
+            }));
+        }
+    }
+
+    /**
+     * A restart of all replicas loses the age since the last entry, so frequent ones would prevent expiry in an idle
+     * partition. One that has restarted before commits empty entries, whose interval grows with the leadership until the
+     * scans are more frequent.
+     */
+    private void recordAgeUntil(Duration maxInterval) {
+        long startMs = runtime.getMonotonicMs();
+        Duration interval = MIN_AGE_ENTRY_INTERVAL;
+        while (!executor.isShutdown() && interval.compareTo(maxInterval) < 0) {
+            Duration delay = interval;
+            runAttempt(() -> {
+                Tasks.sleepFor(runtime, delay);
+                if (unrecordedAgeMs.getAsLong() > delay.toMillis() / 2) {
+                    collector.recordAge(positionTtl);
+                }
+            });
+            interval = Comparators.max(
+                    MIN_AGE_ENTRY_INTERVAL,
+                    Duration.ofMillis((runtime.getMonotonicMs() - startMs) / AGE_ENTRY_DIVISOR));
         }
     }
 

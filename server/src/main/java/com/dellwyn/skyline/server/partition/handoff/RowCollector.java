@@ -95,14 +95,20 @@ public final class RowCollector {
     /** Marks the trucks that have had no position update for {@code ttl} of the partition's age. */
     public void expirePositions(Duration ttl, boolean isIdle) {
         record Scan(RowView view, PositionExpiry expiry) {}
-        if (isIdle && local.readState(state -> state.getTrucks().getRowCount()) > 0) {
-            // Only an entry advances the age.
-            commitExpiry(List.of(), ttl);
+        if (isIdle) {
+            recordAge(ttl);
         }
         Scan scan = local.readState(
                 state -> new Scan(state.getTrucks().openView(), state.createPositionExpiry(ttl.toMillis())));
         Lists.partition(selectRows(scan.view(), scan.expiry()::isDue), MAX_ROWS_PER_ENTRY)
                 .forEach(batch -> commitExpiry(batch, ttl));
+    }
+
+    /** Commits an empty entry, because only an entry advances the age, unless the partition has no row. */
+    void recordAge(Duration ttl) {
+        if (local.readState(state -> state.getTrucks().getRowCount()) > 0) {
+            commitExpiry(List.of(), ttl);
+        }
     }
 
     private void commitExpiry(List<Ownership> trucks, Duration ttl) {

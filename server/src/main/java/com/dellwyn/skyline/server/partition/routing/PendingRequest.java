@@ -28,6 +28,16 @@ final class PendingRequest {
             "this update or an earlier one of its truck adds a truck, fixes or a longer equipment name, or has a new"
                     + " writer_id, but a node has no memory for that; raise heap_mb of the node that status names, or add nodes");
 
+    private static final Status FORGOTTEN =
+            Status.UNKNOWN.withDescription("update_number is too old to tell whether an earlier attempt was applied");
+    private static final Status SEND_TIME_REFUSED = Status.UNKNOWN.withDescription(
+            "first_sent_at_ms of this update or an earlier one of its truck is too far from the cluster's clock to tell"
+                    + " whether an earlier attempt was applied");
+    private static final Status BACKUP_TOO_OLD = Statuses.createInvalidArgument(
+                    "observed_at_ms is older than the removals that this cluster remembers, so the truck may have been removed"
+                            + " since its export; restore into an empty cluster, or send it without field_times_ms")
+            .getStatus();
+
     /** Callers encode a larger response off the router's thread. */
     private static final int MAX_INLINE_RESULT_COUNT = 256;
 
@@ -81,17 +91,21 @@ final class PendingRequest {
     }
 
     void setOutcome(int index, int partition, BatchResult batch, int outcomeIndex) {
-        if (batch.getOutcomes(outcomeIndex) == Outcome.NO_MEMORY) {
-            setError(index, NO_MEMORY);
-            return;
+        switch (batch.getOutcomes(outcomeIndex)) {
+            case NO_MEMORY -> setError(index, NO_MEMORY);
+            case FORGOTTEN -> setError(index, FORGOTTEN);
+            case BACKUP_TOO_OLD -> setError(index, BACKUP_TOO_OLD);
+            case SEND_TIME_REFUSED ->
+                setResult(
+                        index,
+                        UpdateResult.newBuilder()
+                                .setError(Statuses.toError(SEND_TIME_REFUSED))
+                                .setClusterTimeMs(batch.getAcceptedSendTimeMs()));
+            default -> setResult(index, createAcknowledgement(partition, batch, outcomeIndex));
         }
-        if (batch.getOutcomes(outcomeIndex) == Outcome.FORGOTTEN) {
-            setError(
-                    index,
-                    Status.UNKNOWN.withDescription(
-                            "update_number is too old to tell whether an earlier attempt was applied"));
-            return;
-        }
+    }
+
+    private static UpdateResult.Builder createAcknowledgement(int partition, BatchResult batch, int outcomeIndex) {
         UpdateResult.Builder result = UpdateResult.newBuilder()
                 .setPartition(partition)
                 .setSequence(batch.getSequence())
@@ -106,7 +120,7 @@ final class PendingRequest {
                 result.setRemoved(true);
             }
         }
-        setResult(index, result);
+        return result;
     }
 
     void setError(int index, Status status) {

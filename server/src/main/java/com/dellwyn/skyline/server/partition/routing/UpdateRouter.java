@@ -310,10 +310,16 @@ public final class UpdateRouter implements AutoCloseable {
             } else if (outcome == Outcome.APPLIED
                     || outcome == Outcome.SUPERSEDED
                     || outcome == Outcome.FORGOTTEN
+                    || outcome == Outcome.SEND_TIME_REFUSED
+                    || outcome == Outcome.BACKUP_TOO_OLD
                     || (outcome == Outcome.NO_MEMORY && !truck.isLookup)) {
                 int endIndex = outcomeIndex + batch.message.getOperations(index).getUpdatesCount();
                 for (; outcomeIndex < endIndex; outcomeIndex++) {
                     truck.finishNext(partition, result, outcomeIndex);
+                }
+                // The truck's later updates must not overtake the refused one.
+                while (!truck.isFinished() && result.getOutcomes(endIndex - 1) == Outcome.SEND_TIME_REFUSED) {
+                    truck.finishNext(partition, result, endIndex - 1);
                 }
                 owners.putOwner(truck.hash, partition);
                 if (!truck.isFinished()) {

@@ -66,6 +66,9 @@ public final class UpdateValidator {
             throw Statuses.createInvalidArgument(
                     "remove is true, so price_per_mile, rating, hours_left, fixes, equipment and available must be absent");
         }
+        if (update.hasFirstSentAtMs() && !update.hasUpdateNumber()) {
+            throw Statuses.createInvalidArgument("update_number is missing, but first_sent_at_ms requires it");
+        }
         if (update.getExpired() && update.getFixesCount() == 0) {
             throw Statuses.createInvalidArgument("expired is true, so the update must have the fixes that are expired");
         }
@@ -114,28 +117,19 @@ public final class UpdateValidator {
         }
         long firstPendingNumber =
                 validateRange("first_pending_number", request.getFirstPendingNumber(), 0, MAX_UPDATE_NUMBER);
-        return UpdateId.newBuilder()
+        UpdateId.Builder id = UpdateId.newBuilder()
                 .setWriterId(request.getWriterId())
                 .setNumber(
                         validateRange("update_number", update.getUpdateNumber(), firstPendingNumber, MAX_UPDATE_NUMBER))
-                .setFirstPendingNumber(firstPendingNumber)
-                .build();
+                .setFirstPendingNumber(firstPendingNumber);
+        // The partition checks the time, so that it can return a valid one.
+        return (update.hasFirstSentAtMs() ? id.setFirstSentAtMs(update.getFirstSentAtMs()) : id).build();
     }
 
     /** Returns the position of the first fix of {@code update}, which decides a truck's region. */
     static FacePoint getPosition(FieldUpdate update) {
         ByteBuffer fixes = update.getFixes().asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
         return FacePoint.fromE7(fixes.getInt(), fixes.getInt());
-    }
-
-    /** Gives an exported removal the empty {@code field_times_ms} without which its time would be refused. */
-    public static Update makeRestorable(Update exported, long nowMs) {
-        long timeMs = exported.getObservedAtMs();
-        return EPOCH_SECONDS.contains(timeMs) || timeMs > nowMs + MAX_CLOCK_LEAD_MS
-                ? exported.toBuilder()
-                        .setFieldTimesMs(exported.getFieldTimesMs())
-                        .build()
-                : exported;
     }
 
     private static long validateTime(String name, long timeMs, long nowMs) {
@@ -171,6 +165,10 @@ public final class UpdateValidator {
         if (times.hasRemoval() && update.getRemove()) {
             throw Statuses.createInvalidArgument("remove is true, so field_times_ms.removal must be absent");
         }
+        if (times.hasExpiredRemoval() && (times.hasRemoval() || update.getRemove())) {
+            throw Statuses.createInvalidArgument(
+                    "field_times_ms.expired_removal is set, so remove and field_times_ms.removal must be absent");
+        }
         long fullUpdateMs = times.hasFullUpdate()
                 ? validateExportedTime("field_times_ms.full_update", times.getFullUpdate())
                 : Rows.NEVER_MS;
@@ -179,7 +177,12 @@ public final class UpdateValidator {
                 .setRemovalMs(
                         times.hasRemoval()
                                 ? validateExportedTime("field_times_ms.removal", times.getRemoval())
-                                : Rows.NEVER_MS);
+                                : Rows.NEVER_MS)
+                .setLoweredMs(validateExportedTime("field_times_ms.lowered", times.getLowered()));
+        if (times.hasExpiredRemoval()) {
+            stored.setRemovalExpired(true)
+                    .setRemovalMs(validateExportedTime("field_times_ms.expired_removal", times.getExpiredRemoval()));
+        }
         for (Field field : Field.ALL) {
             FieldDescriptor descriptor = Objects.requireNonNull(TIME_DESCRIPTORS.get(field));
             long timeMs = update.getObservedAtMs();

@@ -32,6 +32,7 @@ public final class Directory {
     private final RowTable trucks;
     private final RowTable pointers;
     private final Map<Integer, Long> grantFences = new TreeMap<>();
+    private final ExpiredRemovals expiredRemovals = new ExpiredRemovals();
     private int epochFloor;
     private long versionFloor;
     private long expirySequence;
@@ -47,17 +48,17 @@ public final class Directory {
     Redirect findOwner(ByteString id, long sequence) {
         int slot = trucks.findSlot(id);
         if (slot != RowTable.NO_SLOT) {
-            return createGrant(partition, trucks.getEpoch(slot), sequence);
+            return createGrant(id, partition, trucks.getEpoch(slot), sequence);
         }
         slot = pointers.findSlot(id);
         return slot == RowTable.NO_SLOT
                 ? null
-                : createGrant(Rows.getOwner(pointers.getRow(slot)), pointers.getEpoch(slot), sequence);
+                : createGrant(id, Rows.getOwner(pointers.getRow(slot)), pointers.getEpoch(slot), sequence);
     }
 
     Redirect registerOwner(ByteString id, int owner, Effects effects) {
         pointers.putRow(id, Rows.createPointer(id, owner, REGISTRATION_AGE_MS), epochFloor + 1);
-        return createGrant(owner, epochFloor + 1, effects.sequence);
+        return createGrant(id, owner, epochFloor + 1, effects.sequence);
     }
 
     /** Returns whether {@code grant} proves that {@code id}, which has no row here, exists nowhere. */
@@ -137,15 +138,23 @@ public final class Directory {
     }
 
     /** Deletes the row in {@code slot} if it is a tombstone past retention. This must be the truck's directory. */
-    void expireTombstone(int slot, Effects effects) {
+    void expireTombstone(int slot, int formatVersion, Effects effects) {
         byte[] row = trucks.getRow(slot);
         if (isExpiredTombstone(row, effects.ageMs)) {
             epochFloor = Math.max(epochFloor, trucks.getEpoch(slot));
             versionFloor = Math.max(versionFloor, Rows.getVersion(row));
             expirySequence = effects.sequence;
             grantFences.put(partition, effects.sequence);
+            if (formatVersion > FormatThree.VERSION) {
+                expiredRemovals.recordTombstone(row);
+            }
             trucks.removeRow(Rows.getId(row));
         }
+    }
+
+    /** Returns an estimate of the heap usage, without the pointers. */
+    long getByteCount() {
+        return expiredRemovals.getByteCount();
     }
 
     public static boolean isExpiredTombstone(byte[] row, long ageMs) {
@@ -153,11 +162,13 @@ public final class Directory {
     }
 
     void saveTo(SnapshotHeader.Builder header) {
-        header.setDirectory(DirectoryState.newBuilder()
+        DirectoryState.Builder state = DirectoryState.newBuilder()
                 .setEpochFloor(epochFloor)
                 .setVersionFloor(versionFloor)
                 .setExpirySequence(expirySequence)
-                .putAllGrantFences(grantFences));
+                .putAllGrantFences(grantFences);
+        expiredRemovals.saveTo(state);
+        header.setDirectory(state);
     }
 
     void restoreFrom(SnapshotHeader header) {
@@ -166,17 +177,17 @@ public final class Directory {
         versionFloor = state.getVersionFloor();
         expirySequence = state.getExpirySequence();
         grantFences.putAll(state.getGrantFencesMap());
+        expiredRemovals.restoreFrom(state);
     }
 
-    private Redirect createGrant(int owner, int epoch, long sequence) {
-        return Redirect.newBuilder()
-                .setOwner(owner)
-                .setGrant(Grant.newBuilder()
-                        .setDirectory(partition)
-                        .setSequence(sequence)
-                        .setEpoch(epoch)
-                        .setVersionFloor(versionFloor)
-                        .setExpirySequence(expirySequence))
-                .build();
+    private Redirect createGrant(ByteString id, int owner, int epoch, long sequence) {
+        Grant.Builder grant = Grant.newBuilder()
+                .setDirectory(partition)
+                .setSequence(sequence)
+                .setEpoch(epoch)
+                .setVersionFloor(versionFloor)
+                .setExpirySequence(expirySequence);
+        expiredRemovals.addToGrant(id, grant);
+        return Redirect.newBuilder().setOwner(owner).setGrant(grant).build();
     }
 }

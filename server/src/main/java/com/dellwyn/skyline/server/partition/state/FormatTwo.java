@@ -39,6 +39,7 @@ final class FormatTwo {
     static byte[] completeRow(byte[] row) {
         Rows.setPositionAgeMs(row, Rows.getStoredAgeMs(row));
         Rows.setVerifiedTimeMs(row, Rows.NEVER_MS);
+        Rows.setBackupFenceMs(row, Rows.NEVER_MS);
         String name = TruckRecord.getEquipment(row);
         Rows.setFlag(
                 row,

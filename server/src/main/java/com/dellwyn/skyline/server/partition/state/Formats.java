@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses and checks log entries and rows. Every method throws IllegalArgumentException for malformed input. */
 public final class Formats {
     /** The version in which log entries and snapshots are written. All earlier ones are read. */
-    public static final int VERSION = 3;
+    public static final int VERSION = 4;
 
     private Formats() {}
 
@@ -76,6 +76,7 @@ public final class Formats {
     private static void checkTimes(UpdateTimes times) {
         checkRange("field_ms count", times.getFieldMsCount(), Field.ALL.size(), Field.ALL.size());
         checkRange("removal_ms", times.getRemovalMs(), Rows.NEVER_MS, Rows.MAX_TIME_MS);
+        checkRange("lowered_ms", times.getLoweredMs(), 0, Rows.MAX_TIME_MS);
         for (Field field : Field.ALL) {
             checkRange("field_ms", times.getFieldMs(field.index), 0, Rows.MAX_TIME_MS);
             if (field.isIn(Field.REQUIRED_MASK)) {
@@ -89,6 +90,7 @@ public final class Formats {
         return switch (version) {
             case FormatOne.VERSION -> FormatOne.TRAILER_BYTES;
             case FormatTwo.VERSION -> FormatTwo.TRAILER_BYTES;
+            case FormatThree.VERSION -> FormatThree.TRAILER_BYTES;
             default -> Rows.TRAILER_BYTES;
         };
     }
@@ -98,6 +100,7 @@ public final class Formats {
         return switch (version) {
             case FormatOne.VERSION -> FormatOne.migrateRow(stored.toByteArray());
             case FormatTwo.VERSION -> FormatTwo.migrateRow(stored.toByteArray());
+            case FormatThree.VERSION -> FormatThree.migrateRow(stored.toByteArray());
             default -> stored.toByteArray();
         };
     }
@@ -107,6 +110,7 @@ public final class Formats {
         return switch (command.getFormatVersion()) {
             case FormatOne.VERSION -> FormatOne.applyUpdate(row, update, command.getTimeMs(), ageMs);
             case FormatTwo.VERSION -> FormatTwo.applyUpdate(row, update, command.getTimeMs(), ageMs);
+            case FormatThree.VERSION -> UpdateRules.correctAndMerge(row, update, command.getTimeMs(), ageMs);
             default -> UpdateRules.applyUpdate(row, update, command.getTimeMs(), ageMs);
         };
     }

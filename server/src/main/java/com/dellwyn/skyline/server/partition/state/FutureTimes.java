@@ -8,13 +8,43 @@ import java.util.Arrays;
 
 /**
  * Lowers the times that a wrong server clock assigned, so that they do not outrank correct updates. A time counts as
- * wrong if no client could send it now, and no client has sent it. See journal/n07-wrong-server-clock.md.
+ * wrong if no client has sent it, and either no client could send it now or the clock has stepped back since. See
+ * journal/n07-wrong-server-clock.md.
  */
 public final class FutureTimes {
     /** How far a client's time may be ahead of the cluster's clock. */
     public static final long MAX_CLOCK_LEAD_MS = Duration.ofMinutes(5).toMillis();
 
+    /** The clocks of two leaders may each differ from the median by 1 s. */
+    private static final long MAX_IGNORED_STEP_MS = 2_000;
+
     private FutureTimes() {}
+
+    /** Returns {@code row} with every correction that a client's time supports, and with the old times behind its fence. */
+    static byte[] correctAndFence(byte[] row, long observedAtMs, long nowMs, long ageMs) {
+        byte[] corrected = correctStep(correctRow(row, observedAtMs, nowMs, ageMs), observedAtMs, nowMs, ageMs);
+        if (corrected != row) {
+            raiseFence(corrected, Rows.getNewestTimeMs(row));
+        }
+        return corrected;
+    }
+
+    /**
+     * Lowers the times that are later than the row's last update by the present clock. The newest must still be ahead, and
+     * supersede a current {@code observedAtMs} that is closer to that clock than to the one that assigned it.
+     */
+    private static byte[] correctStep(byte[] row, long observedAtMs, long nowMs, long ageMs) {
+        if (!Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG)
+                || Rows.getNewestTimeMs(row) < Math.max(observedAtMs, nowMs + MAX_IGNORED_STEP_MS)) {
+            return row;
+        }
+        long lastUpdateMs = computeLastUpdateMs(row, nowMs, ageMs);
+        long cutoffMs = Math.max(lastUpdateMs, Rows.getVerifiedTimeMs(row));
+        long stepMs = Rows.getNewestTimeMs(row) - cutoffMs;
+        boolean isCurrent =
+                observedAtMs > Math.max(cutoffMs, nowMs - MAX_CLOCK_LEAD_MS) && observedAtMs <= nowMs + stepMs / 2;
+        return stepMs > MAX_IGNORED_STEP_MS && isCurrent ? lowerRow(row, cutoffMs, lastUpdateMs) : row;
+    }
 
     /**
      * Returns {@code row} with its wrong times at the moment of its last update. The clock may as well be behind now,
@@ -24,12 +54,20 @@ public final class FutureTimes {
         if (!isWrong(Rows.getNewestTimeMs(row), row, nowMs)) {
             return row;
         }
-        long lastUpdateMs = nowMs - Math.max(0, ageMs - Rows.getStoredAgeMs(row));
+        long lastUpdateMs = computeLastUpdateMs(row, nowMs, ageMs);
         if (observedAtMs < lastUpdateMs - MAX_CLOCK_LEAD_MS || observedAtMs > nowMs + MAX_CLOCK_LEAD_MS) {
             return row;
         }
+        return lowerRow(row, Math.max(nowMs, Rows.getVerifiedTimeMs(row)), lastUpdateMs);
+    }
+
+    /** The age never runs faster than real time, so the result is not too early. */
+    private static long computeLastUpdateMs(byte[] row, long nowMs, long ageMs) {
+        return nowMs - Math.max(0, ageMs - Rows.getStoredAgeMs(row));
+    }
+
+    private static byte[] lowerRow(byte[] row, long cutoffMs, long lastUpdateMs) {
         byte[] corrected = row.clone();
-        long cutoffMs = Math.max(nowMs, Rows.getVerifiedTimeMs(row));
         long floorMs = Math.max(lastUpdateMs, Rows.getVerifiedTimeMs(row) + 1);
         Rows.setAllTimesMs(corrected, lowerTimes(Rows.getAllTimesMs(row), cutoffMs, floorMs));
         return corrected;
@@ -37,19 +75,65 @@ public final class FutureTimes {
 
     /** Returns the exported {@code update} with its wrong times below those of {@code row}, which it must not undo. */
     static FieldUpdate correctBackup(FieldUpdate update, byte[] row, long nowMs) {
-        long[] timesMs = UpdateRules.getAllTimesMs(update);
-        long newestMs = Rows.getNewestTimeMs(row);
-        if (!isWrong(Longs.max(timesMs), row, nowMs)
-                || newestMs == Rows.NEVER_MS
-                || newestMs > nowMs + MAX_CLOCK_LEAD_MS) {
+        return needsCorrection(update, row, nowMs) ? lowerBackup(update, nowMs, findFloorMs(row)) : update;
+    }
+
+    /** Returns {@code update} with all of its times below those of {@code row}, if it was exported before they were lowered. */
+    static FieldUpdate demoteFencedBackup(FieldUpdate update, byte[] row) {
+        if (!precedesFence(update, row)) {
             return update;
         }
-        long oldestMs = Arrays.stream(Rows.getAllTimesMs(row))
+        long floorMs = findFloorMs(row);
+        return lowerBackup(update, floorMs - 1, floorMs);
+    }
+
+    /** Returns {@code row} with the fence of the exported {@code update}, and above the times that it lowers in that. */
+    static byte[] fenceBackup(byte[] row, FieldUpdate update, long nowMs) {
+        long loweredMs = update.getTimes().getLoweredMs();
+        boolean isLowered = needsCorrection(update, row, nowMs) && !precedesFence(update, row);
+        if (!isLowered && loweredMs <= Math.max(0, Rows.getBackupFenceMs(row))) {
+            return row;
+        }
+        byte[] fenced = row.clone();
+        raiseFence(
+                fenced, isLowered ? Math.max(loweredMs + 1, Longs.max(UpdateRules.getAllTimesMs(update))) : loweredMs);
+        return fenced;
+    }
+
+    private static boolean precedesFence(FieldUpdate update, byte[] row) {
+        long fenceMs = Rows.getBackupFenceMs(row);
+        return !Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG)
+                && update.getTimes().getLoweredMs() < fenceMs
+                && Longs.max(UpdateRules.getAllTimesMs(update)) <= fenceMs;
+    }
+
+    /** The fence rises strictly, so an export's copy of it shows whether the export precedes this call. */
+    private static void raiseFence(byte[] row, long timeMs) {
+        Rows.setBackupFenceMs(row, Math.min(Math.max(timeMs, Rows.getBackupFenceMs(row) + 1), Rows.MAX_TIME_MS));
+        Rows.setFlag(row, Rows.EVICTION_FENCE_FLAG, false);
+    }
+
+    private static boolean needsCorrection(FieldUpdate update, byte[] row, long nowMs) {
+        long newestMs = Rows.getNewestTimeMs(row);
+        return isWrong(Longs.max(UpdateRules.getAllTimesMs(update)), row, nowMs)
+                && newestMs != Rows.NEVER_MS
+                && newestMs <= nowMs + MAX_CLOCK_LEAD_MS;
+    }
+
+    /** Returns a time from which all distinct times of an update fit below those of {@code row}. */
+    private static long findFloorMs(byte[] row) {
+        long[] timesMs = Rows.getAllTimesMs(row);
+        long oldestMs = Arrays.stream(timesMs)
                 .filter(timeMs -> timeMs != Rows.NEVER_MS)
                 .min()
-                .orElseThrow();
-        long[] loweredMs = lowerTimes(timesMs, nowMs, oldestMs - timesMs.length);
-        UpdateTimes.Builder times = UpdateTimes.newBuilder()
+                .orElse(0);
+        return oldestMs - timesMs.length;
+    }
+
+    private static FieldUpdate lowerBackup(FieldUpdate update, long cutoffMs, long floorMs) {
+        long[] loweredMs = lowerTimes(UpdateRules.getAllTimesMs(update), cutoffMs, floorMs);
+        UpdateTimes.Builder times = update.getTimes().toBuilder()
+                .clearFieldMs()
                 .addAllFieldMs(Longs.asList(loweredMs).subList(0, Field.ALL.size()))
                 .setFullUpdateMs(loweredMs[Field.ALL.size()])
                 .setRemovalMs(loweredMs[Field.ALL.size() + 1]);

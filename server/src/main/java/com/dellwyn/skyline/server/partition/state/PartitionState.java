@@ -53,6 +53,7 @@ public final class PartitionState {
         writers.pruneIfDue(ageMs, ageMs + command.getElapsedMs());
         ageMs += command.getElapsedMs();
         writers.mergeStates(command.getAdopt().getWritersList(), ageMs);
+        writers.raiseWatermark(command.getAdopt().getWriterWatermarkMs());
         upgradeAgeMs = command.getFormatVersion() == FormatOne.VERSION ? ageMs : upgradeAgeMs;
         Effects effects = new Effects(sequence, ageMs);
         switch (command.getStepCase()) {
@@ -69,7 +70,8 @@ public final class PartitionState {
             case SETTLE -> handoffs.applySettle(command.getSettle(), effects);
             case RELOCATE -> relocateTrucks(command.getRelocate(), effects);
             case DROP_POINTERS -> directory.applyDropPointers(command.getDropPointers());
-            case EXPIRE_TOMBSTONES -> expireTombstones(command.getExpireTombstones(), effects);
+            case EXPIRE_TOMBSTONES ->
+                expireTombstones(command.getExpireTombstones(), command.getFormatVersion(), effects);
             case EXPIRE_POSITIONS -> expirePositions(command.getExpirePositions(), effects);
             case RESTART -> {
                 if (restarts.getRepairSequence() == sequence) {
@@ -169,6 +171,11 @@ public final class PartitionState {
         return pointers;
     }
 
+    /** Returns an estimate of the heap usage. */
+    public long getByteCount() {
+        return trucks.getByteCount() + pointers.getByteCount() + writers.getByteCount() + directory.getByteCount();
+    }
+
     public Writers getWriters() {
         return writers;
     }
@@ -198,7 +205,7 @@ public final class PartitionState {
         directory.saveTo(header);
         handoffs.saveTo(header);
         sessions.saveTo(header);
-        header.addAllWriters(writers.copyStates(ageMs));
+        header.addAllWriters(writers.copyStates(ageMs)).setWriterWatermarkMs(writers.getWatermarkMs());
         restarts.saveTo(header);
         return header.build();
     }
@@ -212,6 +219,7 @@ public final class PartitionState {
         handoffs.restoreFrom(header);
         sessions.restoreFrom(header);
         writers.mergeStates(header.getWritersList(), ageMs);
+        writers.raiseWatermark(header.getWriterWatermarkMs());
         restarts.restoreFrom(header);
     }
 
@@ -303,28 +311,30 @@ public final class PartitionState {
         if (refuseUpdates(operation, slot, result)) {
             return;
         }
-        byte[] row = slot == RowTable.NO_SLOT ? Rows.createEmptyRow(id, grant.getVersionFloor()) : trucks.getRow(slot);
+        byte[] row = slot == RowTable.NO_SLOT ? ExpiredRemovals.createFirstRow(id, grant) : trucks.getRow(slot);
         boolean hasAppeared = false;
-        boolean isRefused = false;
+        Outcome admission = Outcome.APPLIED;
         for (FieldUpdate update : operation.getUpdatesList()) {
-            // Before the update's number is recorded, so that a retry can apply it. Later updates must not overtake it.
-            isRefused = isRefused
-                    || (forbidsGrowth
-                            && (slot == RowTable.NO_SLOT
-                                    || enlargesRow(row, update, command)
-                                    || (update.hasId() && writers.exceedsReserve(update.getId()))));
-            if (isRefused) {
-                result.addOutcomes(Outcome.NO_MEMORY);
-                continue;
+            // A retry can apply an update with one of these outcomes. Later updates must not overtake it.
+            if (admission != Outcome.NO_MEMORY && admission != Outcome.SEND_TIME_REFUSED) {
+                admission = forbidsGrowth && needsMemory(slot, row, update, command)
+                        ? Outcome.NO_MEMORY
+                        : admitUpdate(id, update, command);
             }
-            Outcome admission = update.hasId() ? writers.admitUpdate(id, update.getId(), ageMs) : Outcome.APPLIED;
-            if (admission == Outcome.FORGOTTEN) {
+            if (admission == Outcome.SEND_TIME_REFUSED) {
+                result.setAcceptedSendTimeMs(writers.getAcceptedSendTimeMs(command.getTimeMs()));
+            }
+            if (admission != Outcome.APPLIED && admission != Outcome.SUPERSEDED) {
                 result.addOutcomes(admission);
                 continue;
             }
             byte[] next = admission == Outcome.APPLIED ? Formats.applyUpdate(row, update, command, ageMs) : row;
             if (next == null) {
                 result.addOutcomes(Outcome.NOT_FOUND);
+                continue;
+            }
+            if (next != row && UpdateRules.precedesEvictionFence(row, update)) {
+                result.addOutcomes(Outcome.BACKUP_TOO_OLD);
                 continue;
             }
             if (next != row && slot == RowTable.NO_SLOT) {
@@ -360,6 +370,16 @@ public final class PartitionState {
         }
     }
 
+    private Outcome admitUpdate(ByteString id, FieldUpdate update, Command command) {
+        return update.hasId() ? writers.admitUpdate(id, update.getId(), command.getTimeMs(), ageMs) : Outcome.APPLIED;
+    }
+
+    private boolean needsMemory(int slot, byte[] row, FieldUpdate update, Command command) {
+        return slot == RowTable.NO_SLOT
+                || enlargesRow(row, update, command)
+                || (update.hasId() && writers.exceedsReserve(update.getId()));
+    }
+
     private boolean enlargesRow(byte[] row, FieldUpdate update, Command command) {
         byte[] next = Formats.applyUpdate(row, update, command, ageMs);
         return next != null && next.length > row.length;
@@ -385,11 +405,11 @@ public final class PartitionState {
         }
     }
 
-    private void expireTombstones(ExpireTombstones expiry, Effects effects) {
+    private void expireTombstones(ExpireTombstones expiry, int formatVersion, Effects effects) {
         for (Ownership truck : expiry.getTrucksList()) {
             int slot = trucks.findSlotAtEpoch(truck);
             if (slot != RowTable.NO_SLOT && !handoffs.isLocked(slot)) {
-                directory.expireTombstone(slot, effects);
+                directory.expireTombstone(slot, formatVersion, effects);
             }
         }
     }

@@ -33,9 +33,6 @@ public final class RowMessages {
                 .setRemove(isRemoved)
                 .setObservedAtMs(observedAtMs);
         int fieldMask = Rows.getFieldMask(row);
-        if (fieldMask == 0) {
-            return update.build();
-        }
         FieldTimes.Builder times = FieldTimes.newBuilder();
         for (Field field : Field.ALL) {
             if (field.isIn(fieldMask)) {
@@ -52,7 +49,12 @@ public final class RowMessages {
             times.setFullUpdate(Rows.getFullUpdateTimeMs(row));
         }
         if (!isRemoved && Rows.getRemovalTimeMs(row) != NEVER_MS) {
-            times.setRemoval(Rows.getRemovalTimeMs(row));
+            LongConsumer timeSetter =
+                    Rows.hasFlag(row, Rows.REMOVAL_EXPIRED_FLAG) ? times::setExpiredRemoval : times::setRemoval;
+            timeSetter.accept(Rows.getRemovalTimeMs(row));
+        }
+        if (Rows.getBackupFenceMs(row) != NEVER_MS && !Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG)) {
+            times.setLowered(Rows.getBackupFenceMs(row));
         }
         return update.setFieldTimesMs(times).build();
     }

@@ -16,8 +16,8 @@ import java.util.stream.LongStream;
  * <ul>
  *   <li>A truck, or an absent one, which is removed or incomplete: the record, then a little-endian trailer. That has
  *       the version (8 bytes), the time of each {@link Field} but the fixes (6 each), the time of the newest full update
- *       (6) and of the newest removal (6), the stored age (6), the position's age (6), the verified time (6) and the
- *       flags (1). A field without a value has the time {@link #NEVER_MS}, and is zero or empty.
+ *       (6) and of the newest removal (6), the stored age (6), the position's age (6), the verified time (6), the
+ *       backup fence (6) and the flags (1). A field without a value has the time {@link #NEVER_MS}, and is zero or empty.
  *   <li>A pointer: only a record without fixes. The criteria hold the age, and the time of the fixes holds the owner.
  * </ul>
  */
@@ -39,12 +39,21 @@ public final class Rows {
 
     /**
      * The equipment is empty and from an earlier format. No update may have set it, because format 1 stored a removal's
-     * time there. {@link #getFlags} omits this flag.
+     * time there. {@link #getFlags} omits this flag and the following ones.
      */
     static final int MIGRATED_EMPTY_EQUIPMENT_FLAG = 8;
 
+    /** The tombstone of the removal has expired. It still supersedes older values, but partial updates end it. */
+    static final int REMOVAL_EXPIRED_FLAG = 16;
+
+    /** The backup fence is the newest removal that the directory had evicted at the row's creation. */
+    static final int EVICTION_FENCE_FLAG = 32;
+
+    /** Some time of the row was read from a server's clock. */
+    static final int CLOCK_TIME_FLAG = 64;
+
     static final int MAX_EQUIPMENT_BYTES = 32;
-    static final int TRAILER_BYTES = 69;
+    static final int TRAILER_BYTES = 75;
     static final byte[] NO_EQUIPMENT = {};
 
     private static final int TIME_BYTES = 6;
@@ -53,6 +62,7 @@ public final class Rows {
     private static final int STORED_AGE_INDEX = 7;
     private static final int POSITION_AGE_INDEX = 8;
     private static final int VERIFIED_TIME_INDEX = 9;
+    private static final int BACKUP_FENCE_INDEX = 10;
 
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -121,13 +131,15 @@ public final class Rows {
         return TruckRecord.getFixCount(row) > 0 && getFlags(row) == 0;
     }
 
-    /** Returns whether only a full update can make {@code row} a truck. */
+    /** Returns whether only a full update can make {@code row} a truck, or it has nothing but an expired removal. */
     public static boolean isRemoved(byte[] row) {
-        return !isTruck(row) && getRemovalTimeMs(row) != NEVER_MS;
+        return !isTruck(row)
+                && getRemovalTimeMs(row) != NEVER_MS
+                && (!hasFlag(row, REMOVAL_EXPIRED_FLAG) || getFieldMask(row) == 0);
     }
 
     public static int getFlags(byte[] row) {
-        return row[row.length - 1] & ~MIGRATED_EMPTY_EQUIPMENT_FLAG;
+        return row[row.length - 1] & (ABSENT_FLAG | UNAVAILABLE_FLAG | EXPIRED_FLAG);
     }
 
     static boolean hasFlag(byte[] row, int flag) {
@@ -219,6 +231,18 @@ public final class Rows {
 
     static void setVerifiedTimeMs(byte[] row, long timeMs) {
         writeTime(row, VERIFIED_TIME_INDEX, timeMs);
+    }
+
+    /**
+     * Returns the time up to which an export may be outdated although its times are newer than the row's: the newest that
+     * {@link FutureTimes} has lowered, or that of {@link #EVICTION_FENCE_FLAG}.
+     */
+    static long getBackupFenceMs(byte[] row) {
+        return readTime(row, BACKUP_FENCE_INDEX);
+    }
+
+    static void setBackupFenceMs(byte[] row, long timeMs) {
+        writeTime(row, BACKUP_FENCE_INDEX, timeMs);
     }
 
     /** Returns the partition's age at the arrival of the fixes. */

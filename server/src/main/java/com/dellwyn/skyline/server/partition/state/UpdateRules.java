@@ -6,6 +6,7 @@ import com.dellwyn.skyline.engine.model.Criteria;
 import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.proto.partition.Absence;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
+import com.google.common.primitives.Longs;
 
 /**
  * The update rules for one truck. A row holds only maxima: the newest value of each field, the newest full update and
@@ -37,6 +38,30 @@ public final class UpdateRules {
      * what later arrivals do.
      */
     static byte[] applyUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
+        if (update.hasTimes()) {
+            byte[] fenced = FutureTimes.fenceBackup(row, update, nowMs);
+            return correctAndMerge(fenced, FutureTimes.demoteFencedBackup(update, row), nowMs, ageMs);
+        }
+        if (update.hasTimeMs()) {
+            return correctAndMerge(
+                    FutureTimes.correctAndFence(row, update.getTimeMs(), nowMs, ageMs), update, nowMs, ageMs);
+        }
+        byte[] next = mergeUpdate(row, update, nowMs, ageMs);
+        if (nowMs > Rows.getNewestTimeMs(row)) {
+            Rows.setFlag(next, Rows.CLOCK_TIME_FLAG, true);
+        }
+        return next;
+    }
+
+    /** Returns whether {@code update} is of an export that may precede an evicted removal of the truck in {@code row}. */
+    static boolean precedesEvictionFence(byte[] row, FieldUpdate update) {
+        return update.hasTimes()
+                && Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG)
+                && Longs.max(getAllTimesMs(update)) <= Rows.getBackupFenceMs(row);
+    }
+
+    /** The part of {@link #applyUpdate} that format 3 had: it corrects only times that are over 5 minutes ahead. */
+    static byte[] correctAndMerge(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
         byte[] next;
         if (update.hasTimes()) {
             next = mergeUpdate(row, FutureTimes.correctBackup(update, row, nowMs), nowMs, ageMs);
@@ -60,14 +85,23 @@ public final class UpdateRules {
         long fullUpdateMs = Math.max(Rows.getFullUpdateTimeMs(row), getFullUpdateTimeMs(update, timeMs));
         fullUpdateMs = fullUpdateMs > removalMs ? fullUpdateMs : NEVER_MS;
         int newerMask = findNewerFields(row, update, timeMs, removalMs);
-        if (newerMask == 0 && removalMs == previousRemovalMs && fullUpdateMs == Rows.getFullUpdateTimeMs(row)) {
+        boolean wasRemovalExpired = Rows.hasFlag(row, Rows.REMOVAL_EXPIRED_FLAG);
+        boolean isRemovalExpired = (wasRemovalExpired && removalMs == previousRemovalMs)
+                || (update.getTimes().getRemovalExpired()
+                        && removalMs == update.getTimes().getRemovalMs());
+        if (newerMask == 0
+                && removalMs == previousRemovalMs
+                && isRemovalExpired == wasRemovalExpired
+                && fullUpdateMs == Rows.getFullUpdateTimeMs(row)) {
             return row;
         }
         int droppedMask = removalMs == previousRemovalMs ? 0 : findDroppedFields(row, removalMs) & ~newerMask;
         byte[] next = mergeFields(row, update, timeMs, newerMask, droppedMask);
         Rows.setRemovalTimeMs(next, removalMs);
         Rows.setFullUpdateTimeMs(next, fullUpdateMs);
-        boolean exists = fullUpdateMs != NEVER_MS || (removalMs == NEVER_MS && findMissingFields(next) == 0);
+        Rows.setFlag(next, Rows.REMOVAL_EXPIRED_FLAG, isRemovalExpired);
+        boolean exists = fullUpdateMs != NEVER_MS
+                || ((removalMs == NEVER_MS || isRemovalExpired) && findMissingFields(next) == 0);
         Rows.setFlag(next, Rows.ABSENT_FLAG, !exists);
         boolean existsThroughout = exists && Rows.isTruck(row);
         if (Field.FIXES.isIn(newerMask)) {

@@ -24,6 +24,9 @@ import java.util.TreeMap;
  *
  * <p>For each executed update of a remembered writer, the truck's owner has either a number for the truck that is no
  * lower, or a higher floor and the truck in the writer's filter. A handoff therefore needs no other writers.
+ *
+ * <p>For each executed update of an evicted writer, the owner's watermark is at least its {@code first_sent_at_ms}, and
+ * no update up to the watermark is executed. That holds whatever any clock says.
  */
 public final class Writers {
     private static final long RETENTION_MS = Duration.ofHours(1).toMillis();
@@ -40,6 +43,18 @@ public final class Writers {
 
     /** A writer with more trucks than this drops the numbers below its floor. */
     private static final int MAX_EXACT_TRUCK_COUNT = 64;
+
+    /**
+     * Most handoffs copy a writer that has a filter. Beyond this many of them, those that send {@code first_sent_at_ms}
+     * are evicted after {@link #MIN_RETRY_WINDOW_MS}.
+     */
+    private static final int MAX_IDLE_BULK_WRITER_COUNT = 256;
+
+    /** Beyond this many, they are evicted at once. */
+    private static final int MAX_BULK_WRITER_COUNT = 2_000;
+
+    /** Bounds how far one client's clock can raise the watermark above the send times of the others. */
+    private static final long MAX_SEND_TIME_LEAD_MS = Duration.ofSeconds(30).toMillis();
 
     private static final int FILTER_BITS_PER_TRUCK = 4;
     private static final long MIN_RETRY_WINDOW_MS = Duration.ofMinutes(1).toMillis();
@@ -61,6 +76,9 @@ public final class Writers {
 
         long lastUseAgeMs = Long.MIN_VALUE;
 
+        /** The highest {@code first_sent_at_ms} of an executed update, or 0. */
+        long newestSentAtMs;
+
         Writer(long id) {
             this.id = id;
         }
@@ -72,6 +90,7 @@ public final class Writers {
                     .setIdleMs(ageMs - lastUseAgeMs)
                     .putAllLastNumbers(new TreeMap<>(numbers))
                     .setTruckFilter(filter)
+                    .setNewestSentAtMs(newestSentAtMs)
                     .build();
         }
 
@@ -104,18 +123,50 @@ public final class Writers {
 
     private final Map<Long, Writer> writers = new HashMap<>();
     private long numberCount;
+    private long watermarkMs;
 
     Writers() {}
 
-    /** Records the update and returns APPLIED if it is to be executed. Otherwise returns SUPERSEDED or FORGOTTEN. */
-    Outcome admitUpdate(ByteString truckId, UpdateId id, long ageMs) {
+    /**
+     * Records the update and returns APPLIED if it is to be executed. Otherwise returns SUPERSEDED, FORGOTTEN or
+     * SEND_TIME_REFUSED.
+     */
+    Outcome admitUpdate(ByteString truckId, UpdateId id, long nowMs, long ageMs) {
+        long truckHash = TruckIds.computeHash(truckId);
+        if (id.hasFirstSentAtMs() && !acceptsSendTime(id.getFirstSentAtMs(), nowMs)) {
+            Writer known = writers.get(id.getWriterId());
+            return known != null && id.getNumber() <= known.lastNumbers.getOrDefault(truckHash, -1)
+                    ? Outcome.SUPERSEDED
+                    : Outcome.SEND_TIME_REFUSED;
+        }
         Writer writer = advanceWriter(id.getWriterId(), id.getFirstPendingNumber(), ageMs);
         if (id.getNumber() < writer.floorNumber) {
             return Outcome.FORGOTTEN;
         }
-        return raiseNumber(writer, TruckIds.computeHash(truckId), id.getNumber())
-                ? Outcome.APPLIED
-                : Outcome.SUPERSEDED;
+        if (!raiseNumber(writer, truckHash, id.getNumber())) {
+            return Outcome.SUPERSEDED;
+        }
+        writer.newestSentAtMs = Math.max(writer.newestSentAtMs, id.getFirstSentAtMs());
+        return Outcome.APPLIED;
+    }
+
+    /** After its tombstone's retention, a truck can be created in a partition to which no handoff brought the watermark. */
+    private boolean acceptsSendTime(long sentAtMs, long nowMs) {
+        return sentAtMs > Math.max(watermarkMs, nowMs - Directory.TOMBSTONE_RETENTION_MS)
+                && sentAtMs <= getAcceptedSendTimeMs(nowMs) + MAX_SEND_TIME_LEAD_MS;
+    }
+
+    /** The watermark can be ahead of {@code nowMs} after a clock was corrected. */
+    long getAcceptedSendTimeMs(long nowMs) {
+        return Math.max(nowMs, watermarkMs + 1);
+    }
+
+    public long getWatermarkMs() {
+        return watermarkMs;
+    }
+
+    void raiseWatermark(long sentAtMs) {
+        watermarkMs = Math.max(watermarkMs, sentAtMs);
     }
 
     /** Returns whether {@code id} adds a writer beyond {@link #RESERVED_WRITER_COUNT}. */
@@ -165,6 +216,7 @@ public final class Writers {
         for (WriterState state : states) {
             Writer writer = advanceWriter(state.getWriterId(), state.getFloorNumber(), ageMs - state.getIdleMs());
             writer.truckFilter |= state.getTruckFilter();
+            writer.newestSentAtMs = Math.max(writer.newestSentAtMs, state.getNewestSentAtMs());
             state.getLastNumbersMap().forEach((hash, number) -> raiseNumber(writer, hash, number));
         }
     }
@@ -175,11 +227,17 @@ public final class Writers {
             return;
         }
         int writerCount = 0;
+        int bulkWriterCount = 0;
         long pendingCount = 0;
         numberCount = 0;
         for (Writer writer : listNewestFirst()) {
             long idleMs = ageMs - writer.lastUseAgeMs;
-            if (++writerCount > MAX_WRITER_COUNT || idleMs > RETENTION_MS) {
+            boolean exceedsBulkLimit = writer.truckFilter != 0
+                    && writer.newestSentAtMs != 0
+                    && ++bulkWriterCount
+                            > (idleMs > MIN_RETRY_WINDOW_MS ? MAX_IDLE_BULK_WRITER_COUNT : MAX_BULK_WRITER_COUNT);
+            if (exceedsBulkLimit || ++writerCount > MAX_WRITER_COUNT || idleMs > RETENTION_MS) {
+                raiseWatermark(writer.newestSentAtMs);
                 writers.remove(writer.id);
                 continue;
             }

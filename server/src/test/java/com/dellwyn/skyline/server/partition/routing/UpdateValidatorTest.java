@@ -97,13 +97,16 @@ class UpdateValidatorTest {
     @ParameterizedTest
     @ValueSource(longs = {1_700_000_000, NOW_MS, NOW_MS + 86_400_000})
     void exportIsAcceptedWithAnyStoredTime(long timeMs) {
-        Update removal =
-                Update.newBuilder().setRemove(true).setObservedAtMs(timeMs).build();
+        Update removal = Update.newBuilder()
+                .setRemove(true)
+                .setObservedAtMs(timeMs)
+                .setFieldTimesMs(FieldTimes.getDefaultInstance())
+                .build();
         Update truck = createRestoredTruck(FieldTimes.newBuilder().setFullUpdate(timeMs))
                 .setObservedAtMs(timeMs)
                 .build();
 
-        assertThat(List.of(UpdateValidator.makeRestorable(removal, NOW_MS), truck))
+        assertThat(List.of(removal, truck))
                 .map(update -> UpdateValidator.validateUpdate(update, NOW_MS).getTimeMs())
                 .containsOnly(timeMs);
     }
