@@ -2,8 +2,34 @@
 
 **Admitted by** the repository: [17 to 65% of the queries](cluster-recovery.md) after link losses, partitions and pauses. The answers stay exact.
 
-**Open.** No fix has been tried since 0.2.0.
+**Partly fixed.** The simulation's logs showed two causes.
 
-**Cause.** Probably, the owner and its fallback both publish cuts, and a query that changes sides holds one that the other lacks.
+## An isolated gateway did not return to the owners
 
-**Test.** `IsolatedGatewayResumeTest.queriesResumeAfterNetworkPartitions`, expected to fail. With 69 queries and three partitions, seeds 1 to 8 had 13 to 81 resets, against none after plain reconnects.
+While it was cut off, it opened its queries at its own node, which has no standby for half of the zones. After the repair, the owner still had the clients' cuts, but was on probation.
+So the queries waited for the local zone to load, or went to the first fallback, whose tail of 4 s had passed those cuts.
+
+**Fix.** An opening that has no answer no longer keeps its node during the probation. If the first fallback has just returned too, the owner is preferred.
+
+Resets among 69 queries in three faults of 4 s, for seeds 1 to 6:
+
+| | isolation | link loss | pause |
+| --- | --- | --- | --- |
+| before | 25, 43, 16, 41, 30, 25 | 9, 3, 1, 9, 0, 0 | none |
+| only the first rule | 25, 42, 9, 42, 23, 15 | 9, 3, 1, 9, 0, 0 | none |
+| both | 0, 12, 5, 29, 0, 0 | 9, 0, 0, 9, 0, 0 | not run |
+
+**Test.** `IsolatedGatewayResumeTest.isolatedGatewayReturnsToTheOwnersThatHaveItsCuts`. It has no reset in seeds 1 to 16, and had some in 6 of 8 seeds before.
+
+## Open: two zones publish different cuts
+
+A cut-off owner publishes cuts that it cannot log, and after the repair both it and its fallback are live. A query that changes sides holds a cut that the other never had, so no history leads on from it.
+A node that has just handed a zone over also resets its queries if it is the only fallback that a gateway reaches.
+
+| option | verdict |
+| --- | --- |
+| Publish a cut only once the standby has it | It adds a round trip to every answer, and an owner without a standby would still have to publish. Not built. |
+| A cut-off owner publishes nothing | It finds out after 0.9 s, when its cuts already differ. |
+| Compute the difference from both zones' whole answers | It costs two scans instead of the one of a reset. |
+
+**Tests, expected to fail.** `IsolatedGatewayResumeTest.queriesResumeAfterNetworkPartitions`, which now runs seeds 1 to 8 because seed 1 passes, and two cases of `StrictScenarioTest`.

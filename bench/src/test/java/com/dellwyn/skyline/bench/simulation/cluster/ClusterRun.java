@@ -63,6 +63,10 @@ final class ClusterRun {
         awaitFreshQueries();
     }
 
+    void stopLoad() {
+        isLoaded = false;
+    }
+
     /** Must be called when the last fault has ended. Bounds the recovery, and then runs a healthy phase. */
     void awaitRecovery() {
         AtomicLong rejoinedNs = new AtomicLong(Long.MAX_VALUE);
@@ -85,7 +89,7 @@ final class ClusterRun {
 
     /** Ends the load, reads everything, and adds the history's violations. */
     void checkHistory(boolean rereadsFeeds) {
-        isLoaded = false;
+        stopLoad();
         watchers.forEach(watcher -> watcher.closeConnection("the last reconnect"));
         IntStream.range(0, clients.generator.truckCount).forEach(requests::readTruck);
         requests.exportFleet();

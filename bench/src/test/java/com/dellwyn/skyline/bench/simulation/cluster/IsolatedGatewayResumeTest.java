@@ -3,60 +3,86 @@ package com.dellwyn.skyline.bench.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No process ends here, and each outage is shorter than the 10 s for which a zone keeps its cuts. */
 final class IsolatedGatewayResumeTest {
     private static final int NODE_COUNT = 3;
-
-    @AutoClose
-    private final Simulation simulation = new Simulation(1);
-
-    private final ClusterRun run =
-            new ClusterRun(simulation, ClusterSettings.createSmall(NODE_COUNT), new Violations());
-
-    @BeforeEach
-    void subscribeOnEveryGateway() {
-        run.startLoad(Duration.ofMillis(40));
-        run.cluster.machines.forEach(
-                machine -> run.watchers.add(new WatchClient(run.clients, machine.getNodeId(), 20, true)));
-        simulation.runFor(Duration.ofSeconds(12));
-    }
+    private static final int SEED_COUNT = 8;
 
     @Test
     void queriesResumeAfterReconnects() {
-        long startNs = simulation.getTimeNs();
-        run.watchers.forEach(watcher -> watcher.closeConnection("the client reconnects"));
-        simulation.runFor(Duration.ofSeconds(4));
-
-        assertThat(countResetsSince(startNs)).isZero();
+        runScenario(1, (simulation, run) -> {
+            run.watchers.forEach(watcher -> watcher.closeConnection("the client reconnects"));
+            simulation.runFor(Duration.ofSeconds(4));
+        });
     }
 
+    /**
+     * Without updates, no zone publishes a cut that its standby lacks. The gateway asks its own node also for the zones whose
+     * standby is elsewhere, and that node loads them once the links are back.
+     */
+    @Test
+    void isolatedGatewayReturnsToTheOwnersThatHaveItsCuts() {
+        runScenario(1, (simulation, run) -> {
+            run.stopLoad();
+            // The zone map settles, and a load then takes longer than a reconnect, as with a real fleet.
+            simulation.runFor(Duration.ofSeconds(8));
+            run.cluster.network.setResponseDelay(
+                    response -> response instanceof SealedBatches ? Duration.ofMillis(200) : Duration.ZERO);
+            for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+                isolateNode(simulation, run, nodeId);
+            }
+        });
+    }
+
+    /** About half of the seeds have a reset. */
     @Test
     @ExpectedToFail(
             value = "both sides of a partition publish cuts that the other lacks",
             withExceptions = AssertionError.class)
     void queriesResumeAfterNetworkPartitions() {
-        long startNs = simulation.getTimeNs();
-        for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
-            for (int peerId = nodeId % NODE_COUNT + 1; peerId != nodeId; peerId = peerId % NODE_COUNT + 1) {
-                run.cluster.network.blockLink(nodeId, peerId);
-                run.cluster.network.blockLink(peerId, nodeId);
-            }
-            simulation.runFor(Duration.ofSeconds(4));
-            run.cluster.network.healLinks();
-            simulation.runFor(Duration.ofSeconds(8));
+        for (long seed = 1; seed <= SEED_COUNT; seed++) {
+            runScenario(seed, (simulation, run) -> {
+                for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+                    isolateNode(simulation, run, nodeId);
+                }
+            });
         }
-
-        assertThat(countResetsSince(startNs)).isZero();
     }
 
-    private long countResetsSince(long startNs) {
+    /** Subscribes on every gateway, and asserts that {@code faults} reset no query. */
+    private static void runScenario(long seed, BiConsumer<Simulation, ClusterRun> faults) {
+        try (Simulation simulation = new Simulation(seed)) {
+            ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(NODE_COUNT), new Violations());
+            run.startLoad(Duration.ofMillis(40));
+            run.cluster.machines.forEach(
+                    machine -> run.watchers.add(new WatchClient(run.clients, machine.getNodeId(), 20, true)));
+            simulation.runFor(Duration.ofSeconds(12));
+            long startNs = simulation.getTimeNs();
+
+            faults.accept(simulation, run);
+
+            assertThat(countResetsSince(run, startNs)).as("seed %d", seed).isZero();
+        }
+    }
+
+    private static void isolateNode(Simulation simulation, ClusterRun run, int nodeId) {
+        for (int peerId = nodeId % NODE_COUNT + 1; peerId != nodeId; peerId = peerId % NODE_COUNT + 1) {
+            run.cluster.network.blockLink(nodeId, peerId);
+            run.cluster.network.blockLink(peerId, nodeId);
+        }
+        simulation.runFor(Duration.ofSeconds(4));
+        run.cluster.network.healLinks();
+        simulation.runFor(Duration.ofSeconds(8));
+    }
+
+    private static long countResetsSince(ClusterRun run, long startNs) {
         return run.watchers.stream()
                 .flatMap(watcher -> watcher.queries.values().stream())
                 .flatMap(query -> query.resets.stream())

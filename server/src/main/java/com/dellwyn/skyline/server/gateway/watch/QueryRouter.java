@@ -150,7 +150,7 @@ final class QueryRouter {
      * Returns the first usable link, else the first that is cut off from partitions, else null. A node that has just
      * returned first needs the zone log of the node that replaced it. So during its probation it gets no query that another
      * node serves, and an owner gets none that the first fallback can take. A fallback is not skipped otherwise, because it
-     * holds the standby.
+     * holds the standby. If both have just returned, this gateway was cut off, and only the owner still has its queries' cuts.
      */
     private @Nullable CoordinatorLink selectLink(ClusterView.ZoneRoute route, @Nullable Opening source) {
         List<Integer> nodeIds = route.nodeIds();
@@ -166,12 +166,16 @@ final class QueryRouter {
                     return link;
                 }
                 case RECOVERING -> {
-                    if (source != null && source.link.isUsable() && source.window.zone.equals(route.zone())) {
+                    if (source != null
+                            && source.progress != null
+                            && source.link.isUsable()
+                            && source.window.zone.equals(route.zone())) {
                         return source.link;
                     }
                     if (index > 0
                             || nodeIds.size() == 1
-                            || !getLink(nodeIds.get(1)).isUsable()) {
+                            || !getLink(nodeIds.get(1)).isUsable()
+                            || getLink(nodeIds.get(1)).getState() == LinkHealth.State.RECOVERING) {
                         return link;
                     }
                 }
