@@ -70,6 +70,11 @@ final class GrpcWatchStream implements StreamObserver<WatchCommand>, ClientStrea
     }
 
     @Override
+    public boolean isWindowUpdateDue() {
+        return sendQueue.isWindowUpdateDue();
+    }
+
+    @Override
     public int getSharedWindowBytes() {
         return sendQueue.getSharedWindowBytes();
     }

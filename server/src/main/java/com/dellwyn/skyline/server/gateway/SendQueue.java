@@ -48,6 +48,10 @@ final class SendQueue {
         return window == null ? Integer.MAX_VALUE : window.getSharedBytes();
     }
 
+    boolean isWindowUpdateDue() {
+        return window != null && window.isUpdateDue();
+    }
+
     /** Must directly precede each write. */
     void prepareWrite(int byteCount) {
         if (window != null) {

@@ -35,6 +35,14 @@ final class StreamWindow {
     private int reserveBytes;
     private long lastOpenWindowNs;
 
+    /** The largest window so far, with the reserve. */
+    private long maxGrantedBytes;
+
+    private long lastHalfOpenWindowNs;
+
+    /** Cleared for a client that has left half of its window used for {@link #EXHAUSTION_TIMEOUT_NS}. */
+    private boolean expectsUpdateAtHalf = true;
+
     /** At most one stream of a connection may have {@code keepsReserve}. */
     StreamWindow(Http2Connection connection, Http2Stream stream, boolean keepsReserve, long nowNs) {
         this.hasOtherCalls =
@@ -44,6 +52,7 @@ final class StreamWindow {
         this.stream = stream;
         this.keepsReserve = keepsReserve;
         lastOpenWindowNs = nowNs;
+        lastHalfOpenWindowNs = nowNs;
         updateReserve(nowNs);
     }
 
@@ -56,9 +65,17 @@ final class StreamWindow {
         return keepsReserve && hasOtherCalls.getAsBoolean() ? controller.windowSize(connection) : Integer.MAX_VALUE;
     }
 
+    /** Returns whether other calls share the window, and so much of it is used that the client has probably granted more. */
+    boolean isUpdateDue() {
+        return expectsUpdateAtHalf && keepsReserve && hasOtherCalls.getAsBoolean() && !isHalfOpen();
+    }
+
     /** Must be called several times a second. */
     void updateReserve(long nowNs) {
         int sharedBytes = controller.windowSize(connection);
+        maxGrantedBytes = Math.max(maxGrantedBytes, (long) sharedBytes + reserveBytes);
+        lastHalfOpenWindowNs = isHalfOpen() ? nowNs : lastHalfOpenWindowNs;
+        expectsUpdateAtHalf &= nowNs - lastHalfOpenWindowNs < EXHAUSTION_TIMEOUT_NS;
         if (keepsReserve && sharedBytes > 0) {
             lastOpenWindowNs = nowNs;
             targetReserveBytes = Math.clamp(
@@ -83,6 +100,10 @@ final class StreamWindow {
     void releaseReserve() {
         keepsReserve = false;
         addToReserve(-reserveBytes);
+    }
+
+    private boolean isHalfOpen() {
+        return (long) controller.windowSize(connection) + reserveBytes >= maxGrantedBytes / 2;
     }
 
     private void addToReserve(int byteCount) {

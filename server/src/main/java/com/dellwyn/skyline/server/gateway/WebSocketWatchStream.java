@@ -108,6 +108,11 @@ final class WebSocketWatchStream implements Subscriber<WebSocketFrame>, ClientSt
     }
 
     @Override
+    public boolean isWindowUpdateDue() {
+        return sendQueue.isWindowUpdateDue();
+    }
+
+    @Override
     public int getSharedWindowBytes() {
         return sendQueue.getSharedWindowBytes();
     }

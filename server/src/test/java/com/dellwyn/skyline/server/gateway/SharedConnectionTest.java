@@ -24,6 +24,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A proxy holds the client's window updates, as a backlog of its requests would. */
 final class SharedConnectionTest {
@@ -66,6 +69,57 @@ final class SharedConnectionTest {
             holdEnd.complete(null);
             assertThat(response.get().getResultsCount()).isEqualTo(UPDATE_COUNT);
             client.waitUntilCurrent();
+        }
+    }
+
+    /** The other response leaves about 40 KB beside the reserve of 64 KB. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void queryIsListedWhileALargeAnswerWaitsForAWindowUpdateThatIsDue(boolean isFirstAnswer) throws Exception {
+        assertThat(isListedBesideLargeAnswer(2_200, 1_600, isFirstAnswer)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no listing can pass an answer that exceeds the window",
+            withExceptions = AssertionError.class)
+    void queryIsListedWhileAnAnswerExceedsTheWholeWindow() throws Exception {
+        assertThat(isListedBesideLargeAnswer(1, 5_000, true)).isTrue();
+    }
+
+    /** Compares the stream with one on its own connection. A result of an update and a truck each take about 70 bytes. */
+    private boolean isListedBesideLargeAnswer(int updateCount, int truckCount, boolean isFirstAnswer) throws Exception {
+        try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.ofLiteral(GatewayFixture.HOST))) {
+            var _ = proxyThreads.submit(() -> forwardConnection(proxy));
+            Channel channel = fixture.openChannel(proxy.getLocalPort());
+            WatchClient client = new WatchClient(fixture.fleet, channel);
+            HeldAnswer held = client.subscribe("q", 45);
+            WatchClient reference = new WatchClient(fixture, WatchClient.Transport.GRPC);
+            HeldAnswer referenceAnswer = reference.subscribe("q", 45);
+            client.waitUntilCurrent();
+            Update update =
+                    Update.newBuilder().setTruckId("T".repeat(60)).setRating(1).build();
+            var _ = SkylineGrpc.newBlockingStub(channel)
+                    .applyUpdates(UpdateRequest.newBuilder()
+                            .addAllUpdates(Collections.nCopies(updateCount, update))
+                            .build());
+
+            fixture.fleet.commitChanges(
+                    IntStream.range(0, truckCount).boxed().collect(Collectors.toMap("%060d"::formatted, _ -> 1.0)));
+            if (isFirstAnswer) {
+                fixture.coordinators.getFirst().dropQueries();
+            }
+            reference.waitUntilCurrent();
+            int listingCount = held.listingCount;
+            int referenceCount = referenceAnswer.listingCount;
+            waitUntilAsserted(() -> assertThat(
+                            held.listingCount >= listingCount + 2 || referenceAnswer.listingCount >= referenceCount + 6)
+                    .isTrue());
+            boolean isListed = held.listingCount >= listingCount + 2;
+
+            holdEnd.complete(null);
+            client.waitUntilCurrent();
+            return isListed;
         }
     }
 

@@ -76,6 +76,21 @@ final class StreamWindowTest {
         assertThat(window.getWindowBytes()).isZero();
     }
 
+    @Test
+    void updateIsDueBelowHalfOfTheWindowUntilAClientProvesToGrantLater() throws Http2Exception {
+        assertThat(window.isUpdateDue()).isTrue();
+        controller.incrementWindowSize(connection.connectionStream(), WINDOW_BYTES / 2);
+        assertThat(window.isUpdateDue()).isFalse();
+
+        writePayload(createStream(), RESERVE_BYTES / 2);
+        window.updateReserve(StreamWindow.EXHAUSTION_TIMEOUT_NS - 1);
+        assertThat(window.isUpdateDue()).isTrue();
+
+        window.updateReserve(StreamWindow.EXHAUSTION_TIMEOUT_NS);
+        assertThat(window.isUpdateDue()).isFalse();
+        assertThat(window.getSharedBytes()).as("the reserve stays").isLessThan(RESERVE_BYTES);
+    }
+
     private Http2Stream createStream() throws Http2Exception {
         return connection.remote().createStream(connection.remote().lastStreamCreated() + 2, false);
     }

@@ -39,6 +39,11 @@ public interface ClientStream {
     /** Ends the stream without a status, and discards the bytes that wait for the client. */
     void reset();
 
+    /** Returns whether the shared window is about to grow, by an update that can wait for seconds behind the other calls. */
+    default boolean isWindowUpdateDue() {
+        return false;
+    }
+
     /** Returns what is left of a window that other calls share, without the reserve for listings. Unlimited if none do. */
     default int getSharedWindowBytes() {
         return Integer.MAX_VALUE;

@@ -47,6 +47,11 @@ interface FrameSink {
         return this;
     }
 
+    /** See {@link ClientStream#isWindowUpdateDue}. */
+    default boolean isWindowUpdateDue() {
+        return false;
+    }
+
     /** See {@link ClientStream#getSharedWindowBytes}. */
     default int getSharedWindowBytes() {
         return Integer.MAX_VALUE;

@@ -99,6 +99,11 @@ final class MessageWriter implements FrameSink {
     }
 
     @Override
+    public boolean isWindowUpdateDue() {
+        return stream.isWindowUpdateDue();
+    }
+
+    @Override
     public int getSharedWindowBytes() {
         return stream.getSharedWindowBytes();
     }

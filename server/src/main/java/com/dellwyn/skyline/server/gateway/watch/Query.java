@@ -283,6 +283,10 @@ final class Query {
         return source != null && (isFirstDeltaPending || source.answeredRevision > sentRevision);
     }
 
+    int getPendingByteCount() {
+        return pendingChanges.size();
+    }
+
     /** Adds this query to {@code batch} if it has progressed, or if its last listing is {@code heartbeatNanos} old. */
     void addToBatch(FrameBatch batch, long nowNanos, long heartbeatNanos) {
         if (sentRevision > 0 && sentNanos == nowNanos) {

@@ -199,13 +199,16 @@ public final class WatchSession {
         }
         // Revisions do not count a refused move, so no new revision may overtake an error.
         boolean mayAdvance = admitsChanges && errors.isEmpty();
-        int firstAnswerCount = addUrgentQueries(batch, mayAdvance ? splitByteCount : 0, nowNanos);
+        // No listing can pass a message that has begun, so an answer that may not fit waits for the window's update.
+        long maxAnswerBytes = sink.isWindowUpdateDue() ? splitByteCount : Long.MAX_VALUE;
+        int firstAnswerCount = addUrgentQueries(batch, mayAdvance ? splitByteCount : 0, maxAnswerBytes, nowNanos);
         // The flush has its own share of the batch, so that a burst of first answers cannot starve it.
         long maxByteCount = batch.getByteCount() + (admitsChanges ? splitByteCount : BATCH_SPLIT_BYTES);
         while (unflushedQueryCount > 0 && batch.getByteCount() < maxByteCount) {
             unflushedQueryCount--;
             flushIndex = (flushIndex + 1) % queries.size();
-            flushQuery(queries.get(flushIndex), batch, nowNanos, mayAdvance);
+            Query query = queries.get(flushIndex);
+            flushQuery(query, batch, nowNanos, mayAdvance && query.getPendingByteCount() <= maxAnswerBytes);
         }
         if (!batch.isEmpty() || nowNanos - writeNanos >= KEEPALIVE_NANOS) {
             sendBatch(batch, firstAnswerCount, nowNanos);
@@ -313,11 +316,13 @@ public final class WatchSession {
     }
 
     /** Returns the number of answers that it added. */
-    private int addUrgentQueries(FrameBatch batch, long maxByteCount, long nowNanos) {
+    private int addUrgentQueries(FrameBatch batch, long maxByteCount, long maxAnswerBytes, long nowNanos) {
         Iterator<Query> iterator = urgentQueries.iterator();
         while (iterator.hasNext() && batch.getByteCount() < maxByteCount) {
             Query query = iterator.next();
-            query.addToBatch(batch, nowNanos, Long.MAX_VALUE);
+            if (query.getPendingByteCount() <= maxAnswerBytes) {
+                query.addToBatch(batch, nowNanos, Long.MAX_VALUE);
+            }
             if (!query.hasUnsentFirstAnswer()) {
                 iterator.remove();
             }
