@@ -9,9 +9,11 @@ Admitted by the repository, in [cluster identity](cluster-identity.md).
 **Fixed** for the log and the snapshots. Each segment has a record with the cluster id, which a founder appends once it has one, and so has each snapshot's header. A node refuses to start on a file with another id.
 A header field would have missed the first segment of every founder. Files that earlier versions wrote, and single files of a change feed, name no cluster.
 
-**Still open** for cursors. One that was issued before the upgrade is the same number in both clusters and must stay valid, so it cannot be refused. Later ones could be: the first leader of this version would move a log of base 0
-to a drawn base, store the last old sequence in the snapshot, and accept base 0 only up to it. That was not attempted.
+**Fixed** for cursors from version 0.4.0 on. The first leader moves a log of base 0 to one of the highest 1,000 bases, which new logs no longer draw. Only those bases accept sequences of base 0, and the skipped range
+refuses any beyond the log's own last one. The base follows from the cluster id, because a drawn one would differ after a restore, and cuts could fall.
+
+**Impossible** for a cursor that was issued before that. It is the same number in both clusters and must stay valid. Files that earlier versions wrote cannot gain an id either. No id was added to feed files, which are named by their sequences.
 
 **Cost.** 41 bytes per segment and 38 per snapshot. Version 0.2.0 cannot read the new record.
 
-**Tests.** `ForeignFileTest`. `ForeignCursorTest` is expected to fail.
+**Tests.** `ForeignFileTest`. `RestartsTest.logsOfTheFirstReleaseKeepTheirCursorsAndRefuseLaterOnesOfEachOther` replaces `ForeignCursorTest`, which expected the move of `computeNext` instead of a restart entry.

@@ -1,4 +1,4 @@
-# A return to later directories after a rollback reuses sequences (open)
+# A return to later directories after a rollback reused sequences
 
 Found by an independent tester, a model, with `later_copy_reuses_sequences.py`.
 
@@ -6,9 +6,14 @@ Found by an independent tester, a model, with `later_copy_reuses_sequences.py`.
 
 **Cause.** A restart skips one sequence per millisecond since the last entry ([N29](n29-feed-cursor-after-rollback.md)). A thus skips B's running time, in which B used far fewer.
 
-**Workaround.** Force recovery at the first start on B, as docs/operations.md says. That continues above every base.
+**Fix.** A log also counts by how much the clock has run ahead of its sequences, and skips that at its next restart. All copies then continue at one function of the time, in any order of restores.
+The limit of 1/16 per skip is gone: an old copy would otherwise stay below a log that has skipped its running time.
 
-**Possible fix, not tried.** Skip by the time since the log's first entry, which all copies share. Uptime would then use up the 10^11 sequences of a base in about three
-years, and reach the limit of one skip after about five weeks. It needs another layout of sequences.
+**Cost.** Time now fills a base. After 2.5 years, or once with a clock that is wrong by as much, a log continues in the range of forced recoveries, which lasts until 2084. It then accepts a `min_cut` of another cluster.
+`wrongClocksDoNotExhaustTheBase` therefore now passes in that range. One more field in snapshots.
 
-**Tests.** `RestartsTest.laterCopySkipsTheSequencesOfARestoredEarlierCopy` is expected to fail. `forcedRecoveryOfALaterCopySkipsTheSequencesOfARestoredEarlierCopy` shows the workaround.
+**Rejected.** A slower skip would last longer, but cover fewer entries a second. Continuing into the next base would make a log's own cursors foreign.
+
+**Limit.** Snapshots of 0.3.0 lack the count, so later directories of that release still need a forced recovery.
+
+**Tests.** `RestartsTest.laterCopySkipsTheSequencesOfARestoredEarlierCopy` and `noOrderOfRestoresRepeatsASequence`.

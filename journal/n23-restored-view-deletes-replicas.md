@@ -17,9 +17,7 @@ The simulation showed the same for control nodes on old disks, once their versio
 
 **A bug of the first fix.** Merging every later placement also merged those of a history that a rollback of all disks had abandoned, and the simulation then mixed two logs. `ViewOffers` now replaces only a placement
 whose group does not work, and gives a running majority 30 s to show that it does. A node that claims a move which a working group never made is not admitted, and exits. That also stops two such nodes, which passed
-the rejoin gate together. It does not help if the restored nodes have their addresses in `seeds`, or if three of them form a control group of their own first.
-The first case is open, and `ControlRestoreTest.seedsThatJoinedAfterARestoredCopyDoNotTakeItsPartitions` is expected to fail. A fix to try: `ProcessFence` refuses Raft streams from a node that a confirmed view
-does not list as a member, and a restarted node asks its seeds, not its own control group, whether it has been abandoned.
+the rejoin gate together. It did not help if the restored nodes had their addresses in `seeds`: see [N24](n24-abandoned-node-wins-election.md).
 
 **Rejected.** A longer wait or a larger version gap only moves the limit. The sequence base would identify a log, but a fenced replica has applied nothing and does not know it.
 

@@ -11,15 +11,33 @@ Found by an independent tester, a model, with `operator/second_upgrade_loses_upd
 
 **Rejected.** A history id in the log: version 0.1.0 writes the surviving history. Terms from the clock would favor the abandoned one for the same reason.
 
-**Cost.** A replica whose fellow voters all report an earlier membership also waits for that membership's nodes. If all of them are fenced and one confirms it, it waits for 10 s at most.
+**Failed attempt.** At first a timeout of 10 s also overruled a running voter. In the cluster simulation, two abandoned replicas then elected a leader.
 
-**Failed attempt.** At first that timeout also overruled a running voter. In the cluster simulation, two abandoned replicas then elected a leader.
+## Two or more later nodes
 
-**Open.** Two abandoned voters still win if they run for 10 s with one restored voter whose peers are down. Their reports equal those for one old disk whose former peers were
-replaced, which must rejoin without an operator. Telling the two apart needs a random id per term in the log, which reports would carry for their last entry.
-`RejoinGateTest.twoAbandonedReplicasDoNotOverruleARestoredVoterWhosePeersAreDown` is expected to fail.
+Left open by the first fix. On real processes of 0.3.0, two later nodes and one restored node replaced all 50 trucks that the restored cluster had acknowledged. There were three causes.
 
-**Limit.** The finding is not stored. Once the others have passed the abandoned log in both term and membership index, it counts as that of a removed voter. It then wins no election,
-but would not be noticed if control assigned the group to that node again.
+| cause | fix |
+| --- | --- |
+| After 10 s, two abandoned replicas confirmed each other. | Only a voter of the earlier membership confirms. |
+| A restored leader does not count the abandoned replica as a voter, which let it skip the wait for the other restored voters. | A leader whose log precedes the replica's confirms nothing. |
+| With the later nodes in `seeds`, a restored node applied their view, whose version is higher, and accepted their appends. | `Lineage` and `RollbackFence`: see docs/replication.md. A voter's view that shows the group elsewhere also keeps old disks from reviving it. |
 
-**Tests.** `RejoinGateTest.ignoresFencedReplicaThatNoVoterKnows` and `replicaOfAbandonedHistoryStaysFenced`.
+Epochs work although an older release writes the surviving history: its versions continue where the later history has an epoch, which is a fork.
+
+**Rejected.** Refusing every non-member strands a node whose known peers have all been replaced. Refusing every forked state breaks the merge after control has run on old disks, so the
+rule asks which control nodes joined after the fork. An id per Raft term would also cover the first limit below, but changes the log and the snapshots, and a fenced replica does not know what is committed.
+
+**Wrong guess.** That the first state of a restored leader comes soon enough. Partitions acknowledged updates 0.3 s earlier, so a leader now commits its epoch before it accepts a report.
+
+**Cost.** One state version per control election, and up to 1.5 KB per state and Raft stream. A node whose known control nodes and seeds have all left waits 5 s longer. An old disk from before
+all other voters joined needs `--force-recovery-without`, if they restart while its former peers are gone. That used to end after 10 s, but its reports equal those of a restored voter.
+
+**Limits.** Both need later nodes in `seeds` that have a control majority among themselves.
+
+- Updates that restored partitions acknowledge before their control group has had a leader, so before `/readyz`, are not protected. The nodes still equal old disks.
+- Later nodes that reach no restored node in their first 60 s go on as a cluster of their own. Neither side changes the other's data.
+
+A history that only releases before 0.4.0 wrote has no epochs, so its fork may be missed. The rejoin gate does not depend on them.
+
+**Tests.** `RejoinGateTest`, `LineageTest`, and the rollback cases of `ControlRestoreTest`.

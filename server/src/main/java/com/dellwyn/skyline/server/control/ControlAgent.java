@@ -253,7 +253,7 @@ public final class ControlAgent implements AutoCloseable {
     }
 
     private void foundControlGroup() {
-        FoundingSurvey.Result result = founding.surveyCluster();
+        FoundingSurvey.Result result = founding.surveyCluster(service.getEarlyStateVersions());
         if (result.newestState().getVersion() > 0) {
             applyState(result.newestState());
             reportIfDue();

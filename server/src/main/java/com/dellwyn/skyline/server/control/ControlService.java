@@ -19,8 +19,10 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -40,6 +42,7 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private final ViewStore views;
     private final GrowthExchange growths;
     private final ScheduledExecutorService leaderThread;
+    private final Map<Integer, Long> earlyStateVersions = new ConcurrentHashMap<>();
     private volatile @Nullable LocalReplica localReplica;
     private volatile @Nullable ControlLeader leader;
 
@@ -68,6 +71,11 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     boolean hasState() {
         LocalReplica local = localReplica;
         return local != null && local.stateMachine().getState().getVersion() > 0;
+    }
+
+    /** Returns the state version of each node that has reported to this one before this one had a view. */
+    Map<Integer, Long> getEarlyStateVersions() {
+        return Map.copyOf(earlyStateVersions);
     }
 
     void onReplicaDeleted() {
@@ -127,6 +135,9 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
     private ReportResponse redirectReport(NodeReport report) {
         ReportResponse.Builder response = ReportResponse.newBuilder();
         ClusterState state = views.get().getState();
+        if (state.getVersion() == 0) {
+            earlyStateVersions.put(report.getMember().getNodeId(), report.getStateVersion());
+        }
         ProcessFence.findSupersededReason(report.getIdentity(), state).ifPresent(response::setSupersededReason);
         LocalReplica local = localReplica;
         OptionalInt leaderId = local != null

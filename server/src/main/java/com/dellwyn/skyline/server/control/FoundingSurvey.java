@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.grpc.Status;
@@ -59,8 +60,12 @@ final class FoundingSurvey {
         waitingLog = new ThrottledLog(LOG, runtime);
     }
 
-    /** For a founder without a view. The cluster is new if every founder and every former member has none either. */
-    Result surveyCluster() {
+    /**
+     * For a founder without a view. The cluster is new if every founder and every former member has none either.
+     *
+     * @param reportedVersions the state version of each node that has reported to this one
+     */
+    Result surveyCluster(Map<Integer, Long> reportedVersions) {
         List<Integer> founderIds = options.getFounderIds();
         List<Integer> nodeIds = Stream.concat(options.seedIds().stream(), peers.getPeerIds().stream())
                 .distinct()
@@ -79,14 +84,17 @@ final class FoundingSurvey {
                         .formatted(founderIds, answer.getFounderNodeIdsList(), nodeId));
             }
         });
-        List<Integer> silentFounderIds =
-                founderIds.stream().filter(id -> !answers.containsKey(id)).toList();
+        // A silent seed may run the cluster's control group, and a second group would not yield to it.
+        boolean awaitsAllSeeds = !canCreateState(answers.keySet(), reportedVersions);
+        List<Integer> silentSeedIds = options.seedIds().stream()
+                .filter(id -> !answers.containsKey(id) && (founderIds.contains(id) || awaitsAllSeeds))
+                .toList();
         List<Integer> silentPeerIds = removeLostNodes(peers.getPeerIds()).stream()
                 .filter(id -> !answers.containsKey(id))
                 .toList();
-        if (!silentFounderIds.isEmpty()) {
+        if (!silentSeedIds.isEmpty()) {
             waitingLog.warn("Waiting for seed node %d: %s"
-                    .formatted(silentFounderIds.getFirst(), failures.get(silentFounderIds.getFirst())));
+                    .formatted(silentSeedIds.getFirst(), failures.get(silentSeedIds.getFirst())));
         } else if (!silentPeerIds.isEmpty()) {
             waitingLog.warn(
                     "data_dir has no cluster state, but this node was in a cluster with nodes %s, which do not answer. Start one of them. To create a new cluster instead, delete %s and restart this node"
@@ -133,6 +141,14 @@ final class FoundingSurvey {
     static String describeAwaitedVoters(int nodeId, List<Integer> awaitedIds) {
         return "Node %d has no control state, and nodes %s may have it. Start them. If they are gone for good, restart node %d with --force-recovery-without=%s."
                 .formatted(nodeId, awaitedIds, nodeId, Joiner.on(',').join(awaitedIds));
+    }
+
+    /** Returns whether a new control group could create or restore a state without the seeds that have not answered. */
+    private boolean canCreateState(Set<Integer> answeredIds, Map<Integer, Long> reportedVersions) {
+        Map<Integer, Long> versions =
+                Maps.filterKeys(reportedVersions, id -> !options.seedIds().contains(id));
+        return Sets.union(answeredIds, versions.keySet()).size() >= options.initialNodeCount()
+                || versions.values().stream().anyMatch(version -> version > 0);
     }
 
     /** Omits the nodes that do not answer. */

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.simulation.SimulatedDisk;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -177,6 +178,34 @@ final class FoundingTest {
             SimulatedDisk.Image image = growClusterOfOne(operator);
             operator.getMachine(1).restoreDisk(image);
             assertThat(acknowledgesAlone(operator)).isFalse();
+        });
+    }
+
+    /** The new nodes are founders, start first, and restore the view of the first node. */
+    @Test
+    void machineImageExitsAfterAGrowthByLowerIds() {
+        OperatedCluster.runSeeds(1, operator -> {
+            List<Integer> allIds = List.of(1, 2, 3, 4);
+            operator.setSeeds(List.of(4));
+            operator.startNodes(allIds);
+            operator.eraseNodes(FOUNDER_IDS);
+            operator.storeFleet(4);
+            operator.killNodes(List.of(4));
+            SimulatedDisk.Image image = operator.getMachine(4).getStoredFiles();
+            operator.setSeeds(allIds);
+            operator.startNodes(FOUNDER_IDS);
+            operator.runFor(3);
+            operator.startNodes(List.of(4));
+            operator.waitUntil("three replicas", () -> operator.cluster.findPendingWork() == null);
+
+            operator.killNodes(List.of(4));
+            operator.getMachine(4).restoreDisk(image);
+            operator.setSeeds(List.of(4));
+            CompletableFuture<String> exit = operator.cluster.expectExit(4);
+            operator.startNodes(List.of(4));
+            operator.runFor(5);
+
+            assertThat(exit.getNow("")).contains("its cluster has grown");
         });
     }
 

@@ -204,7 +204,7 @@ public final class RaftGroup {
 
     /** Raft cannot undo applied entries, and they may be the only copy, so the operator decides on them. */
     void stopWithLostEntries() {
-        stopCause = "it has entries that a forced recovery has discarded, and needs an empty data_dir";
+        stopCause = "its log has entries that a forced recovery has discarded, so its data_dir must be moved aside";
         LOG.warn("The replica of group {} stops, because {}", id, stopCause);
         stop();
     }
