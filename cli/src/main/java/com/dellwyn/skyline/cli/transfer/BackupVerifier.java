@@ -25,6 +25,10 @@ final class BackupVerifier {
         }
     }
 
+    boolean hasMarkers() {
+        return markedLineCount > 0;
+    }
+
     Optional<String> findError() {
         if (markedLineCount > 0 && !hasEnd) {
             return Optional.of(

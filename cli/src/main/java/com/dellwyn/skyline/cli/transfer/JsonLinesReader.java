@@ -38,6 +38,7 @@ final class JsonLinesReader {
         long lineNumber = 0;
         var verifier = new BackupVerifier();
         boolean isLegacyExport = true;
+        boolean hasFieldTimes = false;
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
             lineNumber++;
             String text = SpreadsheetText.trimCell(line);
@@ -56,7 +57,16 @@ final class JsonLinesReader {
             isLegacyExport = isLegacyExport && LegacyExports.matchesJsonLine(text);
             try (JsonParser parser = JSON.createParser(text)) {
                 Update update = parseUpdate(parser);
-                sink.onUpdate(lineNumber, 1, isLegacyExport ? LegacyExports.addFieldTimes(update) : update);
+                hasFieldTimes |= update.hasFieldTimesMs();
+                // Before version 0.4.0, a backup's bare tombstone had no field_times_ms.
+                boolean isExportedRemoval =
+                        update.getRemove() && !update.hasFieldTimesMs() && (verifier.hasMarkers() || hasFieldTimes);
+                sink.onUpdate(
+                        lineNumber,
+                        1,
+                        isLegacyExport || (isExportedRemoval && LegacyExports.matchesTombstoneLine(text))
+                                ? LegacyExports.addFieldTimes(update)
+                                : update);
             } catch (BadValueException e) {
                 sink.onError(lineNumber, e.getMessage());
             } catch (JsonProcessingException e) {

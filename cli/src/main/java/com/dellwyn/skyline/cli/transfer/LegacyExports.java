@@ -27,6 +27,9 @@ final class LegacyExports {
             + ",\"price_per_mile\":" + DOUBLE + ",\"rating\":" + DOUBLE + ",\"hours_left\":" + DOUBLE
             + "(?:" + EQUIPMENT + TIME + FIXES + "|" + FIXES + TIME + ",\"remove\":false" + EQUIPMENT + ")}");
 
+    private static final Pattern TOMBSTONE_LINE = Pattern.compile(
+            "\\{\"truck_id\":" + STRING + "(?:,\"remove\":true" + TIME + "|" + TIME + ",\"remove\":true)[ \t]*+}");
+
     private static final Pattern CSV_HEADER = Pattern.compile(
             "truck_id,price_per_mile,rating,hours_left,equipment,observed_at,lat,lon,weight(,available,expired)?");
     private static final Pattern DOUBLE_CELL = Pattern.compile(DOUBLE);
@@ -37,6 +40,11 @@ final class LegacyExports {
 
     static boolean matchesJsonLine(String line) {
         return JSON_LINE.matcher(line).matches();
+    }
+
+    /** Returns whether {@code line} is a removal without values, as versions 0.2.0 and 0.3.0 exported it. */
+    static boolean matchesTombstoneLine(String line) {
+        return TOMBSTONE_LINE.matcher(line).matches();
     }
 
     static boolean matchesCsvHeader(CsvHeader header) {

@@ -70,6 +70,21 @@ final class ExportRestoreTest {
     }
 
     @Test
+    void bareTombstoneGetsFieldTimesOnlyInABackup() throws IOException {
+        String removal = "{\"truck_id\":\"T2\",\"remove\":true,\"observed_at_ms\":1700000000000}\n";
+        String httpRemoval = "{\"truck_id\":\"T2\",\"observed_at_ms\":1700000000000,\"remove\":true\t }\n";
+        String unmarkedTruck = COMMAND_LINE.replace("]}", "],\"field_times_ms\":{}}");
+
+        assertThat(parseText(removal).updates()).noneMatch(Update::hasFieldTimesMs);
+        for (String backup : List.of(httpRemoval, unmarkedTruck + removal)) {
+            assertThat(parseText(backup).updates().getLast())
+                    .isEqualTo(parseText(removal).updates().getFirst().toBuilder()
+                            .setFieldTimesMs(FieldTimes.getDefaultInstance())
+                            .build());
+        }
+    }
+
+    @Test
     void csvKeepsTheTimeOfClearedEquipment() throws IOException {
         Update truck = TRUCK.toBuilder()
                 .setEquipment("")

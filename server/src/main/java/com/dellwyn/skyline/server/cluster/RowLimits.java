@@ -3,8 +3,8 @@ package com.dellwyn.skyline.server.cluster;
 import com.dellwyn.skyline.server.proto.ReplicaMemory;
 
 /**
- * The shares of a node's heap that the rows of its replicas may take. Leaders and snapshots copy the rows, so the peak is
- * about three times as much. See journal/memory-admission.md.
+ * The shares of a node's heap that the rows of its replicas may take, alone and with the candidate engines of those that it
+ * leads. See journal/memory-admission.md.
  */
 public final class RowLimits {
     /** Above this share, new trucks are refused. */
@@ -16,18 +16,37 @@ public final class RowLimits {
     /** Above this share, no handoff adds trucks. It must not make a node refuse new trucks. */
     private static final double HANDOFF_HEAP_SHARE = 0.95 * NEW_TRUCK_HEAP_SHARE;
 
+    /** The three limits for rows and candidates together are this multiple of those for rows. */
+    private static final int LEADER_LIMIT_FACTOR = 3;
+
+    private static final int CANDIDATE_BYTES_PER_ROW_BYTE = 2;
+    private static final int CANDIDATE_BYTES_PER_TRUCK = 800;
+
     private RowLimits() {}
+
+    /**
+     * The engine's copy of the trucks, its index and its certificates take 640 bytes per truck with 1 fix, and 1,560 with 32.
+     * The indexes for queries with equipment take another 500.
+     */
+    public static long estimateCandidateBytes(long rowBytes, int truckCount) {
+        return CANDIDATE_BYTES_PER_ROW_BYTE * rowBytes + (long) CANDIDATE_BYTES_PER_TRUCK * truckCount;
+    }
+
+    /** Returns whether no handoff may add trucks to a leader whose rows and candidates take {@code totalBytes}. */
+    public static boolean refusesCandidates(long totalBytes, long heapBytes) {
+        return refusesHandoffs(totalBytes / LEADER_LIMIT_FACTOR, heapBytes);
+    }
 
     public static boolean refusesHandoffs(long rowBytes, long heapBytes) {
         return rowBytes > HANDOFF_HEAP_SHARE * heapBytes;
     }
 
     public static boolean refusesNewTrucks(ReplicaMemory memory) {
-        return sumRowBytes(memory) > NEW_TRUCK_HEAP_SHARE * memory.getHeapBytes();
+        return computeChargedBytes(memory) > NEW_TRUCK_HEAP_SHARE * memory.getHeapBytes();
     }
 
     public static boolean refusesGrowth(ReplicaMemory memory) {
-        return refusesGrowth(sumRowBytes(memory), memory.getHeapBytes());
+        return refusesGrowth(computeChargedBytes(memory), memory.getHeapBytes());
     }
 
     public static boolean refusesGrowth(long rowBytes, long heapBytes) {
@@ -38,5 +57,11 @@ public final class RowLimits {
         return memory.getRowBytesMap().values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
+    }
+
+    /** Returns the bytes to compare with a limit for rows, so that the limit with candidates holds too. */
+    private static long computeChargedBytes(ReplicaMemory memory) {
+        long rowBytes = sumRowBytes(memory);
+        return Math.max(rowBytes, (rowBytes + memory.getCandidateBytes()) / LEADER_LIMIT_FACTOR);
     }
 }

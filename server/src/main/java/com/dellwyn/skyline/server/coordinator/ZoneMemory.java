@@ -19,7 +19,7 @@ final class ZoneMemory {
     private static final double PARTITION_HEAP_SHARE = 0.2;
 
     /** Keeps some memory for zones, so that a node whose rows are at their limit still answers queries. */
-    private static final double MAX_EXCESS_HEAP_SHARE = 0.4;
+    private static final double MAX_EXCESS_HEAP_SHARE = 0.5;
 
     /** Of one zone's query state, before and after the zones reach FULL_HEAP_SHARE. */
     private static final double MAX_QUERY_HEAP_SHARE = 0.3;

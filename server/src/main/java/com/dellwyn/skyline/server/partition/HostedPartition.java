@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.handoff.ClaimReader;
@@ -95,6 +96,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private volatile long appliedSequence;
     private volatile long lastUpdateMs;
     private volatile long rowByteCount;
+    private volatile long candidateByteCount;
 
     HostedPartition(int partition, ChangeFeed feed, Environment environment) {
         runtime = environment.runtime();
@@ -154,9 +156,9 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         return rowByteCount;
     }
 
-    /** Returns an estimate of the copy of the trucks that a leader keeps for the zones. */
+    /** Returns what this replica's candidate engine takes once a zone has subscribed, or 0 unless it leads. */
     long getCandidateByteCount() {
-        return isServing() ? rowByteCount : 0;
+        return isServing() ? candidateByteCount : 0;
     }
 
     /** Tells open exports that only they still keep the current rows on the heap. */
@@ -375,6 +377,8 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private void publishProgress() {
         ageMeter.onEntryApplied();
         appliedSequence = state.getSequence();
+        candidateByteCount = RowLimits.estimateCandidateBytes(
+                state.getTrucks().getByteCount(), state.getTrucks().getTruckCount());
         rowByteCount = state.getTrucks().getByteCount()
                 + state.getPointers().getByteCount()
                 + state.getWriters().getByteCount();

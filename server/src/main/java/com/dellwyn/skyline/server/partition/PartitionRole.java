@@ -135,7 +135,10 @@ public final class PartitionRole implements AutoCloseable {
     public ReplicaMemory getReplicaMemory() {
         ReplicaMemory.Builder memory = ReplicaMemory.newBuilder().setHeapBytes(runtime.getMaxHeapBytes());
         partitions.forEach((partition, hosted) -> memory.putRowBytes(partition, hosted.getRowByteCount()));
-        return memory.build();
+        return memory.setCandidateBytes(partitions.values().stream()
+                        .mapToLong(HostedPartition::getCandidateByteCount)
+                        .sum())
+                .build();
     }
 
     /** Returns a recent estimate of the heap that the local replicas need, and that zones therefore cannot use. */

@@ -123,6 +123,9 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
                 .setRowBytes(partitions.values().stream()
                         .mapToLong(HostedPartition::getRowByteCount)
                         .sum())
+                .setCandidateBytes(partitions.values().stream()
+                        .mapToLong(HostedPartition::getCandidateByteCount)
+                        .sum())
                 .setHeapBytes(runtime.getMaxHeapBytes())
                 .build());
         observer.onCompleted();

@@ -76,8 +76,8 @@ final class RemoteLeaders implements RemotePartitions {
     }
 
     /**
-     * Returns whether every node that would gain the rows of a handoff has memory for them. Throws if one that does not
-     * count as down fails to answer. Blocks.
+     * Returns whether the nodes that would gain the rows of a handoff, and the leader that would gain its candidates, have
+     * memory for them. Throws if one that does not count as down fails to answer. Blocks.
      */
     boolean hasMemoryForHandoff(int source, int target) {
         ClusterView view = views.get();
@@ -89,6 +89,11 @@ final class RemoteLeaders implements RemotePartitions {
                         () -> peers.createBlockingStub(hostId, Lane.REQUESTS, MEMORY_TIMEOUT)
                                 .getRowMemory(RowMemoryRequest.getDefaultInstance())))
                 .toList();
+        RowMemory leader = leaders.callLeader(target, stub -> stub.getRowMemory(RowMemoryRequest.getDefaultInstance()))
+                .response();
+        if (RowLimits.refusesCandidates(leader.getRowBytes() + leader.getCandidateBytes(), leader.getHeapBytes())) {
+            return false;
+        }
         return calls.stream()
                 .map(call -> Tasks.awaitResult(runtime, call, MEMORY_TIMEOUT))
                 .noneMatch(memory -> RowLimits.refusesHandoffs(memory.getRowBytes(), memory.getHeapBytes()));

@@ -58,13 +58,8 @@ final class RowGrowthTest {
             checkState(
                     results.getFirst().getPartition() != results.getLast().getPartition(),
                     "the fleet is in one partition");
-            UpdateRequest.Builder moves = UpdateRequest.newBuilder();
-            for (int index = 0; index < TRUCK_COUNT; index++) {
-                moves.addUpdatesBuilder().setTruckId("T" + index).addFixes(createFix(TRUCK_COUNT - 1, 0));
-            }
 
-            cluster.runOnGateway(1, fleet -> fleet.applyUpdates(moves.build()).join());
-            simulation.runFor(Duration.ofSeconds(30));
+            gatherFleet(simulation, cluster);
 
             assertThat(nodes)
                     .allSatisfy(
@@ -76,6 +71,46 @@ final class RowGrowthTest {
             assertThat(listOwners(simulation, cluster))
                     .containsExactly(results.getLast().getPartition());
         });
+    }
+
+    @Test
+    void leaderOfTheWholeFleetKeepsMemoryForItsCandidates() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = new SimulatedCluster(simulation, ClusterSettings.createSmall(1));
+            cluster.start();
+            cluster.machines.getFirst().getProcess().setMaxHeapBytes(HEAP_BYTES);
+
+            List<UpdateResult> results = updateFleet(simulation, cluster, 0, 1);
+
+            assertThat(results.getLast().getError().getCode()).isEqualTo("RESOURCE_EXHAUSTED");
+            assertThat(cluster.getNode(1).getRowBytes()).isBetween(HEAP_BYTES / 20, HEAP_BYTES / 9);
+        });
+    }
+
+    @Test
+    void trucksThatGatherInOneRegionOverfillNoLeader() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = new SimulatedCluster(simulation, ClusterSettings.createSmall(3));
+            cluster.start();
+            updateFleet(simulation, cluster, 0, 1);
+            // Every node has all rows. The candidates of all trucks would take another 60% of a heap.
+            long heapBytes = 10 * cluster.getNode(1).getRowBytes();
+            cluster.machines.forEach(machine -> machine.getProcess().setMaxHeapBytes(heapBytes));
+
+            gatherFleet(simulation, cluster);
+
+            assertThat(listOwners(simulation, cluster)).hasSize(2);
+        });
+    }
+
+    private static void gatherFleet(Simulation simulation, SimulatedCluster cluster) {
+        UpdateRequest.Builder moves = UpdateRequest.newBuilder();
+        for (int index = 0; index < TRUCK_COUNT; index++) {
+            moves.addUpdatesBuilder().setTruckId("T" + index).addFixes(createFix(TRUCK_COUNT - 1, 0));
+        }
+
+        cluster.runOnGateway(1, fleet -> fleet.applyUpdates(moves.build()).join());
+        simulation.runFor(Duration.ofSeconds(30));
     }
 
     /** Updates the rating of every truck, and returns the partitions that applied those updates. */
