@@ -42,6 +42,7 @@ public final class TestUpdates {
                 (_, method, arguments) -> switch (method.getName()) {
                     case "getPartitionCount" -> placement.size();
                     case "getNodeCount" -> 3;
+                    case "getClusterId" -> "test-cluster";
                     case "getReplicaNodeIds" -> placement.get((int) arguments[0]);
                     case "findRegion" -> {
                         double u = ((FacePoint) arguments[0]).u();
