@@ -76,9 +76,10 @@ final class RowGrowthTest {
     @Test
     void leaderOfTheWholeFleetKeepsMemoryForItsCandidates() {
         SeedRunner.runSeed(1, simulation -> {
-            SimulatedCluster cluster = new SimulatedCluster(simulation, ClusterSettings.createSmall(1));
+            SimulatedCluster cluster =
+                    new SimulatedCluster(simulation, new ClusterSettings(3, 1, 20, 32, 2, 0, Duration.ofMillis(1)));
             cluster.start();
-            cluster.machines.getFirst().getProcess().setMaxHeapBytes(HEAP_BYTES);
+            cluster.machines.forEach(machine -> machine.getProcess().setMaxHeapBytes(HEAP_BYTES));
 
             List<UpdateResult> results = updateFleet(simulation, cluster, 0, 1);
 
