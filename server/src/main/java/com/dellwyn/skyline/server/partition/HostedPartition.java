@@ -379,9 +379,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         appliedSequence = state.getSequence();
         candidateByteCount = RowLimits.estimateCandidateBytes(
                 state.getTrucks().getByteCount(), state.getTrucks().getTruckCount());
-        rowByteCount = state.getTrucks().getByteCount()
-                + state.getPointers().getByteCount()
-                + state.getWriters().getByteCount();
+        rowByteCount = state.getByteCount();
     }
 
     /** Passes the whole state to the observer, unless the leadership of {@code term} has ended. */
