@@ -7,3 +7,7 @@ Found by an independent tester, a model. A checked exception in a Java listener 
 **Fix.** Any throwable or rejection ends only its query. It has no cost.
 
 **Test.** `AnswerListenerTest`, and `watch.test.js`.
+
+## `canResume`
+
+Another tester, a model, found the one call of a listener outside `callListener`. A `canResume` that threw ended the thread that reconnects the stream. It now ends only its query (`anyThrowableAndAnInterruptInCanResumeEndOnlyTheirQuery`).

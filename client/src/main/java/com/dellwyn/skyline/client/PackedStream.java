@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +87,7 @@ public final class PackedStream implements AutoCloseable {
             if (closed) {
                 throw new IllegalStateException("the stream is closed");
             }
-            sendSubscribe(subscription);
+            sendSubscribe(subscription, false);
             if (!connecting) {
                 connecting = true;
                 Thread.ofVirtual().name("skyline-watch").start(this::maintainConnection);
@@ -143,8 +144,20 @@ public final class PackedStream implements AutoCloseable {
         });
     }
 
-    private void sendSubscribe(Subscription subscription) {
-        subscription.sendSubscribe(Long.toString(nextWireId++, Character.MAX_RADIX));
+    private void sendSubscribe(Subscription subscription, boolean canResume) {
+        subscription.sendSubscribe(Long.toString(nextWireId++, Character.MAX_RADIX), canResume);
+    }
+
+    private void resumeQuery(Subscription subscription) {
+        var canResume = new AtomicBoolean();
+        if (!subscription.resumeToken.isEmpty()) {
+            callListener(subscription, () -> canResume.set(subscription.listener.canResume()));
+            // The listener may have set this thread's interrupt status.
+            var _ = Thread.interrupted();
+        }
+        if (subscription.isSubscribed()) {
+            sendSubscribe(subscription, canResume.get());
+        }
     }
 
     private void maintainConnection() {
@@ -192,7 +205,7 @@ public final class PackedStream implements AutoCloseable {
         synchronized (deliveryLock) {
             synchronized (commandLock) {
                 connection = next;
-                List.copyOf(subscriptions.values()).forEach(this::sendSubscribe);
+                List.copyOf(subscriptions.values()).forEach(this::resumeQuery);
                 if (closed) {
                     next.endCall(Status.CANCELLED);
                 }
@@ -293,7 +306,7 @@ public final class PackedStream implements AutoCloseable {
             synchronized (deliveryLock) {
                 synchronized (commandLock) {
                     if (subscriptions.containsKey(error.getQueryId())) {
-                        sendSubscribe(subscription);
+                        resumeQuery(subscription);
                     }
                 }
             }

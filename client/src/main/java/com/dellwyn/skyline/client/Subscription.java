@@ -88,7 +88,7 @@ public final class Subscription {
                     .clearMinCut()
                     .addAllMinCut(query.getMinCutList())
                     .build();
-            if (stream.subscriptions.containsKey(wireId)) {
+            if (isSubscribed()) {
                 stream.sendQueryCommand(
                         this,
                         WatchCommand.newBuilder()
@@ -128,11 +128,16 @@ public final class Subscription {
         }
     }
 
+    /** The caller holds the command lock. */
+    boolean isSubscribed() {
+        return stream.subscriptions.containsKey(wireId);
+    }
+
     /**
      * Subscribes with the latest pickup and the last cut. Each subscription takes a new id, so frames and errors of an
      * earlier one are never mistaken for its own. The caller holds the command lock.
      */
-    void sendSubscribe(String newWireId) {
+    void sendSubscribe(String newWireId, boolean canResume) {
         stream.subscriptions.remove(wireId);
         wireId = newWireId;
         revisionOffset = revision - 1;
@@ -144,7 +149,7 @@ public final class Subscription {
         if (lastCut.length > 0) {
             List<Long> cut = Arrays.stream(lastCut).boxed().toList();
             subscribe.clearMinCut();
-            if (!resumeToken.isEmpty() && listener.canResume()) {
+            if (canResume) {
                 subscribe.setResume(Resume.newBuilder().setToken(resumeToken).addAllCut(cut));
             } else {
                 subscribe.addAllMinCut(cut);

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.api.Error;
+import com.dellwyn.skyline.api.PackedAnswer;
+import com.dellwyn.skyline.api.PackedFrame;
+import com.dellwyn.skyline.api.PackedFrames;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.Subscribe;
+import com.dellwyn.skyline.api.WatchCommand;
 import com.dellwyn.skyline.client.FakeGateway.WatchCall;
 import java.io.IOException;
 import java.time.Duration;
@@ -110,6 +114,51 @@ final class AnswerListenerTest {
         sendAnswer(nextCall, nextCall.takeCommand().getSubscribe(), 1, true, List.of(1L), "+B");
         assertThat(healthy.awaitAnswer(_ -> true, TIMEOUT).members()).containsOnlyKeys("B");
         assertThat(nextCall.commands()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFailures")
+    void anyThrowableAndAnInterruptInCanResumeEndOnlyTheirQuery(Throwable failure) throws Exception {
+        PackedStream stream = client.openPackedStream();
+        stream.subscribe(QUERY, new ResumingListener(() -> {
+            Thread.currentThread().interrupt();
+            throwUnchecked(failure);
+        }));
+        WatchCall call = gateway.takeWatchCall();
+        PackedAnswer.Builder answer = PackedAnswer.newBuilder()
+                .setQueryId(call.takeCommand().getSubscribe().getQueryId())
+                .setRevision(1)
+                .setReset(true)
+                .setResumeToken("token");
+        stream.subscribe(QUERY.toBuilder().setThreshold(0.9).build(), new ResumingListener(() -> {}));
+        call.frames()
+                .onNext(PackedFrames.newBuilder()
+                        .addFrames(PackedFrame.newBuilder().addCutDelta(1).addAnswers(answer))
+                        .build());
+
+        for (int reconnectCount = 0; reconnectCount < 2; reconnectCount++) {
+            call.frames().onCompleted();
+            call = gateway.takeWatchCall();
+            WatchCommand command = call.takeCommand();
+            assertThat((command.hasUnsubscribe() ? call.takeCommand() : command)
+                            .getSubscribe()
+                            .getThreshold())
+                    .isEqualTo(0.9);
+        }
+    }
+
+    private record ResumingListener(Runnable onCanResume) implements PackedListener {
+        @Override
+        public void onAnswer(PackedAnswer answer, int revision, long[] cut, boolean stale) {}
+
+        @Override
+        public void onError(Error error) {}
+
+        @Override
+        public boolean canResume() {
+            onCanResume.run();
+            return true;
+        }
     }
 
     /** Throws a checked exception too, as other JVM languages do. */
