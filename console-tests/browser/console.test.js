@@ -463,6 +463,36 @@ function defineTests(browserName) {
     await waitForText(page, "#connection", /^Live$/);
   });
 
+  test("is stale while the worker's messages wait for the page, and counts that wait in their age", async () => {
+    // A browser that is busy with input runs no worker message. The page keeps them here, and takes them on an event.
+    await page.addInitScript(() => {
+      /** @type {(() => void)[] | undefined} */
+      let heldMessages;
+      addEventListener("hold", () => (heldMessages = []));
+      addEventListener("release-first", () => heldMessages?.shift()?.());
+      addEventListener("release-all", () => {
+        heldMessages?.forEach((deliver) => deliver());
+        heldMessages = undefined;
+      });
+      const { addEventListener: addListener } = Worker.prototype;
+      Worker.prototype.addEventListener = function (/** @type {string} */ type, /** @type {any} */ listener) {
+        addListener.call(this, type, (event) =>
+          heldMessages ? heldMessages.push(() => listener(event)) : listener(event),
+        );
+      };
+    });
+    await page.reload();
+    await waitForText(page, "#connection", /^Live$/);
+    await page.dispatchEvent("body", "hold");
+    await waitForText(page, "#answer-age", /^Answer as of ([3-9]|\d\d) s ago$/);
+    assert.equal(await page.textContent("#connection"), "Stale");
+    await page.dispatchEvent("body", "release-first");
+    await page.evaluate(() => new Promise(requestAnimationFrame));
+    assert.equal(await page.textContent("#connection"), "Stale");
+    await page.dispatchEvent("body", "release-all");
+    await waitForText(page, "#connection", /^Live$/);
+  });
+
   test("lets a page of an allowed origin use the JavaScript client", async () => {
     const otherPage = await browser.newPage();
     await otherPage.goto(otherOrigin);

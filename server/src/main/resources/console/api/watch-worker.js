@@ -7,7 +7,10 @@ import { convertAnswer } from "../model/rows.js";
 import { SkylineClient } from "../skyline-client/index.js";
 
 /** @typedef {{query: Query | null, options?: ClientOptions}} WatchRequest `options` opens a new connection. The first has them. */
-/** @typedef {{changes: RowChanges, query: Query, ageMs: number} | {connection: QueryState, error?: ApiError}} WatchEvent */
+/**
+ * @typedef {{changes: RowChanges, query: Query, ageMs: number, postedAtMs: number} | {connection: QueryState, error?: ApiError}} WatchEvent
+ * `postedAtMs` is the time of `ageMs` in Date.now(), which both threads share.
+ */
 
 /** @type {SkylineClient} */
 let client;
@@ -31,6 +34,7 @@ const LISTENER = {
       changes: convertAnswer(change),
       query: /** @type {Query} */ (source.answeredQuery),
       ageMs: source.ageMs,
+      postedAtMs: Date.now(),
     }),
   onState: (connection, source) =>
     postEvent(source, {

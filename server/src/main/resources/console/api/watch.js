@@ -64,7 +64,8 @@ export class Watch {
       if (!isSameQuery(event.query, store.state.answeredQuery)) {
         store.updateState({ answeredQuery: event.query });
       }
-      store.updateState({ freshAtMs: performance.now() - event.ageMs });
+      const queuedMs = Math.max(0, Date.now() - event.postedAtMs);
+      store.updateState({ freshAtMs: performance.now() - event.ageMs - queuedMs });
     }
   }
 

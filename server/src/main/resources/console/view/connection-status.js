@@ -6,6 +6,9 @@ import { isSameQuery } from "../model/query.js";
 import { getElement, setText } from "./dom.js";
 
 const AGE_REFRESH_INTERVAL_MS = 250;
+const MAX_LIVE_AGE_MS = 2000;
+/** A browser may run these and animation frames ahead of timers and of the worker's messages. */
+const REPEATED_INPUT_EVENTS = ["keydown", "pointermove", "wheel"];
 const CUT_OFF_POLL_INTERVAL_MS = 2000;
 
 const DESCRIPTIONS = {
@@ -22,7 +25,8 @@ const DESCRIPTIONS = {
   delayed: {
     label: "Stale",
     severity: "warning",
-    message: "The latest answer left the gateway over 2 seconds ago. The network is slow, or the gateway is silent.",
+    message:
+      "The latest answer left the gateway over 2 seconds ago. The network or this browser is slow, or the gateway is silent.",
   },
   disconnected: { label: "Disconnected", severity: "error", message: "This answer is not updating. Reconnecting…" },
   unavailable: {
@@ -83,22 +87,33 @@ export function mountConnectionStatus(store, gateway) {
   store.observeState(["query", "answeredQuery", "rowsById", "isEditing"], () =>
     setText(summary, summarizeAnswer(store.state)),
   );
-  setInterval(() => {
+
+  function showAge() {
     const ageMs = performance.now() - store.state.freshAtMs;
     setText(getElement("answer-age", HTMLElement), isFinite(ageMs) ? `Answer as of ${formatAge(ageMs)} ago` : "");
-  }, AGE_REFRESH_INTERVAL_MS);
+    showStatus();
+  }
+
+  store.observeState(["freshAtMs"], showAge);
+  setInterval(showAge, AGE_REFRESH_INTERVAL_MS);
+  for (const type of REPEATED_INPUT_EVENTS) {
+    addEventListener(type, showAge, { capture: true, passive: true });
+  }
 }
 
 /**
  * @param {State} state
  * @returns {keyof typeof DESCRIPTIONS}
  */
-function selectStatus({ connection, error, formError, isEditing, query, answeredQuery }) {
+function selectStatus({ connection, error, formError, isEditing, query, answeredQuery, freshAtMs }) {
   if (formError) {
     return "invalid";
   }
   if (connection !== "live") {
     return error?.code === "UNAUTHENTICATED" ? "unauthenticated" : connection;
+  }
+  if (answeredQuery && performance.now() - freshAtMs > MAX_LIVE_AGE_MS) {
+    return "delayed";
   }
   if (isEditing) {
     return "editing";
