@@ -28,8 +28,19 @@ public final class CredentialOptions {
     }
 
     /** Returns null if the token is absent or blank. */
-    public @Nullable String readToken() throws IOException {
-        String token = tokenFile == null ? System.getenv("SKYLINE_TOKEN") : Files.readString(tokenFile);
+    public @Nullable String readToken() {
+        String token = tokenFile == null ? System.getenv("SKYLINE_TOKEN") : readTokenFile(tokenFile);
         return token == null || token.isBlank() ? null : token.strip();
+    }
+
+    private static String readTokenFile(Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw new IllegalArgumentException(
+                    "--token-file is %s; expected a readable file in UTF-8 (%s)"
+                            .formatted(file, e.getClass().getSimpleName()),
+                    e);
+        }
     }
 }

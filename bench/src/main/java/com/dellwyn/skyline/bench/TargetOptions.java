@@ -40,7 +40,7 @@ final class TargetOptions {
         return urls.isEmpty() ? new OwnedCluster(dataDirectory, nodeCount, partitionCount, 0) : null;
     }
 
-    Endpoints createEndpoints(List<String> gatewayUrls) throws IOException {
+    Endpoints createEndpoints(List<String> gatewayUrls) {
         return new Endpoints(gatewayUrls, credentials.getCaCertificate(), credentials.readToken());
     }
 }

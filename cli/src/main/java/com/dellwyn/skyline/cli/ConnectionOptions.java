@@ -3,7 +3,6 @@ package com.dellwyn.skyline.cli;
 import com.dellwyn.skyline.bench.CredentialOptions;
 import com.dellwyn.skyline.client.ClientOptions;
 import com.dellwyn.skyline.client.SkylineClient;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,7 @@ final class ConnectionOptions {
         return timeout == null ? defaultTimeout : timeout;
     }
 
-    SkylineClient openClient(Duration defaultTimeout) throws IOException {
+    SkylineClient openClient(Duration defaultTimeout) {
         return new SkylineClient(new ClientOptions(urls)
                 .setCaCertificate(credentials.getCaCertificate())
                 .setToken(credentials.readToken())

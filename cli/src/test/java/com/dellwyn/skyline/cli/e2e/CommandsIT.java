@@ -8,6 +8,7 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.server.launch.NodeProcess;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -234,6 +235,18 @@ final class CommandsIT {
         assertFailure(cluster.startCommand("import absent.csv"), 1, "absent.csv: no such file");
         assertFailure(cluster.startCommand("drain 99"), 1, "99");
         assertFailure(cluster.distribution.startSkyline("cluster", "stop", "--data-dir", "absent"), 1, "absent");
+    }
+
+    @Test
+    void invalidClusterOptionsAndTokenFilesExitWith2() throws IOException {
+        String dataDirectory = directory.resolve("cluster").toString();
+        assertFailure(
+                cluster.distribution.startSkyline("cluster", "start", "--data-dir", dataDirectory, "--nodes", "0"),
+                2,
+                "nodes is 0");
+        Path tokenFile = Files.writeString(directory.resolve("read.token"), "token", StandardCharsets.UTF_16);
+        assertFailure(cluster.startCommand("status --token-file " + tokenFile), 2, "read.token");
+        assertFailure(cluster.startCommand("status --token-file " + directory), 2, "--token-file");
     }
 
     @Test

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /**
  * A cluster of one process per node on loopback, with node ids from 1. Its whole state is in its directory, so any
- * process can open it. All methods throw {@link LaunchException}.
+ * process can open it. All methods throw {@link LaunchException}, and {@link ConfigException} for an invalid option or setting.
  */
 public final class LocalCluster {
     /** The environment variable whose JSON settings are merged into the configurations of a new cluster. */
@@ -51,7 +51,7 @@ public final class LocalCluster {
         checkRange("partitions", options.partitionCount(), 1, NodeConfig.MAX_PARTITION_COUNT);
         checkRange("base-port", options.basePort(), 0, HostPort.MAX_PORT + 1 - 2 * options.nodeCount());
         LocalCluster cluster = new LocalCluster(options.dataDirectory());
-        cluster.runLocked(() -> {
+        cluster.directory.runLocked(() -> {
             if (!ClusterDirectory.containsCluster(options.dataDirectory())) {
                 List<NodeSettings> allSettings = createSettings(options);
                 // Checked before anything is written, so that the user can retry with another base port.
@@ -89,7 +89,7 @@ public final class LocalCluster {
         try {
             spawnStoppedNodes(_ -> true, startedNodeIds);
             NodeLauncher.waitUntilReady(getNodes());
-        } catch (LaunchException e) {
+        } catch (LaunchException | ConfigException e) {
             NodeLauncher.stopProcesses(
                     startedNodeIds.stream().map(this::getNode).toList());
             throw e;
@@ -108,7 +108,7 @@ public final class LocalCluster {
     public int addNode() {
         int nodeId = getNodes().getLast().id() + 1;
         int publicPort = LoopbackPorts.findFreeRange(2);
-        runLocked(() -> {
+        directory.runLocked(() -> {
             NodeSettings template =
                     NodeConfig.readSettings(getNodes().getFirst().configFile());
             directory.writeSettings(List.of(assignIdentity(template, nodeId, publicPort, publicPort + 1)));
@@ -122,7 +122,7 @@ public final class LocalCluster {
 
     /** Edits a node's configuration file, which takes effect at the node's next start. */
     public void updateSettings(int nodeId, Consumer<NodeSettings.Builder> editor) {
-        runLocked(() -> {
+        directory.runLocked(() -> {
             NodeSettings.Builder settings =
                     NodeConfig.readSettings(getNode(nodeId).configFile()).toBuilder();
             editor.accept(settings);
@@ -142,7 +142,7 @@ public final class LocalCluster {
     }
 
     private void spawnStoppedNodes(Predicate<NodeProcess> filter, List<Integer> startedNodeIds) {
-        runLocked(() -> {
+        directory.runLocked(() -> {
             if (getNodes().stream().anyMatch(NodeProcess::isRunningAtFormerPath)) {
                 throw new LaunchException(
                         "The data directory was moved while its nodes were running, and they still use the former path. Run 'cluster stop' first");
@@ -157,14 +157,6 @@ public final class LocalCluster {
                 startedNodeIds.add(node.id());
             }
         });
-    }
-
-    private void runLocked(Runnable action) {
-        try {
-            directory.runLocked(action);
-        } catch (ConfigException e) {
-            throw new LaunchException(String.valueOf(e.getMessage()), e);
-        }
     }
 
     private static List<NodeSettings> createSettings(Options options) {
@@ -198,7 +190,7 @@ public final class LocalCluster {
 
     private static void checkRange(String name, int value, int min, int max) {
         if (value < min || value > max) {
-            throw new LaunchException("%s is %d, but must be from %d to %d".formatted(name, value, min, max));
+            throw new ConfigException("%s is %d, but must be from %d to %d".formatted(name, value, min, max));
         }
     }
 }

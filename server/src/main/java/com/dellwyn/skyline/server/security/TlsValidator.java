@@ -10,11 +10,13 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import javax.net.ssl.X509TrustManager;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -30,6 +32,10 @@ public final class TlsValidator {
     public static void validateNodeFiles(TlsFiles tls) throws IOException {
         TlsKeyPair keyPair = readKeyPair(tls);
         X509Certificate[] chain = keyPair.certificateChain().toArray(X509Certificate[]::new);
+        if (!isSupportedKey(chain[0].getPublicKey())) {
+            throw new IOException(
+                    "the key %s must be an RSA key, or an EC key on P-256 or P-384".formatted(tls.privateKey()));
+        }
         if (!isKeyPair(keyPair.privateKey(), chain[0].getPublicKey())) {
             throw new IOException(
                     "the key %s does not match the certificate %s".formatted(tls.privateKey(), tls.certificate()));
@@ -78,12 +84,15 @@ public final class TlsValidator {
         }
     }
 
+    /** The TLS provider offers no other signature scheme in a handshake, although the JDK signs with more. */
+    private static boolean isSupportedKey(PublicKey key) {
+        return key instanceof ECPublicKey curveKey
+                ? Set.of(256, 384).contains(curveKey.getParams().getOrder().bitLength())
+                : key.getAlgorithm().equals("RSA");
+    }
+
     private static boolean isKeyPair(PrivateKey privateKey, PublicKey publicKey) {
-        String algorithm = switch (publicKey.getAlgorithm()) {
-            case "EC" -> "SHA256withECDSA";
-            case "RSA" -> "SHA256withRSA";
-            default -> publicKey.getAlgorithm();
-        };
+        String algorithm = publicKey.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA";
         try {
             Signature signature = Signature.getInstance(algorithm);
             // Armeria's parser returns a key of another provider.

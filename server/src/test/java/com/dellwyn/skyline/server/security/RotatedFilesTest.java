@@ -1,18 +1,23 @@
 package com.dellwyn.skyline.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPairGenerator;
 import java.util.Locale;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Security files that an operator has made with other tools. */
 class RotatedFilesTest {
@@ -59,6 +64,26 @@ class RotatedFilesTest {
         assertThatIOException()
                 .isThrownBy(() -> TlsValidator.validateNodeFiles(Credentials.getNodeTlsFiles(directory)))
                 .withMessageContainingAll("a.example.com", TlsFiles.NODE_NAME);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"EC, 256, true", "EC, 384, true", "RSA, 2048, true", "EC, 521, false", "Ed25519, 255, false"})
+    void keyIsRefusedUnlessPeersCanVerifyIt(String algorithm, int bitCount, boolean isUsable) throws Exception {
+        var authority = new CertificateAuthority();
+        KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+        generator.initialize(bitCount);
+        Credentials.writeIdentity(directory, "ca", authority.getIdentity());
+        Credentials.writeIdentity(
+                directory,
+                "node",
+                authority.issueIdentity(new X500Name("CN=" + TlsFiles.NODE_NAME), generator.generateKeyPair()));
+        ThrowingCallable validation = () -> TlsValidator.validateNodeFiles(Credentials.getNodeTlsFiles(directory));
+
+        if (isUsable) {
+            assertThatCode(validation).doesNotThrowAnyException();
+        } else {
+            assertThatIOException().isThrownBy(validation).withMessageContainingAll("node-key.pem", "P-256");
+        }
     }
 
     private TokenTable loadTokens(String lines) throws IOException {
