@@ -35,7 +35,8 @@ all other voters joined needs `--force-recovery-without`, if they restart while 
 
 **Limits.** Both need later nodes in `seeds` that have a control majority among themselves.
 
-- Updates that restored partitions acknowledge before their control group has had a leader, so before `/readyz`, are not protected. The nodes still equal old disks.
+- Updates that restored partitions acknowledge before their control group has had a leader, so before `/readyz`, are protected only while those partitions keep a leader. After that the nodes equal old disks. An id per Raft term is the fix left to try.
+  `ControlRestoreTest.restoredPartitionsThatHaveServedWithoutControlDoNotFollowLaterNodes` is expected to fail.
 - Later nodes that reach no restored node in their first 60 s go on as a cluster of their own. Neither side changes the other's data.
 
 A history that only releases before 0.4.0 wrote has no epochs, so its fork may be missed. The rejoin gate does not depend on them.

@@ -117,7 +117,7 @@ public final class ControlAgent implements AutoCloseable {
                 views,
                 () -> replicas.findFailures().isPresent(),
                 runtime);
-        rollbacks = new RollbackFence(options, views, client, runtime);
+        rollbacks = new RollbackFence(options, views, client, replicas, runtime);
         this.founding = new FoundingSurvey(options, client, peers, lostNodeIds, runtime);
         if (roles.getRecoveredGroupIds().contains(ReplicaHost.CONTROL_GROUP_ID)) {
             views.markControlReplicaStored();

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.control.plan.FailedReplicas;
 import com.dellwyn.skyline.server.control.plan.Observation;
+import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.ReplicaReport;
@@ -75,6 +76,17 @@ final class LocalReplicas {
         replicas.forEach((groupId, replica) -> Optional.ofNullable(replica.getFailure())
                 .ifPresent(cause -> failures.putCausesByGroup(groupId, cause)));
         return failures.getCausesByGroupCount() == 0 ? Optional.empty() : Optional.of(failures.build());
+    }
+
+    /** Returns whether {@code state} has completed a move after {@code view} that a local replica's current leader has not made. */
+    boolean contradictsPlacement(ClusterState state, StateView view) {
+        return state.getPartitionsList().stream()
+                .filter(group -> replicas.containsKey(group.getGroupId())
+                        && group.getMovingSinceVersion() == 0
+                        && group.getGeneration()
+                                > view.getPlacement(group.getGroupId()).getGeneration())
+                .anyMatch(group -> getReplica(group.getGroupId()).getLeaderNodeId().stream()
+                        .anyMatch(leaderId -> !StateView.getHostNodeIds(group).contains(leaderId)));
     }
 
     boolean hasControlReplica() {

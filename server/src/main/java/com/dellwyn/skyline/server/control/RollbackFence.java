@@ -27,13 +27,20 @@ final class RollbackFence {
     private final ControlOptions options;
     private final ViewStore views;
     private final ControlClient client;
+    private final LocalReplicas replicas;
     private final NodeRuntime runtime;
     private final ThrottledLog refusalLog;
 
-    RollbackFence(ControlOptions options, ViewStore views, ControlClient client, NodeRuntime runtime) {
+    RollbackFence(
+            ControlOptions options,
+            ViewStore views,
+            ControlClient client,
+            LocalReplicas replicas,
+            NodeRuntime runtime) {
         this.options = options;
         this.views = views;
         this.client = client;
+        this.replicas = replicas;
         this.runtime = runtime;
         refusalLog = new ThrottledLog(LOG, runtime);
     }
@@ -48,7 +55,10 @@ final class RollbackFence {
         }
         try {
             ClusterState state = client.fetchLocalState(nodeId).getState();
-            return state.getVersion() == 0 || (isLeaderSilent && !refusesControlGroup(state));
+            return state.getVersion() == 0
+                    || (isLeaderSilent
+                            && !refusesControlGroup(state)
+                            && !replicas.contradictsPlacement(state, views.get()));
         } catch (StatusRuntimeException e) {
             return false;
         }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The control group loses its log or its latest versions, after replicas have moved. */
 final class ControlRestoreTest {
@@ -103,6 +104,54 @@ final class ControlRestoreTest {
             ALL_SEED_IDS
                     .subList(0, expectedNodeCount)
                     .forEach(id -> assertThat(operator.exportFleet(id)).hasSameElementsAs(fleet));
+        });
+    }
+
+    @Test
+    void restoredPartitionsThatServeWithoutControlDoNotFollowLaterNodes() {
+        serveWithoutRestoredControl(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "restored nodes that have had no control leader equal old disks once their groups are down",
+            withExceptions = AssertionError.class)
+    void restoredPartitionsThatHaveServedWithoutControlDoNotFollowLaterNodes() {
+        serveWithoutRestoredControl(true);
+    }
+
+    private static void serveWithoutRestoredControl(boolean stopsPartitions) {
+        OperatedCluster.runSeeds(6, operator -> {
+            List<Integer> laterIds = List.of(7, 8, 9);
+            List<Integer> earlierIds = ALL_SEED_IDS;
+            operator.setRoles(CONTROL_IDS, Roles.CONTROL);
+            operator.setRoles(OLD_IDS, Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+            operator.cluster.start();
+            operator.storeFleet(4);
+            operator.runFor(2);
+            operator.killNodes(earlierIds);
+            Map<Integer, SimulatedDisk.Image> copies =
+                    Maps.toMap(earlierIds, id -> operator.getMachine(id).getStoredFiles());
+            operator.startNodes(earlierIds);
+            operator.startNodes(laterIds);
+            operator.waitUntilReady(laterIds);
+            earlierIds.forEach(id -> operator.drainNode(id, 7));
+            operator.killNodes(earlierIds);
+            operator.killNodes(laterIds);
+            operator.setSeeds(List.of(1, 2, 3, 7, 8, 9));
+            copies.forEach((id, copy) -> operator.getMachine(id).restoreDisk(copy));
+            operator.runFor(2);
+
+            operator.startNodes(OLD_IDS);
+            List<Update> fleet = operator.storeFleet(4);
+            List<Integer> stoppedIds = stopsPartitions ? List.of(5, 6) : List.of();
+            operator.killNodes(stoppedIds);
+            operator.startNodes(laterIds);
+            operator.runFor(10);
+            operator.killNodes(OLD_IDS);
+            operator.startNodes(OLD_IDS);
+
+            assertThat(operator.exportFleet(4)).hasSameElementsAs(fleet);
         });
     }
 
