@@ -11,3 +11,6 @@ Found by an independent tester, a model. A checked exception in a Java listener 
 ## `canResume`
 
 Another tester, a model, found the one call of a listener outside `callListener`. A `canResume` that threw ended the thread that reconnects the stream. It now ends only its query (`anyThrowableAndAnInterruptInCanResumeEndOnlyTheirQuery`).
+
+Two of that tester's leads were of the same kind, and tests confirmed both. A throwing listener of `UpdateWriter.submit` stopped the truck's later updates and `close`; it is now logged. In JavaScript and Python the queries of a frame shared one `cut`
+list, so a caller that edited it changed the others' resume; each has a copy now.

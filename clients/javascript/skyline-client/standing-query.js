@@ -184,7 +184,7 @@ export class StandingQuery {
     }
     removals.forEach((truckId) => this.members.delete(truckId));
     upserts.forEach((member) => this.members.set(member.truck_id, member));
-    this.cut = frame.cut;
+    this.cut = [...frame.cut];
     this.#resumeToken = resume_token || this.#resumeToken;
     this.answeredQuery = subscription.queriesByRevision.get(revision);
     this.error = undefined;

@@ -172,6 +172,15 @@ for (const [name, onChange] of Object.entries({
   });
 }
 
+test("a caller that edits the cut of one query changes no other query's", (context) => {
+  const { client, query, sockets } = startQuery(context);
+  const other = client.subscribe(QUERY);
+  const answers = ["0", "1"].map((query_id) => ({ query_id, revision: 1, reset: true, upserts: [], removals: [] }));
+  sockets[0].receiveFrame({ cut: [7], stale: false, sent_at_ms: 0, answers });
+  query.cut[0] = 9;
+  assert.deepEqual(other.cut, [7]);
+});
+
 test("a suspension ages the answer, also after the system clock has stepped back", (context) => {
   const { query, sockets } = startQuery(context);
   sockets[0].receiveAnswer();

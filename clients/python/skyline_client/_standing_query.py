@@ -191,7 +191,7 @@ class StandingQuery:
         for truck_id in answer["removals"]:
             self.members.pop(truck_id, None)
         self.members.update(upserts)
-        self.cut = frame["cut"]
+        self.cut = list(frame["cut"])
         self._resume_token = answer.get("resume_token") or self._resume_token
         self.answered_query = subscription.queries_by_revision[answer["revision"]]
         self.error = None

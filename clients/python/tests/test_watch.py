@@ -9,7 +9,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from skyline_client import SkylineClient
-from skyline_client.messages import Query
+from skyline_client.messages import Query, WatchFrame
 
 QUERY: Query = {"pickup": {"lat": 1, "lon": 2}, "threshold": 0.3}
 
@@ -100,6 +100,15 @@ class ScriptedGatewayTest(unittest.IsolatedAsyncioTestCase):
         with mock.patch("random.choice", lambda urls: urls[0]):
             client = await self.open_client(self.url + "failing", self.url + "failing/", self.url)
         self.assertEqual((await client.subscribe(QUERY).wait_for_answer(timeout_seconds=60)).cut, [7])
+
+    async def test_editing_the_cut_of_one_query_changes_no_other(self) -> None:
+        client = await self.open_client(self.url)
+        queries = [await client.subscribe(QUERY).wait_for_answer(timeout_seconds=60) for _ in range(2)]
+        frame: WatchFrame = {"cut": [8], "stale": False, "sent_at_ms": 0, "answers": []}
+        for query in queries:
+            query._apply_answer({"query_id": "", "revision": 1, "reset": False, "upserts": [], "removals": []}, frame)
+        queries[0].cut[0] = 9
+        self.assertEqual(queries[1].cut, [8])
 
     async def test_repeats_a_command_after_an_error_without_a_query_id(self) -> None:
         self.errors.append({"code": "INVALID_ARGUMENT", "message": "too large"})

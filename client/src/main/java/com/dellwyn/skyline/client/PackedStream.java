@@ -18,8 +18,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Standing queries on one connection, delivered as packed changes. It holds no answers; {@link Watcher} does. When the
@@ -27,7 +25,6 @@ import org.slf4j.LoggerFactory;
  * resubscribes each query with its latest pickup and from its last cut. Thread-safe.
  */
 public final class PackedStream implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(PackedStream.class);
     private static final int MAX_SILENCE_DOUBLING_COUNT = 3;
     private static final Duration RESUME_RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -320,23 +317,9 @@ public final class PackedStream implements AutoCloseable {
 
     /** A listener that throws may have missed changes, so its query ends. The other queries continue. */
     private static void callListener(Subscription subscription, Runnable call) {
-        try {
-            call.run();
-        } catch (Throwable e) {
+        if (!Listeners.tryCall(call, "Its query is unsubscribed")) {
             subscription.unsubscribe();
             subscription.closeHandler.run();
-            logListenerFailure(e);
-        }
-    }
-
-    private static void logListenerFailure(Throwable failure) {
-        try {
-            LOGGER.error("A listener threw an exception, so its query is unsubscribed", failure);
-        } catch (Throwable e) {
-            // The failure's getMessage is the listener's code too.
-            LOGGER.error(
-                    "A listener threw a {}, so its query is unsubscribed",
-                    failure.getClass().getName());
         }
     }
 }

@@ -34,8 +34,8 @@ final class PendingUpdate {
             long deadlineNanos,
             Runnable retryListener,
             Consumer<UpdateResult> resultListener) {
-        this.retryListener = retryListener;
-        this.resultListener = resultListener;
+        this.retryListener = () -> callListener(retryListener);
+        this.resultListener = result -> callListener(() -> resultListener.accept(result));
         this.update = update.hasUpdateNumber() || update.hasFirstSentAtMs()
                 ? update.toBuilder().clearUpdateNumber().clearFirstSentAtMs().build()
                 : update;
@@ -105,6 +105,10 @@ final class PendingUpdate {
                 .setTruckId(update.getTruckId())
                 .setError(error)
                 .build();
+    }
+
+    private static void callListener(Runnable call) {
+        var _ = Listeners.tryCall(call, "The writer continues");
     }
 
     private boolean lacksSendTime() {

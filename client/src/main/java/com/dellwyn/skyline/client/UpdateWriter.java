@@ -106,7 +106,7 @@ public final class UpdateWriter implements AutoCloseable {
     }
 
     /**
-     * The same with listeners, which must not block or throw. The results of one truck arrive in the order of submission.
+     * The same with listeners, which must not block. What they throw is logged. The results of one truck arrive in the order of submission.
      *
      * @param retryListener runs before each retry of an attempt that may have applied the update
      */

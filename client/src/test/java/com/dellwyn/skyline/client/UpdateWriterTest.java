@@ -41,6 +41,26 @@ final class UpdateWriterTest {
         gateway.close();
     }
 
+    @Test
+    void throwingListenersStopNeitherOtherUpdatesNorClose() {
+        var attemptCount = new AtomicInteger();
+        gateway.updateHandler =
+                request -> createResponse(request, _ -> attemptCount.getAndIncrement() == 0 ? "UNAVAILABLE" : "");
+        Runnable failure = () -> {
+            throw new AssertionError("planted failure");
+        };
+        var client = new SkylineClient(options);
+        UpdateWriter writer = client.openWriter();
+
+        writer.submit(createUpdate("T"), failure, _ -> failure.run());
+
+        assertThat(writer.submit(createUpdate("T")))
+                .succeedsWithin(Duration.ofSeconds(30))
+                .matches(UpdateResult::getApplied);
+        writer.close();
+        client.close();
+    }
+
     /** The model refuses an update whose predecessor is missing, as a partition refuses a partial update. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
