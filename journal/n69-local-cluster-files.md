@@ -12,3 +12,5 @@ Found by an independent tester, a model, with `cli/moved_running_cluster.py` and
 **Cost.** None.
 
 **Test.** `ClusterDirectoryTest`.
+
+A later tester, a model, saw `cluster stop` stop nothing when `cluster.json` was `{}`. A file that lists no node now counts as missing (`findsTheNodesIfTheClusterFileListsNone`).

@@ -160,13 +160,14 @@ final class ClusterDirectory {
         return createEntry(config, Math.toIntExact(pid));
     }
 
-    /** Without {@code cluster.json}, the entries follow from the configurations and the running processes. */
+    /** If {@code cluster.json} is missing or lists no node, the entries follow from the configurations and the running processes. */
     private Map<Integer, LocalClusterFile.Node> readEntries() {
         LocalClusterFile.Builder content = LocalClusterFile.newBuilder();
         try {
             if (Files.exists(getClusterFile(directory))) {
                 JsonFormat.parser().merge(Files.readString(getClusterFile(directory)), content);
-            } else {
+            }
+            if (content.getNodesCount() == 0) {
                 listConfigFiles(directory).forEach(file -> content.addNodes(recoverEntry(file)));
             }
         } catch (IOException e) {

@@ -28,6 +28,15 @@ final class ClusterDirectoryTest {
     }
 
     @Test
+    void findsTheNodesIfTheClusterFileListsNone() throws IOException {
+        List<NodeProcess> nodes = LocalCluster.create(new LocalCluster.Options(directory, 2, 4, 0))
+                .getNodes();
+        Files.writeString(directory.resolve("cluster.json"), "{}");
+
+        assertThat(LocalCluster.open(directory).getNodes()).isEqualTo(nodes);
+    }
+
+    @Test
     void stopsTheNodesOfAMovedDirectory() throws IOException {
         Path original = directory.resolve("the original");
         LocalCluster cluster = new ClusterFixture(original, 1, 1).cluster;
