@@ -93,6 +93,28 @@ class FleetClientTest {
         assertAllApplied(applyUpdates(gateway, Stream.of(createTruck("A", 1))));
     }
 
+    /** The truck has more updates than one operation holds. */
+    @Test
+    void refusedSendTimeStopsAllLaterUpdatesOfItsTruckOnly() {
+        startCluster(REPLICATED);
+        UpdateRequest.Builder request = UpdateRequest.newBuilder()
+                .setWriterId(1)
+                .addUpdates(createTruck("B", 1))
+                .addUpdates(createTruck("A", 1).setUpdateNumber(0).setFirstSentAtMs(0));
+        IntStream.rangeClosed(1, 200).forEach(price -> request.addUpdates(createPrice("A", price)));
+
+        List<UpdateResult> results =
+                gateway.applyUpdates(request.build()).join().getResultsList();
+
+        assertAllApplied(results.subList(0, 1));
+        assertThat(results.subList(1, results.size()))
+                .allMatch(result ->
+                        result.hasClusterTimeMs() && result.getError().getCode().equals("UNKNOWN"));
+        request.getUpdatesBuilder(1).setFirstSentAtMs(results.get(1).getClusterTimeMs());
+        assertAllApplied(gateway.applyUpdates(request.build()).join().getResultsList());
+        assertThat(gateway.getTruck("A").join().getVersion()).isEqualTo(201);
+    }
+
     @Test
     void updatesOfOneRequestApplyInOrderAndFailIndividually() {
         startCluster(REPLICATED);
