@@ -19,6 +19,8 @@
 | before | 2 | 16.1 s | 413 | 0 |
 | after | 94 | 0.40 s | 183 | 631 |
 
+Another tester, a model, found that such reads also exhaust a heap of 512 MB, with 3,000 readers or with 400 in 8 rounds. With the fix, the node survived both.
+
 **Cost.** Fewer pages per second on a small machine, and refusals after a wait of 5 s. With a round trip of R between nodes, each admitted share serves at most one page per R, or per 100 ms.
 
 **Not explained.** The lags of 2 to 4 s on six machines without such reads. Those runs were not repeated.

@@ -21,6 +21,16 @@ Resets among 69 queries in three faults of 4 s, for seeds 1 to 6:
 
 **Test.** `IsolatedGatewayResumeTest.isolatedGatewayReturnsToTheOwnersThatHaveItsCuts`. It has no reset in seeds 1 to 16, and had some in 6 of 8 seeds before.
 
+**Real processes show no gain.** `bench --workload anticorrelated --scale 0.01 --partitions 8 --fault partition --seed 88101` ran on 4 vCPUs of a machine with load averages of 55 to 100.
+Its Java clients leave a cut-off gateway, so they seldom meet this cause. For the first partition of each run:
+
+| | queries reset, % | fresh after the repair, s |
+| --- | --- | --- |
+| with the fix | 0, 4.7, 6.7, 5.4 | 5.9, 2.9, 1.3, 4.7 |
+| without | 2.7, 4.7, 7.0 | 1.3, 0.8, 4.5 |
+
+The spread hides any effect on the recovery time. A fourth partition reset 39% with the fix, and 27% without.
+
 ## Open: two zones publish different cuts
 
 A cut-off owner publishes cuts that it cannot log, and after the repair both it and its fallback are live. A query that changes sides holds a cut that the other never had, so no history leads on from it.
