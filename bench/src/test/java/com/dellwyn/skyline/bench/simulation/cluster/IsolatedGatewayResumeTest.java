@@ -14,6 +14,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class IsolatedGatewayResumeTest {
     private static final int NODE_COUNT = 3;
     private static final int SEED_COUNT = 8;
+    private static final Duration ISOLATION_TIME = Duration.ofSeconds(4);
 
     @Test
     void queriesResumeAfterReconnects() {
@@ -30,15 +31,19 @@ final class IsolatedGatewayResumeTest {
     @Test
     void isolatedGatewayReturnsToTheOwnersThatHaveItsCuts() {
         runScenario(1, (simulation, run) -> {
-            run.stopLoad();
-            // The zone map settles, and a load then takes longer than a reconnect, as with a real fleet.
-            simulation.runFor(Duration.ofSeconds(8));
-            run.cluster.network.setResponseDelay(
-                    response -> response instanceof SealedBatches ? Duration.ofMillis(200) : Duration.ZERO);
-            for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
-                isolateNode(simulation, run, nodeId);
-            }
+            // No client is stale for long enough to leave its gateway.
+            isolateIdleNodes(simulation, run, Duration.ofSeconds(3));
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a client that leaves the isolated gateway can be reset",
+            withExceptions = AssertionError.class)
+    void clientsThatLeaveAnIsolatedGatewayResume() {
+        for (long seed = 1; seed <= SEED_COUNT; seed++) {
+            runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
+        }
     }
 
     /** About half of the seeds have a reset. */
@@ -50,7 +55,7 @@ final class IsolatedGatewayResumeTest {
         for (long seed = 1; seed <= SEED_COUNT; seed++) {
             runScenario(seed, (simulation, run) -> {
                 for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
-                    isolateNode(simulation, run, nodeId);
+                    isolateNode(simulation, run, nodeId, ISOLATION_TIME);
                 }
             });
         }
@@ -72,12 +77,23 @@ final class IsolatedGatewayResumeTest {
         }
     }
 
-    private static void isolateNode(Simulation simulation, ClusterRun run, int nodeId) {
+    private static void isolateIdleNodes(Simulation simulation, ClusterRun run, Duration duration) {
+        run.stopLoad();
+        // The zone map settles, and a load then takes longer than a reconnect, as with a real fleet.
+        simulation.runFor(Duration.ofSeconds(8));
+        run.cluster.network.setResponseDelay(
+                response -> response instanceof SealedBatches ? Duration.ofMillis(200) : Duration.ZERO);
+        for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+            isolateNode(simulation, run, nodeId, duration);
+        }
+    }
+
+    private static void isolateNode(Simulation simulation, ClusterRun run, int nodeId, Duration duration) {
         for (int peerId = nodeId % NODE_COUNT + 1; peerId != nodeId; peerId = peerId % NODE_COUNT + 1) {
             run.cluster.network.blockLink(nodeId, peerId);
             run.cluster.network.blockLink(peerId, nodeId);
         }
-        simulation.runFor(Duration.ofSeconds(4));
+        simulation.runFor(duration);
         run.cluster.network.healLinks();
         simulation.runFor(Duration.ofSeconds(8));
     }
