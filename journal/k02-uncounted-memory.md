@@ -31,6 +31,29 @@ take beyond 20%. Dividing only the remainder was rejected, because it lowers the
 
 **Test.** `ZoneMemoryTest.zonesLeaveThePartitionsTheirMemory`.
 
+## The candidates of leaders
+
+The first estimate, one more copy of the rows, was wrong: a real cluster still ran out of memory, and a tester, a model, found the same with one node and one query. At the first subscription a leader builds its
+engine, which was measured at 640 bytes per truck with one fix and 1,560 with 32, beside rows of about 175 and 670. Queries with equipment add about 500. The limits for new trucks, growth and handoffs now also apply, tripled, to rows
+plus that estimate, and zones leave it free.
+
+**Cost.** One node with 512 MB admits 260,000 trucks with one fix instead of 510,000. Equipment is counted even if no query uses it.
+
+**Tests.** `RowGrowthTest.leaderOfTheWholeFleetKeepsMemoryForItsCandidates` and `trucksThatGatherInOneRegionOverfillNoLeader`.
+
+| real processes, one run each | before | after |
+| --- | --- | --- |
+| Six nodes of 192 MB, whose 108,000 trucks with 32 fixes gather | A node exits. | None exits. This ran before candidates were counted. |
+| One node of 512 MB, filled until it refuses, then 24 queries | It exits at the first (the tester's run). | All are answered. |
+| Three nodes of 384 MB with 345,000 trucks, one killed, then queries | A node exits at the third (the tester's run). | **A node exits** at the seventh, the first with equipment. |
+| Three nodes of 192 MB, filled with trucks whose price and rating rise together, then queries | Two exit. | **Two exit.** |
+
 ## Open
 
-The budgets of a gateway, the captures of exports, and snapshots that are being sent or installed are outside that sum. Each is bounded, but all at their limits together exceed the heap. No run has shown that.
+Admission counts a node's present leaderships. A failure adds more, and so does a leader transfer, which ignores memory. `RowGrowthTest.admittedFleetFitsTheLeadersThatRemainAfterAFailure` is expected to fail.
+A fleet that an earlier version admitted can be too large as well. A loading zone also reports only about a fifth of what its first cut allocates.
+
+Tried and not kept: a loading zone reported 800 more bytes per candidate, 40 MB counted as a node's base, and the zones' floor fell to 10%. No node had exited after 21 queries of the third case, but 13 timed out, including the six
+that had been answered. In the fourth case one node still exited. Not built: charging every node for half of its replicas' candidates. It lowers the documented 1 KB capacity by a quarter, and `ReplicaCapacity` would have to place by the same measure.
+
+The budgets of a gateway, the captures of exports, and snapshots that are being sent or installed are outside that sum. Each is bounded, but all at their limits together exceed the heap.

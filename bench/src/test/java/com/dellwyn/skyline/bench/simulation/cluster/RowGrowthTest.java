@@ -7,12 +7,14 @@ import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowGrowthTest {
     private static final int TRUCK_COUNT = 2_000;
@@ -101,6 +103,26 @@ final class RowGrowthTest {
             gatherFleet(simulation, cluster);
 
             assertThat(listOwners(simulation, cluster)).hasSize(2);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "admission counts only a node's present leaderships", withExceptions = AssertionError.class)
+    void admittedFleetFitsTheLeadersThatRemainAfterAFailure() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster =
+                    new SimulatedCluster(simulation, new ClusterSettings(3, 24, 20, 32, 2, 0, Duration.ofMillis(1)));
+            cluster.start();
+            cluster.machines.forEach(machine -> machine.getProcess().setMaxHeapBytes(HEAP_BYTES));
+
+            long truckCount = updateFleet(simulation, cluster, 0, 1).stream()
+                    .filter(UpdateResult::getApplied)
+                    .count();
+
+            long rowBytes = cluster.getNode(1).getRowBytes();
+            assertThat(rowBytes + RowLimits.estimateCandidateBytes(rowBytes, (int) truckCount) / 2)
+                    .as("the rows and the candidates of a node that leads half of the trucks")
+                    .isLessThanOrEqualTo(HEAP_BYTES * 6 / 10);
         });
     }
 
