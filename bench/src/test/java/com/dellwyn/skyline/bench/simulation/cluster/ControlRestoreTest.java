@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -152,6 +153,61 @@ final class ControlRestoreTest {
             operator.startNodes(OLD_IDS);
 
             assertThat(operator.exportFleet(4)).hasSameElementsAs(fleet);
+        });
+    }
+
+    @Test
+    void drainedFoundersThatRestoreAnOldViewAcknowledgeNothing() {
+        restoreViewFromBeforeControlMoved(
+                true, operator -> assertThat(operator.tryStoreFleet(1)).isFalse());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a control group that restored a view from before all control nodes moved never finds the running one",
+            withExceptions = AssertionError.class)
+    void gatewayWithAViewFromBeforeControlMovedFindsTheRunningControlGroup() {
+        restoreViewFromBeforeControlMoved(
+                true,
+                operator -> assertThat(operator.getStatus(4).getControlLeader()).isIn(5, 6, 7));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a view from before the partitions' first leaders equals that of a new cluster",
+            withExceptions = AssertionError.class)
+    void drainedFoundersThatRestoreTheFirstViewAcknowledgeNothing() {
+        restoreViewFromBeforeControlMoved(
+                false, operator -> assertThat(operator.tryStoreFleet(1)).isFalse());
+    }
+
+    private static void restoreViewFromBeforeControlMoved(boolean awaitsLeaders, Consumer<OperatedCluster> check) {
+        OperatedCluster.runSeeds(4, operator -> {
+            List<Integer> laterIds = List.of(5, 6, 7);
+            operator.setRoles(List.of(4), Roles.GATEWAY);
+            operator.cluster.start();
+            operator.waitUntil(
+                    "a view in which the partitions have had leaders",
+                    () -> !awaitsLeaders
+                            || operator.cluster.getNode(4).views.get().getState().getPartitionsList().stream()
+                                    .allMatch(group -> group.getGeneration() > 0));
+            operator.killNodes(List.of(4));
+            operator.startNodes(laterIds);
+            operator.waitUntilReady(laterIds);
+            FIRST_IDS.forEach(id -> operator.drainNode(id, 5));
+            List<Update> fleet = operator.storeFleet(5);
+            operator.eraseDataDirectories(FIRST_IDS);
+            operator.runFor(7);
+            operator.killNodes(laterIds);
+
+            operator.startNodes(List.of(1, 2, 3, 4));
+            operator.runFor(10);
+            operator.startNodes(laterIds);
+            operator.runFor(15);
+
+            assertThat(operator.exportFleet(5)).hasSameElementsAs(fleet);
+            check.accept(operator);
         });
     }
 
