@@ -6,7 +6,10 @@ Found by an independent tester, a model, with `growth_with_lower_ids_is_not_reco
 
 **Cause.** The new nodes were the founders, and did not wait for a seed that is no founder. Their control group restored node 9's view as if its control log were lost.
 
-**Fix.** Founders wait for every seed, unless the other nodes reach `initial_node_count` or one of them has a view. A first state would have waited for the same, so no first start changes.
+**Fix.** Founders wait for every seed, unless those that answer reach `initial_node_count`, or a node that is no seed has reported to any founder. A first state would have waited for as much.
+
+**A bug of the first fix,** found by another tester. Each founder counted only its own reporters, so a node with one seed could not stand in for a missing one. That start also hung in 0.3.0, because a founder without a view did not pass on
+the leader's address. `firstStartSucceedsIfANodeWithOneSeedReplacesAMissingSeed` shows both.
 
 **Rejected.** Recording the growth in the restored state leaves the two control groups.
 

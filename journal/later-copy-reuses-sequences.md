@@ -14,6 +14,9 @@ The limit of 1/16 per skip is gone: an old copy would otherwise stay below a log
 
 **Rejected.** A slower skip would last longer, but cover fewer entries a second. Continuing into the next base would make a log's own cursors foreign.
 
-**Limit.** Snapshots of 0.3.0 lack the count, so later directories of that release still need a forced recovery.
+**A bug of the first fix,** found by another tester, a model, with `downgrade_reuses_sequences.py`. The upgrade also skipped the running time of 0.3.0, so a return to that release stayed below the abandoned sequences, and a cursor skipped
+4,258 updates. Only entries of format 4 count now (`upgradeDoesNotSkipTheRunningTimeOfAnEarlierRelease`).
+
+**Limits.** Time in which 0.3.0 ran between the two copies is not skipped, and still needs a forced recovery. That release limits a skip to 36 to 72 days, so it can stay below 0.4.0 on an older copy.
 
 **Tests.** `RestartsTest.laterCopySkipsTheSequencesOfARestoredEarlierCopy` and `noOrderOfRestoresRepeatsASequence`.

@@ -30,6 +30,12 @@ rule asks which control nodes joined after the fork. An id per Raft term would a
 
 **Wrong guess.** That the first state of a restored leader comes soon enough. Partitions acknowledged updates 0.3 s earlier, so a leader now commits its epoch before it accepts a report.
 
+**Bugs of this fix,** from the scripts of another tester, a model.
+
+- A stopped node refused a control group that had run on old disks and then replaced a node. It now follows a group with a voter that it knows as a control host.
+- A later node was admitted if the restored cluster had moved its replicas as often. Its completed moves now count as claims whatever their generation.
+- By the code, a restored cluster of one could end its members before their growth notice ended it. They now ignore its verdict. No run showed this.
+
 **Cost.** One state version per control election, and up to 1.5 KB per state and Raft stream. A node whose known control nodes and seeds have all left waits 5 s longer. An old disk from before
 all other voters joined needs `--force-recovery-without`, if they restart while its former peers are gone. That used to end after 10 s, but its reports equal those of a restored voter.
 

@@ -147,7 +147,9 @@ final class ControlService extends ControlGrpc.ControlImplBase implements AutoCl
                         .findFirst();
         leaderId.ifPresent(nodeId -> {
             response.setLeaderNodeId(nodeId);
-            views.findPeerAddress(nodeId).ifPresent(response::setLeaderPeerAddress);
+            views.findPeerAddress(nodeId)
+                    .or(() -> options.findPeerAddress(nodeId, views))
+                    .ifPresent(response::setLeaderPeerAddress);
         });
         if (state.getVersion() > report.getStateVersion()) {
             response.setState(state);

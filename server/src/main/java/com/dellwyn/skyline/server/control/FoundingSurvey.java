@@ -9,7 +9,6 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.grpc.Status;
@@ -85,7 +84,7 @@ final class FoundingSurvey {
             }
         });
         // A silent seed may run the cluster's control group, and a second group would not yield to it.
-        boolean awaitsAllSeeds = !canCreateState(answers.keySet(), reportedVersions);
+        boolean awaitsAllSeeds = !mayCreateState(answers, reportedVersions.keySet());
         List<Integer> silentSeedIds = options.seedIds().stream()
                 .filter(id -> !answers.containsKey(id) && (founderIds.contains(id) || awaitsAllSeeds))
                 .toList();
@@ -143,12 +142,12 @@ final class FoundingSurvey {
                 .formatted(nodeId, awaitedIds, nodeId, Joiner.on(',').join(awaitedIds));
     }
 
-    /** Returns whether a new control group could create or restore a state without the seeds that have not answered. */
-    private boolean canCreateState(Set<Integer> answeredIds, Map<Integer, Long> reportedVersions) {
-        Map<Integer, Long> versions =
-                Maps.filterKeys(reportedVersions, id -> !options.seedIds().contains(id));
-        return Sets.union(answeredIds, versions.keySet()).size() >= options.initialNodeCount()
-                || versions.values().stream().anyMatch(version -> version > 0);
+    /** Returns whether a new control group may be able to create or restore a state without the seeds that have not answered. */
+    private boolean mayCreateState(Map<Integer, LocalStateResponse> answers, Set<Integer> reporterIds) {
+        return answers.size() >= options.initialNodeCount()
+                || !options.seedIds().containsAll(reporterIds)
+                // A node that is no seed may know only one founder.
+                || answers.values().stream().anyMatch(answer -> answer.getControlFounderIdsCount() > 0);
     }
 
     /** Omits the nodes that do not answer. */

@@ -9,6 +9,7 @@ import com.dellwyn.skyline.server.proto.ReportResponse;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,7 +111,10 @@ final class RollbackFence {
         try {
             LocalStateResponse answer = client.fetchStateUnlessMember(seedId, options.getNodeId());
             ClusterState view = views.get().getState();
-            if (Lineage.hasJoinedAfterFork(options.getNodeId(), view, answer.getState())) {
+            // A restored cluster of one must exit itself: see GrowthExchange.
+            if (Lineage.hasJoinedAfterFork(options.getNodeId(), view, answer.getState())
+                    && SoleMemberFence.listGrowths(answer.getState()).size()
+                            >= SoleMemberFence.listGrowths(view).size()) {
                 addAddressHints(answer.getState());
                 NodeReport check = NodeReport.newBuilder()
                         .setMember(options.member())
@@ -138,11 +142,19 @@ final class RollbackFence {
         return view.getVersion() == 0 || view.findMember(nodeId).isPresent();
     }
 
-    /** A control group on old disks has forked too, but its nodes are from before the fork, and it merges the views. */
+    /**
+     * A control group on old disks has forked too, and merges the views. It has a voter that this node knows as a control
+     * host, whereas a group of later nodes works only without the restored ones.
+     */
     private boolean refusesControlGroup(ClusterState state) {
-        boolean isRefused = StateView.getHostNodeIds(state.getControlGroup()).stream()
-                .anyMatch(nodeId ->
-                        Lineage.hasJoinedAfterFork(nodeId, state, views.get().getState()));
+        boolean hasKnownVoter = state.getControlGroup().getMovingSinceVersion() == 0
+                && !Collections.disjoint(
+                        StateView.getVoterNodeIds(state.getControlGroup()),
+                        StateView.getHostNodeIds(views.get().getState().getControlGroup()));
+        boolean isRefused = !hasKnownVoter
+                && StateView.getHostNodeIds(state.getControlGroup()).stream()
+                        .anyMatch(nodeId -> Lineage.hasJoinedAfterFork(
+                                nodeId, state, views.get().getState()));
         if (isRefused) {
             refusalLog.warn(
                     "This node has run on a restored copy, and does not follow the control group of nodes %s, which joined after that copy. Start the other restored nodes. If that group is the intended one, move this data_dir aside and restart this node"

@@ -58,14 +58,17 @@ final class ViewOffers {
 
     /** Returns the placements of {@code state} that {@code view} has since moved to {@code nodeId}, if that is no member. */
     static List<GroupPlacement> listClaimedGroups(int nodeId, ClusterState view, ClusterState state) {
+        // Generations do not order the placements of two histories that have both moved.
+        boolean hasJoinedAfterFork = Lineage.hasJoinedAfterFork(nodeId, view, state);
         return StateView.findMember(state, nodeId).isPresent()
                 ? List.of()
                 : state.getPartitionsList().stream()
                         .filter(current -> {
                             GroupPlacement offered = view.getPartitions(current.getGroupId());
                             // One generation more can be a move that has only begun.
-                            return offered.getGeneration()
-                                            > current.getGeneration() + (offered.getMovingSinceVersion() == 0 ? 0 : 1)
+                            boolean isComplete = offered.getMovingSinceVersion() == 0;
+                            return (offered.getGeneration() > current.getGeneration() + (isComplete ? 0 : 1)
+                                            || (isComplete && hasJoinedAfterFork))
                                     && StateView.getHostNodeIds(offered).contains(nodeId);
                         })
                         .toList();

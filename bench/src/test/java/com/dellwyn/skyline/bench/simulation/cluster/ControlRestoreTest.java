@@ -211,6 +211,51 @@ final class ControlRestoreTest {
         });
     }
 
+    /** Its placements then have no higher generation than those of the restored cluster. */
+    @Test
+    void laterNodeExitsAfterTheRestoredClusterHasMovedItsReplicasToo() {
+        OperatedCluster.runSeeds(3, operator -> {
+            rollBackReplacements(operator, 1, FIRST_IDS);
+            operator.startNodes(List.of(1, 2, 3, 5, 6));
+            operator.waitUntilReady(List.of(5, 6));
+            List.of(1, 2).forEach(id -> operator.drainNode(id, 3));
+
+            CompletableFuture<String> exit = operator.cluster.expectExit(4);
+            operator.startNodes(List.of(4));
+            operator.runFor(10);
+
+            assertThat(exit.getNow("")).contains("joined after the copies");
+        });
+    }
+
+    @Test
+    void stoppedNodeRejoinsAfterControlHasRunOnOldDisksAndReplacedANode() {
+        OperatedCluster.runSeeds(5, operator -> {
+            operator.setRoles(List.of(1, 2, 3, 6), Roles.CONTROL);
+            operator.setRoles(List.of(4), Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+            operator.setRoles(List.of(5), Roles.GATEWAY);
+            operator.startNodes(List.of(1, 2, 3, 4, 5));
+            List<Update> fleet = operator.storeFleet(4);
+            operator.killNodes(CONTROL_IDS);
+            Map<Integer, SimulatedDisk.Image> copies =
+                    Maps.toMap(CONTROL_IDS, id -> operator.getMachine(id).getStoredFiles());
+            operator.startNodes(CONTROL_IDS);
+            operator.runFor(3);
+            operator.killNodes(List.of(1, 2, 3, 5));
+            copies.forEach((id, copy) -> operator.getMachine(id).restoreDisk(copy));
+            operator.startNodes(List.of(1, 2, 3, 6));
+            operator.waitUntilReady(List.of(6));
+            operator.drainNode(3, 4);
+
+            operator.startNodes(List.of(5));
+            operator.waitUntil(
+                    "the current view",
+                    () -> operator.cluster.getNode(5).views.get().findMember(6).isPresent());
+
+            assertThat(operator.exportFleet(5)).hasSameElementsAs(fleet);
+        });
+    }
+
     /** Replaces nodes by later ones, stops all, and restores the first nodes' earlier disks. Returns the later nodes. */
     private static List<Integer> rollBackReplacements(
             OperatedCluster operator, int replacedCount, List<Integer> seedIds) {

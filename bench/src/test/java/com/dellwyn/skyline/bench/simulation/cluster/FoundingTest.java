@@ -181,6 +181,22 @@ final class FoundingTest {
         });
     }
 
+    @Test
+    void firstStartSucceedsIfANodeWithOneSeedReplacesAMissingSeed() {
+        OperatedCluster.runSeeds(4, operator -> {
+            operator.setSeeds(List.of(1, 2, 3, 4));
+            operator.cluster.editSettings(settings -> {
+                if (settings.getNodeId() == 5) {
+                    settings.clearSeeds().putSeeds(1, ClusterSettings.formatPeerAddress(1));
+                }
+            });
+            operator.startNodes(List.of(1, 2, 3, 4, 5));
+            operator.eraseNodes(List.of(4));
+
+            operator.waitUntilReady(List.of(1, 2, 3, 5));
+        });
+    }
+
     /** The new nodes are founders, start first, and restore the view of the first node. */
     @Test
     void machineImageExitsAfterAGrowthByLowerIds() {

@@ -14,6 +14,9 @@ import java.util.Optional;
 public final class Restarts {
     private static final int MAX_GAP_COUNT = 1_000;
 
+    /** Earlier releases do not skip their running time, so a downgrade would stay below a log that had skipped it. */
+    private static final int FIRST_UNSKIPPED_FORMAT_VERSION = 4;
+
     /** Other threads than the group's read it. */
     private volatile RestartState state = RestartState.getDefaultInstance();
 
@@ -61,7 +64,7 @@ public final class Restarts {
         long nextSequence =
                 Sequences.computeNext(previousSequence, command.getSequenceBase(), index + getSkippedCount());
         long sequence = Math.max(nextSequence, command.getRestart().getMinSequence());
-        if (lastEntryTimeMs != 0) {
+        if (lastEntryTimeMs != 0 && command.getFormatVersion() >= FIRST_UNSKIPPED_FORMAT_VERSION) {
             unskippedMs =
                     Math.max(0, unskippedMs + command.getTimeMs() - lastEntryTimeMs - (sequence - previousSequence));
         }

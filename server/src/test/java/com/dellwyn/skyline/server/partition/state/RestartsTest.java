@@ -21,6 +21,7 @@ class RestartsTest {
     private PartitionState state = new PartitionState(0);
     private long index;
     private long base = BASE;
+    private int formatVersion = Formats.VERSION;
     private String clusterId = "first";
     private long nowMs = 1_800_000_000_000L;
 
@@ -106,6 +107,21 @@ class RestartsTest {
         assertThat(Sequences.isForeign(cursor, appendUpdate())).isTrue();
     }
 
+    /** Version 0.3.0 skips only the time since the last entry, and must still pass this version after a downgrade. */
+    @Test
+    void upgradeDoesNotSkipTheRunningTimeOfAnEarlierRelease() {
+        formatVersion = 3;
+        var _ = appendUpdate();
+        nowMs += Duration.ofHours(1).toMillis();
+        long copiedSequence = appendUpdate();
+        long copyTimeMs = nowMs;
+
+        formatVersion = Formats.VERSION;
+        restartAfter(Duration.ofSeconds(2), 0);
+
+        assertThat(state.getSequence()).isLessThanOrEqualTo(copiedSequence + nowMs - copyTimeMs);
+    }
+
     /** Runs, restarts and restores of any earlier copy, over enough years to fill a base. */
     @ParameterizedTest
     @ValueSource(longs = {60_000, 2_000_000_000L})
@@ -157,7 +173,7 @@ class RestartsTest {
     }
 
     private void applyCommand(Command.Builder builder) {
-        Command command = builder.setFormatVersion(Formats.VERSION)
+        Command command = builder.setFormatVersion(formatVersion)
                 .setSequenceBase(base)
                 .setTimeMs(nowMs++)
                 .build();
