@@ -70,6 +70,12 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         });
     }
 
+    /** See {@code PartitionLoad.starved}. Returns false unless this node leads {@code partition}. */
+    public boolean isStarved(int partition) {
+        Leadership leadership = leaderships.get(partition);
+        return leadership != null && leadership.isStarved();
+    }
+
     @Override
     public synchronized void onLeadershipAcquired(
             int partition,

@@ -35,6 +35,9 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
             ScheduledExecutorService coalescingTimer,
             MeterRegistry registry) {}
 
+    private static final long MAX_TIMELY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long STARVATION_WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final Services services;
     private final NodeRuntime runtime;
     private final int partition;
@@ -48,6 +51,8 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private final Timer tickTimer;
     private long reportedShippedCount;
     private long reportedFilteredCount;
+    private long starvationEndNs;
+    private volatile boolean isStarved;
     private volatile boolean isStopped;
 
     Leadership(
@@ -61,6 +66,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         pool = services.pool();
         runtime = services.runtime();
         MeterRegistry registry = services.registry();
+        starvationEndNs = runtime.getMonotonicNs();
         this.partition = partition;
         this.term = term;
         shippedCounter = registry.counter("skyline.candidate.changes.shipped");
@@ -71,6 +77,11 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
 
     long getTerm() {
         return term;
+    }
+
+    /** See {@code PartitionLoad.starved}. Thread-safe. */
+    boolean isStarved() {
+        return isStarved;
     }
 
     /** The first tick runs at once, because every cut waits for its certificates. */
@@ -144,11 +155,16 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
 
     private void runTick(long dueNs) {
         long startNs = runtime.getMonotonicNs();
+        long startCpuNs = runtime.getThreadCpuNs();
         for (int count = tasks.size(); count > 0; count--) {
             tasks.remove().accept(source);
         }
         source.sealBatches();
         long endNs = runtime.getMonotonicNs();
+        if (endNs - dueNs > Math.max(MAX_TIMELY_TICK_NS, 2 * (runtime.getThreadCpuNs() - startCpuNs))) {
+            starvationEndNs = endNs + STARVATION_WINDOW_NS;
+        }
+        isStarved = endNs - starvationEndNs < 0;
         tickTimer.record(endNs - startNs, TimeUnit.NANOSECONDS);
         EngineTicks.logIfSlow(() -> "partition " + partition, dueNs, startNs, endNs);
         ShippingCounters counters = source.getCounters();

@@ -230,7 +230,7 @@ public final class StateView implements ClusterView {
                 .toList();
     }
 
-    /** Fallbacks that are down or leaving come last. */
+    /** Fallbacks that are down, leaving or slow come last. */
     private ZoneRoute createRoute(ZoneKey zone, int coordinatorId) {
         Stream<Integer> fallbackIds =
                 fallbackOrders
@@ -239,7 +239,8 @@ public final class StateView implements ClusterView {
                         .stream()
                         .flatMap(nodeId -> findMember(nodeId).stream())
                         .sorted(Comparator.comparing(Member::getDown)
-                                .thenComparing(member -> member.getDraining() || member.getStopping()))
+                                .thenComparing(
+                                        member -> member.getDraining() || member.getStopping() || member.getSlow()))
                         .map(Member::getNodeId);
         return new ZoneRoute(
                 zone,

@@ -17,7 +17,9 @@ import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.BindableService;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -35,6 +37,10 @@ final class ControlClient implements ClusterAdmin {
     private final ViewStore views;
     private final ReportExchange reports;
     private final BooleanSupplier hasStorageFailure;
+
+    /** By recipient, because a node whose call has timed out asks other nodes, or itself, for the leader. */
+    private final Map<Integer, Long> roundTripsMs = new HashMap<>();
+
     private volatile int leaderId;
 
     /** The last leader that accepted a report, if it had no state. Reports move on, but only it knows what it waits for. */
@@ -67,12 +73,17 @@ final class ControlClient implements ClusterAdmin {
     ReportResponse sendReport(NodeReport report) {
         reports.setLocalReport(report.toBuilder().clearState().build());
         ReportResponse response = ReportResponse.getDefaultInstance();
+        int recipientId = leaderId;
+        long startMs = runtime.getMonotonicMs();
         try {
-            response = sendReportTo(leaderId, report);
+            long roundTripMs = roundTripsMs.getOrDefault(recipientId, 0L);
+            response = sendReportTo(
+                    recipientId, report.toBuilder().setRoundTripMs(roundTripMs).build());
         } catch (StatusRuntimeException e) {
             selectNextCandidate();
             throw e;
         } finally {
+            roundTripsMs.put(recipientId, runtime.getMonotonicMs() - startMs);
             clusterLoad = response.getAccepted()
                     ? response.getClusterLoad()
                     : clusterLoad.toBuilder().clearLag().build();

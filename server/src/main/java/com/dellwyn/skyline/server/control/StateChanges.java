@@ -50,6 +50,7 @@ final class StateChanges {
         String liveness = member.getDown() ? "down" : member.getStopping() ? "stopping" : "up";
         return liveness
                 + (member.getDraining() ? " and draining" : "")
+                + (member.getSlow() ? " and slow" : "")
                 + (member.hasStorageFailures() ? " with failed replicas" : "");
     }
 

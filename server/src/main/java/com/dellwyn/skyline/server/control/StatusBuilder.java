@@ -5,6 +5,7 @@ import com.dellwyn.skyline.api.PartitionStatus;
 import com.dellwyn.skyline.api.StatusResponse;
 import com.dellwyn.skyline.api.ZoneStatus;
 import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
@@ -50,6 +51,18 @@ final class StatusBuilder {
             status.addProblems(
                     "No node has memory to replace a silent or draining replica of partitions %s. Add a node or raise heap_mb."
                             .formatted(blockedPartitions));
+        }
+        state.getMembersList().stream()
+                .filter(member -> member.getSlow() && !member.getDown())
+                .forEachOrdered(member -> status.addProblems(
+                        "Node %d was much slower than its peers, so they take its leaders and zones for now. Check its CPU and links. Drain it if this recurs."
+                                .formatted(member.getNodeId())));
+        if (state.getMembersList().stream()
+                .noneMatch(member -> member.getRolesList().contains(Roles.COORDINATOR)
+                        && (!member.getDown()
+                                || observation.findReport(member.getNodeId()).isPresent()))) {
+            status.addProblems(
+                    "Queries get no answers, because no running node has the coordinator role. Start one, or add the role to a node's roles and restart it.");
         }
         Map<ZoneAssignment, ZoneLoad> zones = new LinkedHashMap<>();
         StateView.listAssignments(KdTree.decode(state.getZonesList()))

@@ -39,6 +39,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
     private final LateCutMeter lateCuts;
     private final List<BindableService> services = new ArrayList<>();
     private final RaftHost raftHost;
+    private final CandidateRole candidateRole;
     private final PartitionRole partitionRole;
     private final @Nullable CoordinatorRole coordinatorRole;
 
@@ -55,7 +56,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         int nodeId = config.getNodeId();
         int poolThreadCount = config.hasEngineRole() ? Math.min(runtime.getCoreCount(), MAX_POOL_THREAD_COUNT) : 1;
         EnginePools pools = resources.addResource(new EnginePools(runtime, poolThreadCount));
-        CandidateRole candidateRole =
+        candidateRole =
                 resources.addResource(new CandidateRole(runtime, pools.getPartitionPool(), registry));
         raftHost = new RaftHost(
                 nodeId,
@@ -143,7 +144,11 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
 
     @Override
     public List<PartitionLoad> getPartitionLoads() {
-        return partitionRole.getLoads();
+        return partitionRole.getLoads().stream()
+                .map(load -> load.toBuilder()
+                        .setStarved(candidateRole.isStarved(load.getPartition()))
+                        .build())
+                .toList();
     }
 
     @Override

@@ -5,15 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.bench.history.AckIndex;
 import com.dellwyn.skyline.bench.history.History;
 import com.dellwyn.skyline.bench.history.Violations;
+import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Bounds the age of answers while one node is short of CPU time. */
+/** Bounds the age of answers while one node is short of CPU time, or its links are delayed. */
 final class SlowNodeFreshnessTest {
     private static final Duration PROMISED_AGE = Duration.ofSeconds(2);
 
@@ -36,13 +38,27 @@ final class SlowNodeFreshnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "control leaves a slow node its leaders and zones", withExceptions = AssertionError.class)
     void answersAreFreshAMinuteAfterOneNodeHasBecomeSlow() {
         run.watchers.forEach(watcher -> watcher.avoidGateways(Set.of(2)));
         run.cluster.getNode(2).process.getCpu().setSlowdownFactor(150);
         simulation.runFor(Duration.ofMinutes(1));
 
         assertThat(measureMaxAnswerAge(Duration.ofSeconds(20))).isLessThan(PROMISED_AGE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {700, 1_500})
+    void answersAreFreshSoonAfterTheLinksOfOneNodeHaveBecomeDelayed(int oneWayDelayMs) {
+        run.watchers.forEach(watcher -> watcher.avoidGateways(Set.of(2)));
+        for (int step = 1; step <= 5; step++) {
+            run.cluster.network.setNodeDelay(2, Duration.ofMillis(oneWayDelayMs * step / 5));
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+        simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(measureMaxAnswerAge(Duration.ofSeconds(10))).isLessThan(PROMISED_AGE);
+        assertThat(StateView.listAssignments(run.cluster.getLatestView().getZoneMap()))
+                .noneMatch(zone -> zone.getNodeId() == 2);
     }
 
     /** Runs for {@code duration}, and returns the longest time in it for which an answer lacked an acknowledged update. */

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 /**
  * Evens out the number of partitions that each node leads. A new leader rebuilds its candidate index, so a node takes
  * part in one transfer at a time, except for nearly empty partitions. Nothing moves soon after an election
- * that no transfer caused, because the cluster may be overloaded.
+ * that no transfer caused, because the cluster may be overloaded. A slow node loses its leaderships regardless.
  */
 final class LeaderBalancer {
     private record LeadershipKey(int groupId, int nodeId) {}
@@ -31,6 +31,8 @@ final class LeaderBalancer {
 
     private record OutageKey(int groupId) {}
 
+    private record EvacuationKey(int groupId) {}
+
     /** A partition that has had no leader for this long no longer delays the transfers of the others. */
     private static final long MAX_ELECTION_MS = 60_000;
 
@@ -38,6 +40,10 @@ final class LeaderBalancer {
     private static final long MAX_LOADING_MS = 120_000;
 
     private static final long STABLE_LEADERSHIP_MS = 10_000;
+
+    /** Reports reflect a transfer within this many intervals. */
+    private static final int EVACUATION_RETRY_REPORT_COUNT = 6;
+
     private static final long MIN_COSTLY_TRUCK_COUNT = 1000;
 
     private final Observation observation;
@@ -61,11 +67,13 @@ final class LeaderBalancer {
                 loadingNodeIds.add(nodeId);
             }
         }
-        if (!checkLeadershipsStable(state)) {
-            return List.of();
-        }
+        boolean areStable = checkLeadershipsStable(state);
+        Set<Integer> slowIds = state.getMembersList().stream()
+                .filter(Member::getSlow)
+                .map(Member::getNodeId)
+                .collect(Collectors.toSet());
         Set<Integer> assignableIds = state.getMembersList().stream()
-                .filter(member -> Observation.isAssignable(member, Roles.PARTITION))
+                .filter(member -> Observation.isAssignable(member, Roles.PARTITION) && !member.getSlow())
                 .map(Member::getNodeId)
                 .collect(Collectors.toSet());
         state.getPartitionsList().forEach(group -> findLeaderId(group).ifPresent(id -> adjustLeaderCount(id, 1)));
@@ -73,7 +81,10 @@ final class LeaderBalancer {
         for (GroupPlacement group : state.getPartitionsList()) {
             if (!ReplicaPlanner.isMoving(group)) {
                 findLeaderId(group)
-                        .flatMap(leaderId -> planTransfer(group, leaderId, assignableIds))
+                        .filter(leaderId -> areStable || slowIds.contains(leaderId))
+                        .flatMap(leaderId -> slowIds.contains(leaderId)
+                                ? planEvacuation(group, leaderId, assignableIds)
+                                : planTransfer(group, leaderId, assignableIds))
                         .ifPresent(transfers::add);
             }
         }
@@ -112,17 +123,35 @@ final class LeaderBalancer {
                 .filter(id -> observation.mayTakeWork(id) && (!isCostly || !loadingNodeIds.contains(id)))
                 .min(Comparator.comparingInt(this::getLeaderCount))
                 .filter(id -> isAvailable(id, isCostly) && observation.isCaughtUp(id, group.getGroupId()));
-        targetId.ifPresent(id -> {
-            adjustLeaderCount(leaderId, -1);
-            adjustLeaderCount(id, 1);
-            history.recordAction(new LeadershipKey(group.getGroupId(), id));
-            involvedNodeIds.addAll(List.of(leaderId, id));
-        });
-        return targetId.map(id -> LeaderTransfer.newBuilder()
+        return targetId.map(id -> recordTransfer(group, leaderId, id));
+    }
+
+    /** Every cut waits for a slow leader, so there is no cooldown. A node takes one leadership per round. */
+    private Optional<LeaderTransfer> planEvacuation(GroupPlacement group, int leaderId, Set<Integer> assignableIds) {
+        EvacuationKey key = new EvacuationKey(group.getGroupId());
+        if (history.hasActedWithin(key, EVACUATION_RETRY_REPORT_COUNT * observation.getReportIntervalMs())) {
+            return Optional.empty();
+        }
+        Optional<Integer> targetId = group.getTargetNodeIdsList().stream()
+                .filter(id -> assignableIds.contains(id)
+                        && observation.mayTakeWork(id)
+                        && observation.isCaughtUp(id, group.getGroupId()))
+                .min(Comparator.comparingInt(this::getLeaderCount))
+                .filter(id -> !involvedNodeIds.contains(id));
+        targetId.ifPresent(_ -> history.recordAction(key));
+        return targetId.map(id -> recordTransfer(group, leaderId, id));
+    }
+
+    private LeaderTransfer recordTransfer(GroupPlacement group, int leaderId, int targetId) {
+        adjustLeaderCount(leaderId, -1);
+        adjustLeaderCount(targetId, 1);
+        history.recordAction(new LeadershipKey(group.getGroupId(), targetId));
+        involvedNodeIds.addAll(List.of(leaderId, targetId));
+        return LeaderTransfer.newBuilder()
                 .setGroupId(group.getGroupId())
                 .setSourceNodeId(leaderId)
-                .setTargetNodeId(id)
-                .build());
+                .setTargetNodeId(targetId)
+                .build();
     }
 
     private boolean isAvailable(int nodeId, boolean isCostly) {

@@ -39,6 +39,7 @@ public final class Planner {
 
     private final ControlPolicy policy;
     private final History history = new History();
+    private final SlowNodes slowNodes = new SlowNodes(history);
 
     public Planner(ControlPolicy policy) {
         this.policy = policy;
@@ -93,7 +94,7 @@ public final class Planner {
 
     public Decision planNextState(ClusterState current, Observation observation) {
         history.advanceTo(observation.getNowMs());
-        List<Member> members = planMembers(current, observation);
+        List<Member> members = slowNodes.markSlowNodes(planMembers(current, observation), observation);
         ClusterState next = current.toBuilder()
                 .clearMembers()
                 .addAllMembers(members)
@@ -151,6 +152,7 @@ public final class Planner {
                     !hasSameAddress || report.getIdentity().getKnownProcessId() == known.getProcessId()
                             ? report.getProcessId()
                             : known.getProcessId());
+            next.setSlow(known.getSlow() && !hasRestarted);
             next.setDraining(state.getDrainedProcessIdsList().contains(report.getProcessId())
                     || (known.getDraining() && (!hasRestarted || busyIds.contains(reported.getNodeId()))));
             members.put(reported.getNodeId(), next.build());

@@ -45,8 +45,12 @@ final class ZonePlanner {
         this.observation = observation;
         this.policy = fitZoneSize(policy, state);
         this.history = history;
-        this.assignableIds = state.getMembersList().stream()
+        List<Member> coordinators = state.getMembersList().stream()
                 .filter(member -> Observation.isAssignable(member, Roles.COORDINATOR))
+                .toList();
+        boolean areAllSlow = coordinators.stream().allMatch(Member::getSlow);
+        this.assignableIds = coordinators.stream()
+                .filter(member -> areAllSlow || !member.getSlow())
                 .map(Member::getNodeId)
                 .toList();
     }

@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToIntFunction;
@@ -71,6 +72,7 @@ final class SimulatedCluster {
     boolean zonesAreWarm;
     boolean warmingCompletes = true;
     UnaryOperator<ZoneLoad.Builder> zoneModel = UnaryOperator.identity();
+    Consumer<NodeReport.Builder> reportEditor = _ -> {};
 
     private Planner planner = new Planner(POLICY);
     private final Map<Integer, ReceivedReport> reports = new HashMap<>();
@@ -220,6 +222,7 @@ final class SimulatedCluster {
                         ZoneLoad.newBuilder().setZone(zone.getZone()).setReady(isReady)));
             }
         }
+        reportEditor.accept(report);
         return report.build();
     }
 

@@ -1,0 +1,136 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.PartitionLoad;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Sets {@code Member.slow} on the few nodes that lag while their peers do not, because every cut waits for the slowest
+ * leader. An idle node does not show whether it is still slow, so the flag expires, with exponential backoff. See
+ * journal/k12-slow-node.md.
+ */
+final class SlowNodes {
+    private record LagKey(int nodeId) {}
+
+    /** A node's latest exclusion. */
+    private record Exclusion(long endMs, long durationMs) {}
+
+    private static final String OVERLOAD_KEY = "too many nodes lag";
+    private static final long MIN_LAG_DURATION_MS = 10_000;
+
+    /** Exceeds the lag of the nodes that load the work of a slow one. */
+    private static final long MIN_OVERLOAD_DURATION_MS = 30_000;
+
+    private static final long MIN_EXCLUSION_MS = 2 * 60_000;
+    private static final long MAX_EXCLUSION_MS = 128 * 60_000;
+    private static final int BACKOFF_FACTOR = 4;
+
+    /** A node that has not been slow for this long after an exclusion starts again at {@link #MIN_EXCLUSION_MS}. */
+    private static final long BACKOFF_RESET_MS = 30 * 60_000;
+
+    private static final int MIN_DELAYED_ROUND_TRIP_MS = 300;
+
+    /** A lagging zone above this utilization is hot, and would lag on any node. */
+    private static final double MAX_STARVED_UTILIZATION = 0.5;
+
+    private static final int NODES_PER_SLOW_NODE = 4;
+
+    private final History history;
+    private final Map<Integer, Exclusion> exclusions = new HashMap<>();
+
+    /** No node is marked before this time, because the last exclusion only moved the lag to other nodes. */
+    private long suspensionEndMs = Long.MIN_VALUE;
+
+    SlowNodes(History history) {
+        this.history = history;
+    }
+
+    List<Member> markSlowNodes(List<Member> members, Observation observation) {
+        long nowMs = observation.getNowMs();
+        exclusions.values().removeIf(exclusion -> nowMs - exclusion.endMs() > BACKOFF_RESET_MS);
+        Set<Integer> laggingIds = observation.getLiveReports().stream()
+                .filter(SlowNodes::isLagging)
+                .map(report -> report.getMember().getNodeId())
+                .collect(Collectors.toSet());
+        boolean hasCapacity = areFew(members, member -> member.getSlow() || laggingIds.contains(member.getNodeId()));
+        boolean isOverloaded = history.hasPersisted(
+                OVERLOAD_KEY, !hasCapacity && members.stream().anyMatch(Member::getSlow), MIN_OVERLOAD_DURATION_MS);
+        boolean allowsExclusion = hasCapacity && nowMs >= suspensionEndMs;
+        return members.stream()
+                .map(member -> {
+                    int nodeId = member.getNodeId();
+                    boolean isLagging = laggingIds.contains(nodeId);
+                    // A new JVM lags until it has compiled the engines.
+                    boolean hasLagged = history.hasPersisted(
+                            new LagKey(nodeId),
+                            isLagging && allowsExclusion && observation.mayTakeWork(nodeId),
+                            MIN_LAG_DURATION_MS);
+                    if (member.getSlow()) {
+                        return member.toBuilder()
+                                .setSlow(!tryEndExclusion(nodeId, isOverloaded, nowMs) || isLagging)
+                                .build();
+                    }
+                    if (hasLagged) {
+                        startExclusion(nodeId, nowMs);
+                    }
+                    return member.toBuilder().setSlow(hasLagged).build();
+                })
+                .toList();
+    }
+
+    private void startExclusion(int nodeId, long nowMs) {
+        Exclusion previous = exclusions.get(nodeId);
+        long durationMs = previous == null
+                ? MIN_EXCLUSION_MS
+                : Math.min(BACKOFF_FACTOR * previous.durationMs(), MAX_EXCLUSION_MS);
+        exclusions.put(nodeId, new Exclusion(nowMs + durationMs, durationMs));
+    }
+
+    /** An exclusion that an earlier control leader began starts again. */
+    private boolean tryEndExclusion(int nodeId, boolean isOverloaded, long nowMs) {
+        Exclusion exclusion =
+                exclusions.computeIfAbsent(nodeId, _ -> new Exclusion(nowMs + MIN_EXCLUSION_MS, MIN_EXCLUSION_MS));
+        if (isOverloaded) {
+            suspensionEndMs = Math.max(suspensionEndMs, nowMs + BACKOFF_FACTOR * exclusion.durationMs());
+            exclusions.put(nodeId, new Exclusion(suspensionEndMs, exclusion.durationMs()));
+        }
+        return isOverloaded || nowMs >= exclusion.endMs();
+    }
+
+    /** Returns whether the members that {@code isImpaired} accepts, or that are unavailable, leave enough in each pool. */
+    private static boolean areFew(List<Member> members, Predicate<Member> isImpaired) {
+        return 2 * members.stream().filter(isImpaired).count() < members.size()
+                && Stream.of(Roles.PARTITION, Roles.COORDINATOR).allMatch(role -> {
+                    List<Member> pool = members.stream()
+                            .filter(member -> Roles.isActive(member, role))
+                            .toList();
+                    long impairedCount = pool.stream()
+                            .filter(isImpaired.or(member -> !Observation.isAvailable(member)))
+                            .count();
+                    return impairedCount <= Math.max(1, pool.size() / NODES_PER_SLOW_NODE);
+                });
+    }
+
+    /** Returns whether the node's links are delayed, or most of its partitions or of its zones in use wait for CPU time. */
+    private static boolean isLagging(NodeReport report) {
+        List<ZoneLoad> usedZones = report.getZoneLoadsList().stream()
+                .filter(load -> load.getQueryCount() > 0)
+                .toList();
+        return report.getRoundTripMs() >= MIN_DELAYED_ROUND_TRIP_MS
+                || matchesMost(report.getPartitionLoadsList(), PartitionLoad::getStarved)
+                || matchesMost(usedZones, load -> load.getLagging() && load.getUtilization() < MAX_STARVED_UTILIZATION);
+    }
+
+    private static <T> boolean matchesMost(List<T> loads, Predicate<T> predicate) {
+        return 2 * loads.stream().filter(predicate).count() > loads.size();
+    }
+}
