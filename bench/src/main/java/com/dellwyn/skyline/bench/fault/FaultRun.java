@@ -7,6 +7,7 @@ import com.dellwyn.skyline.bench.history.Promise;
 import com.dellwyn.skyline.bench.history.TruckHistory;
 import com.dellwyn.skyline.bench.transport.Endpoints;
 import com.dellwyn.skyline.bench.workload.Workload;
+import com.dellwyn.skyline.server.gateway.GatewayRole;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
 import com.dellwyn.skyline.server.launch.LocalCluster;
 import java.io.IOException;
@@ -118,7 +119,11 @@ public final class FaultRun {
             load.endGatewayPause();
             long healedNs = history.getTimeNs();
             // Readiness waits for fresh queries, so it cannot be the only start of the period that checks them.
-            if (!waitForNodes(cluster, healedNs, reason -> reason.contains(QueryService.NOT_FRESH_REASON))) {
+            if (!waitForNodes(
+                    cluster,
+                    healedNs,
+                    reason -> reason.contains(QueryService.NOT_FRESH_REASON)
+                            || reason.contains(GatewayRole.LOADING_ZONES_REASON))) {
                 return;
             }
             logEvent("every node has rejoined");

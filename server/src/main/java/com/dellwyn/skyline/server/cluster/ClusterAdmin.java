@@ -17,6 +17,9 @@ public interface ClusterAdmin {
     /** Returns whether this node's replicas have rejoined their groups since its start, so another node may stop. */
     boolean hasRejoined();
 
+    /** Returns whether this node has loaded the zones that were in use before its start, or has stopped waiting for them. */
+    boolean hasLoadedZones();
+
     /** Returns control's latest assessment. It shows no lag while control has no leader. Does not block. */
     ClusterLoad getClusterLoad();
 }

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.RowLimits;
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.plan.LoadedZones;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
@@ -48,6 +49,9 @@ public final class ControlAgent implements AutoCloseable {
     /** Up to this many nodes, one without a state reports at every poll, which shortens the start. */
     private static final int MAX_EAGER_REPORTER_COUNT = 8;
 
+    /** A zone that cannot load must not keep the node from taking updates. */
+    private static final long ZONE_LOAD_TIMEOUT_MS = 30_000;
+
     private static final long ZONE_HANDOVER_TIMEOUT_MS = 20_000;
     private static final long MAX_LEADERSHIP_SPACING_MS = 8000;
 
@@ -85,6 +89,7 @@ public final class ControlAgent implements AutoCloseable {
     /** Whether the last state from another node lacked changes of the view, so that the control leader needs the view. */
     private boolean offersView;
 
+    private long zoneLoadDeadlineMs = Long.MAX_VALUE;
     private long acceptedAtMs;
     private long leaderAnswerMs;
     private long leaderStateVersion;
@@ -230,6 +235,7 @@ public final class ControlAgent implements AutoCloseable {
                 joined.complete(null);
                 replicas.deleteUnassignedReplicas(views.get());
                 if ((hasConfirmedView || !mayHostReplicas()) && replicas.haveRejoined(views.get())) {
+                    loadZones();
                     client.markRejoined();
                 }
             } else if (options.getFounderIds().contains(options.getNodeId()) && !replicas.hasControlReplica()) {
@@ -244,6 +250,19 @@ public final class ControlAgent implements AutoCloseable {
             failureLog.warn("This node cannot report to the control group: " + e.getMessage());
         } catch (UncheckedIOException e) {
             failureLog.warn("This node cannot open or delete a replica, and keeps trying: " + e.getMessage());
+        }
+    }
+
+    /** A zone starts at its first query, and a load balancer sends none before the node is ready. */
+    private void loadZones() {
+        if (client.hasLoadedZones()) {
+            return;
+        }
+        long nowMs = runtime.getMonotonicMs();
+        zoneLoadDeadlineMs = Math.min(zoneLoadDeadlineMs, nowMs + ZONE_LOAD_TIMEOUT_MS);
+        if (nowMs >= zoneLoadDeadlineMs
+                || roles.tryLoadZones(LoadedZones.listAssignedZones(views.get().getState(), options.getNodeId()))) {
+            client.markZonesLoaded();
         }
     }
 

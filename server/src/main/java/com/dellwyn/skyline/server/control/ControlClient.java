@@ -47,6 +47,7 @@ final class ControlClient implements ClusterAdmin {
     private volatile OptionalInt statelessLeaderId = OptionalInt.empty();
 
     private volatile boolean rejoined;
+    private volatile boolean hasLoadedZones;
     private volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
     private int nextCandidateIndex;
 
@@ -171,8 +172,17 @@ final class ControlClient implements ClusterAdmin {
     }
 
     @Override
+    public boolean hasLoadedZones() {
+        return hasLoadedZones;
+    }
+
+    @Override
     public ClusterLoad getClusterLoad() {
         return clusterLoad;
+    }
+
+    void markZonesLoaded() {
+        hasLoadedZones = true;
     }
 
     void markRejoined() {

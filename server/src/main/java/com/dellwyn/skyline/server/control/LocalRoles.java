@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ReplicaMemory;
+import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.StateMachine;
@@ -29,6 +30,9 @@ public interface LocalRoles {
     List<PartitionLoad> getPartitionLoads();
 
     List<ZoneLoad> getZoneLoads();
+
+    /** Starts those of {@code zones} that no node serves, and returns whether all of them keep up. */
+    boolean tryLoadZones(List<ZoneKey> zones);
 
     boolean isWarmingUp();
 

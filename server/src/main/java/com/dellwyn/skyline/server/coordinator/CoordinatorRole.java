@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
+import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.runtime.HeapReserve;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
@@ -68,6 +69,11 @@ public final class CoordinatorRole implements AutoCloseable {
 
     public List<ZoneLoad> getLoads() {
         return zones.getLoads();
+    }
+
+    /** See {@link ZoneRegistry#tryLoadZones}. */
+    public boolean tryLoadZones(List<ZoneKey> keys) {
+        return zones.tryLoadZones(keys);
     }
 
     @Override

@@ -72,6 +72,23 @@ final class ZoneRegistry {
         return listZones().stream().map(ZoneActor::getLoad).toList();
     }
 
+    /**
+     * Starts the zones of {@code keys}, and returns whether all are live and keep up. A zone that a fallback serves is left
+     * to its returning queries, and one without memory to its first query.
+     */
+    synchronized boolean tryLoadZones(List<ZoneKey> keys) {
+        boolean areLoaded = true;
+        for (ZoneKey key : keys) {
+            if (!shared.standbys().isServedElsewhere(key) && !shared.admission().isFull()) {
+                ZoneActor actor = acquireZone(key);
+                releaseZone(actor);
+                ZoneLoad load = actor.getLoad();
+                areLoaded &= actor.getState() == ZoneState.LIVE && load.getReady() && !load.getLagging();
+            }
+        }
+        return areLoaded;
+    }
+
     /** Starts the zones that control is warming, and stops those that failed or are no longer needed. */
     synchronized void reconcile(ClusterView view) {
         view.getWarmingZones(services.nodeId()).forEach(key -> releaseZone(acquireZone(key)));

@@ -38,6 +38,9 @@ import java.util.function.Supplier;
 
 /** Serves the public port: gRPC, HTTP with JSON, WebSocket, probes, metrics and the console. */
 public final class GatewayRole implements AutoCloseable {
+    /** Why a node that has rejoined, and whose queries are fresh, is not ready. */
+    public static final String LOADING_ZONES_REASON = "the node's zones are still loading";
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration HEALTH_INTERVAL = Duration.ofMillis(100);
@@ -216,11 +219,15 @@ public final class GatewayRole implements AutoCloseable {
 
     private Status checkReadiness() {
         Status status = queries.checkReadiness();
-        if (admin.hasRejoined()) {
+        boolean hasRejoined = admin.hasRejoined();
+        if (hasRejoined && admin.hasLoadedZones()) {
             return status;
         }
         queries.restartRecovery();
-        return Status.UNAVAILABLE.withDescription("the node's replicas have not rejoined their groups");
+        if (!hasRejoined) {
+            return Status.UNAVAILABLE.withDescription("the node's replicas have not rejoined their groups");
+        }
+        return status.isOk() ? Status.UNAVAILABLE.withDescription(LOADING_ZONES_REASON) : status;
     }
 
     private void stopEventLoops() {

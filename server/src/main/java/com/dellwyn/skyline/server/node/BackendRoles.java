@@ -12,6 +12,7 @@ import com.dellwyn.skyline.server.partition.PartitionRole;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ReplicaMemory;
+import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
@@ -56,8 +57,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         int nodeId = config.getNodeId();
         int poolThreadCount = config.hasEngineRole() ? Math.min(runtime.getCoreCount(), MAX_POOL_THREAD_COUNT) : 1;
         EnginePools pools = resources.addResource(new EnginePools(runtime, poolThreadCount));
-        candidateRole =
-                resources.addResource(new CandidateRole(runtime, pools.getPartitionPool(), registry));
+        candidateRole = resources.addResource(new CandidateRole(runtime, pools.getPartitionPool(), registry));
         raftHost = new RaftHost(
                 nodeId,
                 config.getDataDirectory(),
@@ -154,6 +154,11 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
     @Override
     public List<ZoneLoad> getZoneLoads() {
         return coordinatorRole == null ? List.of() : coordinatorRole.getLoads();
+    }
+
+    @Override
+    public boolean tryLoadZones(List<ZoneKey> zones) {
+        return coordinatorRole == null || coordinatorRole.tryLoadZones(zones);
     }
 
     @Override

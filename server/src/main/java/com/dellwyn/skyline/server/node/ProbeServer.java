@@ -46,7 +46,10 @@ final class ProbeServer implements AutoCloseable {
         server = builder.service("/healthz", (_, _) -> HttpResponse.of(HttpStatus.OK))
                 .service(
                         "/readyz",
-                        (_, _) -> HttpResponse.of(admin.hasRejoined() ? HttpStatus.OK : HttpStatus.SERVICE_UNAVAILABLE))
+                        (_, _) -> HttpResponse.of(
+                                admin.hasRejoined() && admin.hasLoadedZones()
+                                        ? HttpStatus.OK
+                                        : HttpStatus.SERVICE_UNAVAILABLE))
                 .service("/metrics", metrics)
                 .build();
         server.start().join();

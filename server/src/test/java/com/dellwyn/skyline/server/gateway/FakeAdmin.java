@@ -12,6 +12,7 @@ final class FakeAdmin implements ClusterAdmin {
     volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
     final List<Integer> drainedNodeIds = new CopyOnWriteArrayList<>();
     volatile boolean hasRejoined = true;
+    volatile boolean hasLoadedZones = true;
 
     @Override
     public CompletableFuture<StatusResponse> getStatus() {
@@ -29,6 +30,11 @@ final class FakeAdmin implements ClusterAdmin {
     @Override
     public boolean hasRejoined() {
         return hasRejoined;
+    }
+
+    @Override
+    public boolean hasLoadedZones() {
+        return hasLoadedZones;
     }
 
     @Override

@@ -228,7 +228,10 @@ class HttpApiTest {
 
         fixture.admin.hasRejoined = false;
         assertThat(fixture.sendRequest("/readyz", null).statusCode()).isEqualTo(503);
+        fixture.admin.hasLoadedZones = false;
         fixture.admin.hasRejoined = true;
+        assertThat(fixture.sendRequest("/readyz", null).body()).contains(GatewayRole.LOADING_ZONES_REASON);
+        fixture.admin.hasLoadedZones = true;
 
         fixture.fleet.isPartitionOneReachable = false;
         waitUntilAsserted(() ->

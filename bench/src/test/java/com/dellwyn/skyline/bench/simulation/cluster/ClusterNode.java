@@ -134,7 +134,7 @@ final class ClusterNode {
 
     /** Returns the result of {@code /readyz}. */
     boolean isReady() {
-        return hasRejoined() && gateway != null && gateway.isReady();
+        return hasRejoined() && agent.getAdmin().hasLoadedZones() && gateway != null && gateway.isReady();
     }
 
     /** Does what SIGTERM does. */

@@ -14,6 +14,7 @@ import com.dellwyn.skyline.server.simulation.Simulation;
 import com.google.common.base.Preconditions;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -73,6 +74,39 @@ final class RecoveryFreshnessTest {
         assertThat(measureAgeAfterRejoin(COLD_LOAD_DURATION)).isLessThan(PROMISED_AGE);
     }
 
+    /** Behind a load balancer, clients reach only ready gateways, so no stale query delays the readiness. */
+    @Test
+    void answersAreFreshOnceAllNodesAreReadyIfClientsConnectOnlyThen() {
+        try (var _ = new ZoneDelay("enters SUBSCRIBING", COLD_LOAD_DURATION)) {
+            run.watchers.forEach(watcher -> watcher.setOffline(true));
+            restartAllNodes(ClusterNode::isReady);
+            run.watchers.forEach(watcher -> watcher.setOffline(false));
+
+            assertThat(measurePeakAge()).isLessThan(PROMISED_AGE);
+        }
+    }
+
+    @Test
+    void nodesBecomeReadyIfTheirZonesNeverLoad() {
+        try (var _ = new ZoneDelay("enters SUBSCRIBING", Duration.ofHours(1))) {
+            run.stopLoad();
+            run.watchers.forEach(WatchClient::stop);
+            long startNs = simulation.getTimeNs();
+            restartAllNodes(ClusterNode::isReady);
+
+            assertThat(Duration.ofNanos(simulation.getTimeNs() - startNs))
+                    .isBetween(Duration.ofSeconds(30), Duration.ofSeconds(40));
+        }
+    }
+
+    private void restartAllNodes(Predicate<ClusterNode> endCondition) {
+        run.cluster.machines.forEach(machine -> machine.stop(false));
+        run.cluster.machines.forEach(SimulatedMachine::start);
+        Preconditions.checkState(
+                simulation.runUntil(() -> run.cluster.testAllNodes(endCondition), Duration.ofMinutes(1)),
+                "the nodes did not meet endCondition within 1 minute");
+    }
+
     private Duration measureAgeAfterKill(Duration buildDuration) {
         try (var _ = new ZoneDelay("has built the certificates", buildDuration)) {
             run.cluster.machines.get(1).stop(false);
@@ -83,12 +117,7 @@ final class RecoveryFreshnessTest {
     /** As {@code rejoin_freshness} does, measures from 2 s after all nodes have rejoined. */
     private Duration measureAgeAfterRejoin(Duration loadDuration) {
         try (var _ = new ZoneDelay("enters SUBSCRIBING", loadDuration)) {
-            run.cluster.machines.forEach(machine -> machine.stop(false));
-            run.cluster.machines.forEach(SimulatedMachine::start);
-            Preconditions.checkState(
-                    simulation.runUntil(
-                            () -> run.cluster.testAllNodes(ClusterNode::hasRejoined), Duration.ofMinutes(1)),
-                    "the nodes did not rejoin within 1 minute");
+            restartAllNodes(ClusterNode::hasRejoined);
             simulation.runFor(Duration.ofSeconds(2));
             return measurePeakAge();
         }

@@ -46,6 +46,7 @@ final class WatchClient {
     private Set<Integer> avoidedGatewayIds = Set.of();
     private boolean checksReachability;
     private boolean requiresListingsAtAnySpeed;
+    private boolean isOffline;
     private boolean isStopped;
     private @Nullable Connection connection;
 
@@ -104,13 +105,19 @@ final class WatchClient {
         }
     }
 
+    /** An offline client has no stream. */
+    void setOffline(boolean isOffline) {
+        this.isOffline = isOffline;
+        closeConnection("the client is offline");
+    }
+
     void stop() {
         isStopped = true;
         closeConnection("the run ends");
     }
 
     private void onTick() {
-        if (isStopped) {
+        if (isStopped || isOffline) {
             return;
         }
         if (connection != null && !requiresListingsAtAnySpeed && !connection.gateway.isRunningAtFullSpeed()) {

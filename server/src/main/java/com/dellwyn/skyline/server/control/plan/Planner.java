@@ -111,6 +111,7 @@ public final class Planner {
             MovePacer pacer = new MovePacer(observation, history);
             next = new ZonePlanner(planGroups(next, observation), observation, policy, history, pacer)
                     .planZones(trucks);
+            next = LoadedZones.recordZones(next, observation);
             if (trucks.isPresent()) {
                 next = planRegions(next, trucks.get());
             }
