@@ -27,6 +27,9 @@ final class PartitionLinks {
     /** A gateway repeats its request several times within this time. */
     private static final long PROBE_VALIDITY_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
+    /** After an isolation, the gateways return their queries to the zones' owners within this time. */
+    private static final long ISOLATION_VALIDITY_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
     private record FailedProbe(List<Integer> nodeIds, long timeNs) {}
 
     private final PeerChannels channels;
@@ -39,11 +42,13 @@ final class PartitionLinks {
     private final Set<Integer> nodeIds = new HashSet<>();
     private volatile @Nullable FailedProbe latestFailure;
     private long viewVersion = -1;
+    private long isolationEndNs;
 
     PartitionLinks(PeerChannels channels, NodeRuntime runtime, ScheduledExecutorService timer) {
         this.timer = timer;
         this.runtime = runtime;
         this.channels = channels;
+        isolationEndNs = runtime.getMonotonicNs();
     }
 
     /** Opens the links that are missing or broken, and closes those to nodes that no longer host a partition. */
@@ -91,6 +96,17 @@ final class PartitionLinks {
         return failure != null && runtime.getMonotonicNs() - failure.timeNs() < PROBE_VALIDITY_NS
                 ? failure.nodeIds()
                 : List.of();
+    }
+
+    /** Returns whether this or a recent call found that {@code localNodeId} reaches none of two or more partition nodes. */
+    synchronized boolean checkIsolation(int localNodeId) {
+        long nowNs = runtime.getMonotonicNs();
+        List<Integer> peerIds =
+                nodeIds.stream().filter(nodeId -> nodeId != localNodeId).toList();
+        if (peerIds.size() >= 2 && peerIds.stream().allMatch(channels.getLiveness()::isUnreachable)) {
+            isolationEndNs = nowNs + ISOLATION_VALIDITY_NS;
+        }
+        return nowNs - isolationEndNs < 0;
     }
 
     synchronized void subscribe(ZoneFeed zone) {

@@ -172,6 +172,12 @@ final class ZoneLifecycle {
         }
         Standby standby = shared.standbys().findSource(key).orElse(null);
         ZoneState next = StartPolicy.selectFirstState(placement, standby, nowNs - creationNs, nowNs);
+        // An isolated node gets no cut. After the repair it would load a zone whose queries return to a healthy owner.
+        if (next == ZoneState.SUBSCRIBING
+                && placement == Placement.FALLBACK
+                && shared.links().checkIsolation(services.nodeId())) {
+            return;
+        }
         if (next == ZoneState.WAITING || !shared.admission().tryAdmitZone(key, next == ZoneState.SUBSCRIBING)) {
             return;
         }

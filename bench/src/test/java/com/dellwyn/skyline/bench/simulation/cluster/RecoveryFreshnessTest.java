@@ -13,6 +13,8 @@ import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import com.google.common.base.Preconditions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -21,6 +23,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
@@ -59,6 +63,43 @@ final class RecoveryFreshnessTest {
             withExceptions = AssertionError.class)
     void answersStayFreshAfterAKillWithFullSizeBuilds() {
         assertThat(measureAgeAfterKill(BUILD_DURATION)).isLessThan(PROMISED_AGE);
+    }
+
+    /** A build of 15 s outlasts the timeouts of clients and gateways, and control's change of the zone map. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 15})
+    void takeoverBuildsEachZoneOnceAndWaitsForNothingElse(int buildSeconds) {
+        Duration buildDuration = Duration.ofSeconds(buildSeconds);
+        try (var builds = new ZoneDelay("has built the certificates", buildDuration);
+                var loads = new ZoneDelay("enters SUBSCRIBING", Duration.ZERO)) {
+            run.cluster.machines.get(1).stop(false);
+
+            Duration peakAge = measurePeakAge(buildDuration.plusSeconds(10));
+            assertThat(peakAge).isBetween(buildDuration.minusMillis(100), buildDuration.plusMillis(500));
+            assertThat(builds.zoneNames).isNotEmpty().doesNotHaveDuplicates();
+            assertThat(loads.zoneNames).doesNotHaveDuplicates();
+        }
+    }
+
+    /** Its gateway falls back to its own coordinator for every zone, but those queries return to their owners. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6})
+    void isolatedNodeLoadsNoFallbackZoneFromThePartitions(int isolationSeconds) {
+        run.watchers.add(new WatchClient(run.clients, 2, 20, true));
+        simulation.runFor(Duration.ofSeconds(2));
+        try (var starts = new ZoneDelay("enters SUBSCRIBING", Duration.ZERO);
+                var takeovers = new ZoneDelay("has built the certificates", Duration.ZERO)) {
+            for (int peerId : List.of(1, 3)) {
+                run.cluster.network.blockLink(2, peerId);
+                run.cluster.network.blockLink(peerId, 2);
+            }
+            simulation.runFor(Duration.ofSeconds(isolationSeconds));
+            run.cluster.network.healLinks();
+            simulation.runFor(Duration.ofSeconds(2));
+
+            assertThat(measurePeakAge()).isLessThan(PROMISED_AGE);
+            assertThat(starts.zoneNames).isNotEmpty().isSubsetOf(takeovers.zoneNames);
+        }
     }
 
     @Test
@@ -123,11 +164,15 @@ final class RecoveryFreshnessTest {
         }
     }
 
-    /** Runs for 5 s, and returns the longest time in them for which an answer lacked an acknowledged update. */
     private Duration measurePeakAge() {
+        return measurePeakAge(Duration.ofSeconds(5));
+    }
+
+    /** Runs for {@code duration}, and returns the longest time in it for which an answer lacked an acknowledged update. */
+    private Duration measurePeakAge(Duration duration) {
         long startNs = simulation.getTimeNs();
         long ageNs = LongStream.generate(() -> Math.min(sampleMaxAgeNs(), simulation.getTimeNs() - startNs))
-                .limit(50)
+                .limit(duration.toMillis() / 100)
                 .reduce(0, Math::max);
         return Duration.ofNanos(ageNs);
     }
@@ -144,6 +189,9 @@ final class RecoveryFreshnessTest {
 
     /** Blocks a zone's thread when it logs {@code eventPrefix}, because simulated costs ignore truck counts and the JIT. */
     private final class ZoneDelay extends TurboFilter implements AutoCloseable {
+        /** Has an element for each event. */
+        final List<String> zoneNames = new ArrayList<>();
+
         private final LoggerContext loggerContext = (LoggerContext) LoggerFactory.getILoggerFactory();
         private final String eventPrefix;
         private final Duration duration;
@@ -167,6 +215,7 @@ final class RecoveryFreshnessTest {
                     && arguments.length > 1
                     && arguments[1] instanceof String event
                     && event.startsWith(eventPrefix)) {
+                zoneNames.add(String.valueOf(arguments[0]));
                 long endNs = simulation.getTimeNs() + duration.toNanos();
                 Thread thread = Thread.currentThread();
                 simulation.schedule(duration, () -> LockSupport.unpark(thread));
