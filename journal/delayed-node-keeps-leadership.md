@@ -22,6 +22,6 @@ since a leader may step down at any time.
 - A leadership transfer: it times out after 600 ms, which can be less than one round trip.
 
 **Cost.** The partitions are slow or unavailable for the 5 s and one leader timeout. The balancer keeps requesting the
-refused transfer. A delay on only one of the leader's links, or on all nodes, moves nothing, and zones stay on a delayed coordinator.
+refused transfer. A delay on only one of the leader's links, or on all nodes, moves nothing. Control [moves the zones](k12-slow-node.md) of a delayed coordinator.
 
 **Test.** `DelayedNodeTest`, with one-way delays of 200 to 1,500 ms.

@@ -19,8 +19,6 @@ import java.util.stream.Stream;
  * journal/k12-slow-node.md.
  */
 final class SlowNodes {
-    private record LagKey(int nodeId) {}
-
     /** A node's latest exclusion. */
     private record Exclusion(long endMs, long durationMs) {}
 
@@ -45,6 +43,7 @@ final class SlowNodes {
     private static final int NODES_PER_SLOW_NODE = 4;
 
     private final History history;
+    private final Map<Integer, Long> lagDurationsMs = new HashMap<>();
     private final Map<Integer, Exclusion> exclusions = new HashMap<>();
 
     /** No node is marked before this time, because the last exclusion only moved the lag to other nodes. */
@@ -70,10 +69,7 @@ final class SlowNodes {
                     int nodeId = member.getNodeId();
                     boolean isLagging = laggingIds.contains(nodeId);
                     // A new JVM lags until it has compiled the engines.
-                    boolean hasLagged = history.hasPersisted(
-                            new LagKey(nodeId),
-                            isLagging && allowsExclusion && observation.mayTakeWork(nodeId),
-                            MIN_LAG_DURATION_MS);
+boolean hasLagged = accumulateLag(nodeId, isLagging && allowsExclusion && observation.mayTakeWork(nodeId), observation);
                     if (member.getSlow()) {
                         return member.toBuilder()
                                 .setSlow(!tryEndExclusion(nodeId, isOverloaded, nowMs) || isLagging)
@@ -85,6 +81,17 @@ final class SlowNodes {
                     return member.toBuilder().setSlow(hasLagged).build();
                 })
                 .toList();
+    }
+
+    /** A round without lag cancels one with lag, because peers that wait for a slow node also lag now and then. */
+    private boolean accumulateLag(int nodeId, boolean isLagging, Observation observation) {
+        long intervalMs = observation.getReportIntervalMs();
+        long lagMs = Math.clamp(
+                lagDurationsMs.getOrDefault(nodeId, 0L) + (isLagging ? intervalMs : -intervalMs),
+                0,
+                MIN_LAG_DURATION_MS);
+        lagDurationsMs.put(nodeId, lagMs);
+        return lagMs == MIN_LAG_DURATION_MS;
     }
 
     private void startExclusion(int nodeId, long nowMs) {

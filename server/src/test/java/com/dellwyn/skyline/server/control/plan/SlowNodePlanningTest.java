@@ -66,6 +66,18 @@ final class SlowNodePlanningTest {
     }
 
     @Test
+    void occasionalLagOfAPeerDoesNotHideASlowNode() {
+        for (int second = 0; second < 25; second++) {
+            boolean doesPeerLag = second % 4 == 0;
+            cluster.reportEditor =
+                    createEditor(Symptom.STARVED_ZONES, nodeId -> nodeId == 2 || (nodeId == 3 && doesPeerLag));
+            cluster.runSeconds(1);
+        }
+
+        assertThat(cluster.state.getMembersList()).filteredOn(Member::getSlow).extracting(Member::getNodeId).containsExactly(2);
+    }
+
+    @Test
     void nodeWithHotZonesIsNotSlow() {
         cluster.reportEditor = report -> {
             if (report.getMember().getNodeId() == 2) {
