@@ -1,9 +1,19 @@
 # K21: a failover at the full load takes 4 to 20 s
 
-**Admitted by** the repository: [all ten kills and power losses](independent-check.md#on-separate-machines) missed the targets.
+**Admitted by** the repository: [all ten kills and power losses](independent-check.md#on-separate-machines) missed the targets. **Open.**
 
-**Open.** No fix has been tried since 0.2.0.
+**Cause.** A standby has no certificates, so [a takeover](takeover.md) builds them all before its first answer. Active standbys would avoid that for 3 to 6 cores, which is speed work and was not done.
 
-**Cause.** A standby has no certificates, so [a takeover](takeover.md) builds them all before its first answer. The simulation's seed 20,091,187 is still not diagnosed.
+**Search for a defect.** The simulation blocked each build for a fixed time, and counted builds. One seed, three nodes:
 
-**Test.** `RecoveryFreshnessTest.answersStayFreshAfterAKillWithFullSizeBuilds` is expected to fail. Simulated costs do not grow with a zone's trucks, so it injects 3 s into each build, and shows that answers wait for all of it. They are 3 s old, against 0.22 s without the delay. It would not detect a fix that only makes builds faster.
+| fault | build, s | highest age, s | repeated work |
+| --- | --- | --- | --- |
+| Kill | 0, 3, 8, 15 | 0.2, 3.0, 8.0, 15.1 | None, also past the gateways' timeout of 10 s and control's new zone map |
+| Pause of 3 to 6 s | 3, 7 | 4.0, 8.0 | The zone's later return to its owner, which delays no answer |
+| Isolation of 3 to 6 s | 3, 7 | 4.0, at most 8.0 | Also loads of other nodes' zones on the isolated node, [now fixed in part](k18-late-after-rejoin.md#loads-of-no-use-after-a-network-partition) |
+
+So answers wait for the build, and for the 0.9 s that detect a silent node, and for nothing else. The worst real case, 20 s, followed an isolation. This does not model the builds' competition for CPUs.
+From the code: builds run in the pool of the live zones, so on a node with few cores they can delay those too. The simulation's seed 20,091,187 names a run of older code, and is still not diagnosed.
+
+**Tests.** `RecoveryFreshnessTest.takeoverBuildsEachZoneOnceAndWaitsForNothingElse` keeps the first row. `answersStayFreshAfterAKillWithFullSizeBuilds` is expected to fail: it injects 3 s into each build.
+It would not detect a fix that only makes builds faster.

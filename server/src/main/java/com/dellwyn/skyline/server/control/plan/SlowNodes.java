@@ -69,7 +69,8 @@ final class SlowNodes {
                     int nodeId = member.getNodeId();
                     boolean isLagging = laggingIds.contains(nodeId);
                     // A new JVM lags until it has compiled the engines.
-boolean hasLagged = accumulateLag(nodeId, isLagging && allowsExclusion && observation.mayTakeWork(nodeId), observation);
+                    boolean hasLagged = accumulateLag(
+                            nodeId, isLagging && allowsExclusion && observation.mayTakeWork(nodeId), observation);
                     if (member.getSlow()) {
                         return member.toBuilder()
                                 .setSlow(!tryEndExclusion(nodeId, isOverloaded, nowMs) || isLagging)

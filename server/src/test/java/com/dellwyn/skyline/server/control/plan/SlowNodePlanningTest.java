@@ -74,7 +74,10 @@ final class SlowNodePlanningTest {
             cluster.runSeconds(1);
         }
 
-        assertThat(cluster.state.getMembersList()).filteredOn(Member::getSlow).extracting(Member::getNodeId).containsExactly(2);
+        assertThat(cluster.state.getMembersList())
+                .filteredOn(Member::getSlow)
+                .extracting(Member::getNodeId)
+                .containsExactly(2);
     }
 
     @Test
