@@ -22,6 +22,8 @@ A tester, a model, showed that the end marker of a whole backup hid a truncated 
 number of lines, in binary white space before the marker of 0.3.0. `BackupVerifier` compares the sum of those numbers with the marked lines, so their order still does not matter.
 A backup of 0.3.0 has no number, and keeps the gap. Test: `ExportRestoreTest.incompleteBackupFailsEvenIfTheFileHasALastLine`.
 
+Another tester, a model, saw that an export with `?cut=body` that ended after its cut line passed for an empty one. That line now has a marker if updates follow. Test: `ExportRestoreTest.backupThatEndsAfterItsCutLineFailsUnlessTheFleetIsEmpty`.
+
 ## Tests
 
 `BackupIT.truncatedBackupOfTheCommandFails` and `truncatedBackupOfTheHttpApiFails`.

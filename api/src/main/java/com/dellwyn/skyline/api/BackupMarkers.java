@@ -14,7 +14,7 @@ public final class BackupMarkers {
     public static final String END_SUFFIX = "\t }";
 
     private static final int MAX_COUNT_BITS = 40;
-    private static final Pattern CUT_LINE = Pattern.compile("\\{\"cut\":\\[[0-9,]*+]}");
+    private static final Pattern CUT_LINE = Pattern.compile("\\{\"cut\":\\[[0-9,]*+](?: \t)?+}");
 
     private long lineCount;
 
@@ -45,9 +45,12 @@ public final class BackupMarkers {
         return count == 0 ? OptionalLong.empty() : OptionalLong.of(count);
     }
 
-    /** Returns the first line of an export that has its cut in the body, with its line feed. It has no marker. */
+    /** Returns the first line of an export that has its cut in the body, with its line feed. It is marked if updates follow. */
     public static String formatCutLine(ExportPage page) {
-        return page.getCutList().stream().map(String::valueOf).collect(Collectors.joining(",", "{\"cut\":[", "]}\n"));
+        String suffix = page.getTotalTruckCount() + page.getTotalAbsentTruckCount() > 0 ? CONTINUATION_SUFFIX : "}";
+        return page.getCutList().stream()
+                .map(String::valueOf)
+                .collect(Collectors.joining(",", "{\"cut\":[", "]" + suffix + "\n"));
     }
 
     public static boolean isCutLine(String line) {

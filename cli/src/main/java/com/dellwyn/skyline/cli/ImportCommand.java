@@ -84,6 +84,11 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--ignore-columns", paramLabel = "NAME", split = ",", description = "Columns to skip.")
     List<String> ignoredColumns = List.of();
 
+    @Option(
+            names = "--old-export",
+            description = "The file is an export of version 0.1.0, or a CSV export of 0.2.0. Restore it as a backup.")
+    boolean isOldExport;
+
     @Option(names = "--json", description = "Print the summary as JSON.")
     boolean json;
 
@@ -109,7 +114,7 @@ final class ImportCommand implements Callable<Integer> {
                 var client = connection.openClient(ConnectionOptions.DEFAULT_TIMEOUT);
                 var progress = new ProgressBar(spec.commandLine().getErr());
                 UpdateWriter writer = client.openWriter()) {
-            summary = new Importer(writer, progress).importStream(reader, input, byteCount);
+            summary = new Importer(writer, progress, isOldExport).importStream(reader, input, byteCount);
         } catch (OutOfMemoryError e) {
             throw new IOException(file + " does not fit in memory; split it by truck, or use JSON Lines", e);
         }

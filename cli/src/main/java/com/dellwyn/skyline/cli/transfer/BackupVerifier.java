@@ -8,17 +8,20 @@ import java.util.OptionalLong;
 final class BackupVerifier {
     private long markedLineCount;
     private long expectedLineCount;
-    private boolean hasEnd;
+    private long markedCutLineCount;
+    private long endCount;
 
     /** Version 0.3.0 wrote no line count. */
     private boolean hasEndWithoutCount;
 
     void addLine(String line) {
-        if (line.endsWith(BackupMarkers.CONTINUATION_SUFFIX)) {
+        if (BackupMarkers.isCutLine(line)) {
+            markedCutLineCount += line.endsWith(BackupMarkers.CONTINUATION_SUFFIX) ? 1 : 0;
+        } else if (line.endsWith(BackupMarkers.CONTINUATION_SUFFIX)) {
             markedLineCount++;
         } else if (line.endsWith(BackupMarkers.END_SUFFIX)) {
             markedLineCount++;
-            hasEnd = true;
+            endCount++;
             OptionalLong lineCount = BackupMarkers.parseLineCount(line);
             expectedLineCount += lineCount.orElse(0);
             hasEndWithoutCount |= lineCount.isEmpty();
@@ -30,7 +33,7 @@ final class BackupVerifier {
     }
 
     Optional<String> findError() {
-        if (markedLineCount > 0 && !hasEnd) {
+        if ((markedLineCount > 0 && endCount == 0) || endCount < markedCutLineCount) {
             return Optional.of(
                     "the file is an export that lacks its last line, so it holds only part of the fleet; import a complete copy");
         }

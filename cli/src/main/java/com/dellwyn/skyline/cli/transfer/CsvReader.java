@@ -1,6 +1,5 @@
 package com.dellwyn.skyline.cli.transfer;
 
-import com.dellwyn.skyline.api.Update;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,7 +29,6 @@ final class CsvReader {
     private Section section;
     private @Nullable RowGroup previousGroup;
     private long rowCount;
-    private boolean isLegacyExport;
 
     /** The rows below one header. Concatenated files have several. */
     private record Section(
@@ -41,7 +39,6 @@ final class CsvReader {
         this.rowParser = rowParser;
         this.sink = sink;
         section = startSection(header);
-        isLegacyExport = LegacyExports.matchesCsvHeader(header);
     }
 
     /**
@@ -91,11 +88,9 @@ final class CsvReader {
         if (nextHeader != null) {
             sink.onNote("The header at line " + lineNumber + " names the columns of the rows below it.");
             section = startSection(nextHeader);
-            isLegacyExport = false;
             return;
         }
         rowCount++;
-        isLegacyExport = isLegacyExport && LegacyExports.matchesCsvRow(section.header, cells);
         BadValueException truncation = hasLineEnding ? null : section.truncation.findTruncation(cells);
         BadValueException ambiguity = truncation != null ? truncation : section.ambiguities.findSplitValue(cells);
         CsvRowParser.Result row = section.parser.parseCells(cells);
@@ -168,22 +163,11 @@ final class CsvReader {
         // The feed and the summary then do not depend on the order of the rows.
         groups.sort(Comparator.comparingLong(group -> group.key.timeMs()));
         rejectMixedTimes();
-        // An export has one time per truck.
-        isLegacyExport = isLegacyExport
-                && !groups.isEmpty()
-                && groups.stream().map(group -> group.key.truckId()).distinct().count() == groups.size();
-        if (isLegacyExport) {
-            sink.onNote(LegacyExports.NOTE);
-        }
         for (int index = 0; index < groups.size(); index++) {
             RowGroup group = groups.get(index);
             sink.onBufferedProgress(index, groups.size());
             if (!group.rejected && !rejectedTruckIds.contains(group.key.truckId())) {
-                Update update = group.toUpdate();
-                sink.onUpdate(
-                        group.lineNumber,
-                        group.rowCount,
-                        isLegacyExport ? LegacyExports.addFieldTimes(update) : update);
+                sink.onUpdate(group.lineNumber, group.rowCount, group.toUpdate());
             }
         }
     }

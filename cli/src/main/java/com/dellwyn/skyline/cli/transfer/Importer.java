@@ -20,6 +20,7 @@ public final class Importer {
 
     private final UpdateWriter writer;
     private final ProgressBar progress;
+    private final boolean isOldExport;
     private final ImportSummary summary = new ImportSummary();
 
     /** The removals with a time that the cluster refused. */
@@ -31,7 +32,9 @@ public final class Importer {
     private volatile @Nullable Error clusterError;
     private long submittedCount;
 
-    public Importer(UpdateWriter writer, ProgressBar progress) {
+    /** {@code isOldExport} states that the updates without {@code field_times_ms} are also exported ones. */
+    public Importer(UpdateWriter writer, ProgressBar progress, boolean isOldExport) {
+        this.isOldExport = isOldExport;
         this.writer = writer;
         this.progress = progress;
     }
@@ -151,7 +154,8 @@ public final class Importer {
             throwClusterError();
             submittedCount++;
             isBackup |= update.hasFieldTimesMs();
-            new Submission(lineNumber, rowCount, update).submitUpdate();
+            new Submission(lineNumber, rowCount, isOldExport ? LegacyExports.addFieldTimes(update) : update)
+                    .submitUpdate();
         }
 
         @Override

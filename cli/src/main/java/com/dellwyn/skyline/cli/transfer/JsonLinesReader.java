@@ -37,7 +37,6 @@ final class JsonLinesReader {
         long rowCount = 0;
         long lineNumber = 0;
         var verifier = new BackupVerifier();
-        boolean isLegacyExport = true;
         boolean hasFieldTimes = false;
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
             lineNumber++;
@@ -54,7 +53,6 @@ final class JsonLinesReader {
                 continue;
             }
             rowCount++;
-            isLegacyExport = isLegacyExport && LegacyExports.matchesJsonLine(text);
             try (JsonParser parser = JSON.createParser(text)) {
                 Update update = parseUpdate(parser);
                 hasFieldTimes |= update.hasFieldTimesMs();
@@ -64,7 +62,7 @@ final class JsonLinesReader {
                 sink.onUpdate(
                         lineNumber,
                         1,
-                        isLegacyExport || (isExportedRemoval && LegacyExports.matchesTombstoneLine(text))
+                        isExportedRemoval && LegacyExports.matchesTombstoneLine(text)
                                 ? LegacyExports.addFieldTimes(update)
                                 : update);
             } catch (BadValueException e) {
@@ -82,9 +80,6 @@ final class JsonLinesReader {
         }
         long lastLineNumber = lineNumber;
         verifier.findError().ifPresent(message -> sink.onError(lastLineNumber, message));
-        if (isLegacyExport && rowCount > 0) {
-            sink.onNote(LegacyExports.NOTE);
-        }
         return rowCount;
     }
 

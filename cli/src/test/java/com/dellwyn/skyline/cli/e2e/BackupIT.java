@@ -60,7 +60,8 @@ final class BackupIT {
                 {"truck_id":"%s","price_per_mile":2.0,"rating":4.0,"hours_left":8.0,"observed_at_ms":1700000000,\
                 "fixes":[{"lat":41.0,"lon":-87.0,"weight":1.0}]}""".formatted(truckId);
 
-        assertThat(startImport(List.of(line)).awaitExit().exitCode()).isZero();
+        assertThat(startImport(List.of(line)).awaitExit().stderr()).contains("looks like epoch seconds");
+        assertThat(startOldExportImport(line).awaitExit().exitCode()).isZero();
     }
 
     @Test
@@ -69,9 +70,8 @@ final class BackupIT {
                 {"truck_id":"%s","price_per_mile":2.0,"rating":4.0,"hours_left":8.0,\
                 "fixes":[{"lat":0.0,"lon":0.0,"weight":1.0}],"observed_at_ms":1700000000000,"remove":false}""".formatted(cluster.createIdPrefix());
 
-        assertThat(startImport(List.of(line.replace(":", ": "))).awaitExit().stderr())
-                .contains("0,0, which a tracker");
-        assertThat(startImport(List.of(line)).awaitSuccess()).startsWith("1 applied");
+        assertThat(startImport(List.of(line)).awaitExit().stderr()).contains("0,0, which a tracker");
+        assertThat(startOldExportImport(line).awaitSuccess()).startsWith("1 applied");
     }
 
     @Test
@@ -132,6 +132,10 @@ final class BackupIT {
         assertThat(truncated.exitCode()).isOne();
         assertThat(truncated.stderr()).contains("lacks its last line");
         startImport(lines.reversed()).awaitSuccess();
+    }
+
+    private Program startOldExportImport(String line) throws IOException {
+        return cluster.startCommand("import", "--old-export", Files.writeString(directory.resolve("old.jsonl"), line));
     }
 
     private Program startImport(List<String> lines) throws IOException {

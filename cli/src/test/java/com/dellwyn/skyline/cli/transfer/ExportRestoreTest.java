@@ -4,6 +4,7 @@ import static com.dellwyn.skyline.cli.transfer.ParsedFile.parseText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.BackupMarkers;
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Fix;
@@ -48,25 +49,16 @@ final class ExportRestoreTest {
                 CSV_HEADER + CSV_ROW + "\n",
                 CSV_HEADER + ",available,expired" + CSV_ROW + ",,\n"
             })
-    void exportWithoutFieldTimesGetsThoseOfAFullUpdate(String text) throws IOException {
-        assertThat(parseText(text).updates())
-                .extracting(Update::getFieldTimesMs)
-                .containsExactly(
-                        FieldTimes.newBuilder().setFullUpdate(1_700_000_000).build());
-    }
+    void fileWithTheTextOfAnOldExportGetsFieldTimesOnlyOnRequest(String text) throws IOException {
+        List<Update> updates = parseText(text).updates();
 
-    @Test
-    void similarFileOfAnotherProgramGetsNoFieldTimes() throws IOException {
-        for (String text : List.of(
-                COMMAND_LINE.replace(":", ": "),
-                COMMAND_LINE.replace("2.0", "2"),
-                HTTP_LINE.replace(",\"remove\":false", ""),
-                "{\"truck_id\":\"T2\",\"rating\":4.0}\n" + COMMAND_LINE,
-                CSV_HEADER + CSV_ROW + CSV_ROW.replace("T1,2.0", "T2,2") + "\n",
-                CSV_HEADER + CSV_ROW + CSV_ROW.replace(":20Z", ":21Z") + "\n",
-                CSV_HEADER.replace("truck_id", "id") + CSV_ROW + "\n")) {
-            assertThat(parseText(text).updates()).as(text).isNotEmpty().noneMatch(Update::hasFieldTimesMs);
-        }
+        assertThat(updates).noneMatch(Update::hasFieldTimesMs);
+        assertThat(updates)
+                .extracting(update -> LegacyExports.addFieldTimes(update).getFieldTimesMs())
+                .containsExactly(FieldTimes.newBuilder()
+                        .setFullUpdate(1_700_000_000)
+                        .setUpperBound(1_700_000_000)
+                        .build());
     }
 
     @Test
@@ -115,6 +107,18 @@ final class ExportRestoreTest {
         for (String text : List.of(firstLine + backup, backup + firstLine, backup.substring(firstLine.length()))) {
             assertThat(parseText(text).errors()).singleElement().asString().contains("their last lines count 6");
         }
+    }
+
+    @Test
+    void backupThatEndsAfterItsCutLineFailsUnlessTheFleetIsEmpty() throws IOException {
+        ExportPage.Builder page = ExportPage.newBuilder().addCut(7);
+        assertThat(parseText(BackupMarkers.formatCutLine(page.build())).errors())
+                .isEmpty();
+        String cutLine = BackupMarkers.formatCutLine(page.setTotalTruckCount(6).build());
+
+        assertThat(parseText(cutLine).errors()).singleElement().asString().contains("lacks its last line");
+        assertThat(parseText(cutLine + exportTrucks(FileFormat.JSONL, TRUCK, 6)).errors())
+                .isEmpty();
     }
 
     @Test

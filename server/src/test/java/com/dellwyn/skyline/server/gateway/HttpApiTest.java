@@ -207,7 +207,7 @@ class HttpApiTest {
         assertThat(response.headers().firstValue("skyline-cut")).contains("0,7");
 
         HttpResponse<String> withCutLine = fixture.sendRequest("/v1/export?cut=body", null);
-        assertThat(withCutLine.body()).isEqualTo("{\"cut\":[0,7]}\n" + response.body());
+        assertThat(withCutLine.body()).isEqualTo("{\"cut\":[0,7] \t}\n" + response.body());
         assertThat(withCutLine.headers().firstValue("skyline-cut")).isEmpty();
         assertError("/v1/export?cut=trailer", null, 400, "INVALID_ARGUMENT", "trailer");
 

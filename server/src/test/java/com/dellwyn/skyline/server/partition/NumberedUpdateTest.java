@@ -130,6 +130,28 @@ class NumberedUpdateTest {
         assertThat(applyUpdate(source, "A", 2, 0, 0)).isEqualTo(Outcome.APPLIED);
     }
 
+    /** The client learned the time before the clock was corrected, and cannot change it after a failed attempt. */
+    @ParameterizedTest
+    @ValueSource(longs = {60_000, 3_600_000, 36_000_000})
+    void sendTimeFromBeforeAClockCorrectionAppliesOnce(long leadMs) {
+        sendTimeMs = OptionalLong.of(leadMs);
+        assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.APPLIED);
+        assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.SUPERSEDED);
+        source.advanceAge(Duration.ofHours(2));
+
+        assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.SEND_TIME_REFUSED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a first_sent_at_ms that is over 12 hours from the clock is refused",
+            withExceptions = AssertionError.class)
+    void sendTimeFromBeforeAClockCorrectionOfADayApplies() {
+        sendTimeMs = OptionalLong.of(Duration.ofDays(1).toMillis());
+
+        assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.APPLIED);
+    }
+
     @Test
     void attemptThatOutlastsATombstoneCreatesNoTruckInAnotherPartition() {
         sendTimeMs = OptionalLong.of(1);

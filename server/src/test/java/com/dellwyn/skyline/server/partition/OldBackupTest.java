@@ -123,6 +123,75 @@ class OldBackupTest {
         assertThat(importRow(truck)).isEqualTo(Outcome.SUPERSEDED);
     }
 
+    @Test
+    void expiredRemovalWithAWrongTimeIsLoweredToNoEarlierThanItWasApplied() {
+        long hourMs = Duration.ofHours(1).toMillis();
+        partition.advanceAge(Duration.ofHours(10));
+        partition.nowMs = 1_000 * hourMs;
+        applyUpdate(REMOVAL);
+        partition.nowMs = 60 * hourMs;
+        expireTombstones();
+        applyUpdate(FieldUpdate.newBuilder().setPrice(1).setTimeMs(60 * hourMs).build());
+
+        applyUpdate(TRUCK.toBuilder().setTimeMs(9 * hourMs).build());
+
+        assertThat(exportRow().getPricePerMile()).isEqualTo(0.001);
+        assertThat(partition.state.getTrucks().getTruckCount()).isZero();
+    }
+
+    @Test
+    void lineWithAnUpperBoundUndoesNoUpdateBelowIt() {
+        Update.Builder line = createExportedTruck("T", 120_000).toBuilder();
+        line.getFieldTimesMsBuilder().setUpperBound(120_000);
+        applyUpdatesBelowATrackersTime();
+        Update expected = exportRow();
+
+        assertThat(importRow(line.build())).isEqualTo(Outcome.SUPERSEDED);
+        assertThat(exportRow()).isEqualTo(expected);
+        applyUpdate(REMOVAL.toBuilder().setTimeMs(3_000).build());
+        assertThat(importRow(line.build())).isEqualTo(Outcome.SUPERSEDED);
+        assertThat(partition.state.getTrucks().getTruckCount()).isZero();
+    }
+
+    @Test
+    void lineWithAnUpperBoundCompletesATruckAndReplacesAnOlderOne() {
+        Update.Builder line = createExportedTruck("T", 120_000).toBuilder().setPricePerMile(3);
+        line.getFieldTimesMsBuilder().setUpperBound(120_000);
+        for (FieldUpdate.Builder stored : List.of(
+                TRUCK.toBuilder().setTimeMs(119_999),
+                FieldUpdate.newBuilder().setFixes(TRUCK.getFixes()).setTimeMs(130_000))) {
+            partition = new SimulatedPartition(0);
+            applyUpdate(stored.build());
+
+            assertThat(importRow(line.build())).isEqualTo(Outcome.APPLIED);
+            assertThat(partition.state.getTrucks().getTruckCount()).isOne();
+            assertThat(exportRow().getPricePerMile()).isEqualTo(3);
+        }
+    }
+
+    /** Without {@code import --old-export}, the line is the same as a client's full update, which must apply. */
+    @Test
+    @ExpectedToFail(
+            value = "a line of version 0.1.0 gives its truck's newest time to every field",
+            withExceptions = AssertionError.class)
+    void lineWithoutFieldTimesUndoesNoUpdate() {
+        applyUpdatesBelowATrackersTime();
+
+        assertThat(importRow(createExportedTruck("T", 120_000).toBuilder()
+                        .clearFieldTimesMs()
+                        .build()))
+                .isEqualTo(Outcome.SUPERSEDED);
+    }
+
+    private void applyUpdatesBelowATrackersTime() {
+        applyUpdate(TRUCK.toBuilder().setTimeMs(1_000).build());
+        applyUpdate(FieldUpdate.newBuilder()
+                .setFixes(TRUCK.getFixes())
+                .setTimeMs(120_000)
+                .build());
+        applyUpdate(FieldUpdate.newBuilder().setPrice(9_000).setTimeMs(2_000).build());
+    }
+
     private static Update createExportedTruck(String truckId, long timeMs) {
         Update.Builder truck = TestUpdates.createTruck(truckId, 0).setObservedAtMs(timeMs);
         truck.getFieldTimesMsBuilder().setFullUpdate(timeMs);

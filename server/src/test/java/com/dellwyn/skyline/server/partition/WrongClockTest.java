@@ -190,6 +190,47 @@ class WrongClockTest {
         assertThat(exportRow(live).getPricePerMile()).isEqualTo(7);
     }
 
+    /** The restored cluster takes an update between the two imports, at a time below the fence of the newer backup. */
+    @ParameterizedTest
+    @CsvSource({"120000", "86400000"})
+    void newerBackupReplacesImportedWrongTimesButNoLiveUpdate(long leadMs) {
+        applyUpdate(partition, NOW_MS + leadMs, TRUCK);
+        Update older = exportRow(partition);
+        applyUpdate(partition, NOW_MS, createPrice(7_000, NOW_MS + 100));
+        applyUpdate(
+                partition,
+                NOW_MS + 200,
+                FieldUpdate.newBuilder().setAvailable(true).build());
+        SimulatedPartition restored = new SimulatedPartition(0);
+        importRow(restored, NOW_MS + 300, older);
+        applyUpdate(
+                restored,
+                NOW_MS + 400,
+                FieldUpdate.newBuilder().setAvailable(false).build());
+        restored.restartFromSnapshot();
+
+        assertThat(importRow(restored, NOW_MS + 500, exportRow(partition))).isEqualTo(Outcome.APPLIED);
+
+        assertThat(exportRow(restored).getPricePerMile()).isEqualTo(7);
+        assertThat(exportRow(restored).getAvailable()).isFalse();
+    }
+
+    /** The copy is of the disks. Its row is the same if a correct clock assigned the time after the backup. */
+    @Test
+    @ExpectedToFail(
+            value = "a backup from after a correction loses to wrong times that were not imported",
+            withExceptions = AssertionError.class)
+    void backupFromAfterACorrectionRestoresLostUpdatesInACopyFromBeforeIt() {
+        SimulatedPartition copy = new SimulatedPartition(0);
+        applyUpdate(partition, NOW_MS + 120_000, TRUCK);
+        applyUpdate(copy, NOW_MS + 120_000, TRUCK);
+        applyUpdate(partition, NOW_MS, createPrice(7_000, NOW_MS + 100));
+
+        importRow(copy, NOW_MS + DAY_MS, exportRow(partition));
+
+        assertThat(exportRow(copy).getPricePerMile()).isEqualTo(7);
+    }
+
     private static Outcome importRow(SimulatedPartition target, long clockMs, Update exported) {
         return applyUpdate(target, clockMs, UpdateValidator.validateUpdate(exported, clockMs));
     }

@@ -179,6 +179,9 @@ public final class UpdateValidator {
                                 ? validateExportedTime("field_times_ms.removal", times.getRemoval())
                                 : Rows.NEVER_MS)
                 .setLoweredMs(validateExportedTime("field_times_ms.lowered", times.getLowered()));
+        if (times.hasUpperBound()) {
+            stored.setUpperBoundMs(validateExportedTime("field_times_ms.upper_bound", times.getUpperBound()));
+        }
         if (times.hasExpiredRemoval()) {
             stored.setRemovalExpired(true)
                     .setRemovalMs(validateExportedTime("field_times_ms.expired_removal", times.getExpiredRemoval()));

@@ -7,9 +7,10 @@ import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.TreeMap;
 
 /**
- * The newest time of each removed truck whose tombstone this directory has deleted. Grants carry it to the truck's next
+ * The newest time and the backup fence of each truck whose tombstone this directory has deleted. Grants carry them to the truck's next
  * row, so that no older update restores the truck. The oldest times are evicted beyond a limit, and one bound remains of
  * them.
  */
@@ -21,42 +22,65 @@ final class ExpiredRemovals {
     private static final int ENTRY_BYTES = 32;
 
     private final Long2LongOpenHashMap timesMsByHash = new Long2LongOpenHashMap();
+
+    /** Has only trucks of {@link #timesMsByHash} in which a wrong time was lowered. */
+    private final Long2LongOpenHashMap fencesMsByHash = new Long2LongOpenHashMap();
+
     private long evictedMs = NEVER_MS;
 
     void recordTombstone(byte[] row) {
-        if (Rows.getRemovalTimeMs(row) == NEVER_MS) {
+        boolean hasFence = Rows.getBackupFenceMs(row) != NEVER_MS && !Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG);
+        if (Rows.getRemovalTimeMs(row) == NEVER_MS && !hasFence) {
             return;
         }
-        // An export of a removed truck also has its newer values, and may have times that were lowered since.
-        long timeMs = Rows.isRemoved(row)
-                ? Math.max(Rows.getNewestTimeMs(row), Rows.getBackupFenceMs(row))
-                : Rows.getRemovalTimeMs(row);
-        timesMsByHash.mergeLong(TruckIds.computeHash(Rows.getId(row)), timeMs, Math::max);
+        // An export of a removed truck also has its newer values.
+        long timeMs = Rows.isRemoved(row) ? Rows.getNewestTimeMs(row) : Rows.getRemovalTimeMs(row);
+        long hash = TruckIds.computeHash(Rows.getId(row));
+        timesMsByHash.mergeLong(hash, timeMs, Math::max);
+        if (hasFence) {
+            fencesMsByHash.mergeLong(hash, Rows.getBackupFenceMs(row), Math::max);
+        }
         if (timesMsByHash.size() > MAX_TRUCK_COUNT) {
-            long[] timesMs = timesMsByHash.values().toLongArray();
-            Arrays.sort(timesMs);
-            evictedMs = Math.max(evictedMs, timesMs[EVICTION_COUNT - 1]);
-            timesMsByHash.values().removeIf((long otherMs) -> otherMs <= evictedMs);
+            long[] boundsMs = timesMsByHash
+                    .keySet()
+                    .longStream()
+                    .map(this::getBoundMs)
+                    .sorted()
+                    .toArray();
+            evictedMs = Math.max(evictedMs, boundsMs[EVICTION_COUNT - 1]);
+            timesMsByHash.keySet().removeIf((long otherHash) -> getBoundMs(otherHash) <= evictedMs);
+            fencesMsByHash.keySet().retainAll(timesMsByHash.keySet());
         }
     }
 
     void addToGrant(ByteString id, Grant.Builder grant) {
-        long timeMs =
-                timesMsByHash.isEmpty() ? NEVER_MS : timesMsByHash.getOrDefault(TruckIds.computeHash(id), NEVER_MS);
-        if (timeMs != NEVER_MS) {
-            grant.setExpiredRemovalMs(timeMs);
+        long hash = TruckIds.computeHash(id);
+        if (timesMsByHash.getOrDefault(hash, NEVER_MS) != NEVER_MS) {
+            grant.setExpiredRemovalMs(timesMsByHash.get(hash));
         }
-        if (evictedMs > timeMs) {
+        if (evictedMs > getBoundMs(hash)) {
             grant.setEvictedRemovalMs(evictedMs);
+        } else if (fencesMsByHash.containsKey(hash)) {
+            grant.setBackupFenceMs(fencesMsByHash.get(hash));
         }
     }
 
+    /** Returns the newest time that an export from before the truck's expiry can have. */
+    private long getBoundMs(long hash) {
+        return Math.max(timesMsByHash.getOrDefault(hash, NEVER_MS), fencesMsByHash.getOrDefault(hash, NEVER_MS));
+    }
+
     /** Returns the row of a truck that has had no update under {@code grant}. */
-    static byte[] createFirstRow(ByteString id, Grant grant) {
+    static byte[] createFirstRow(ByteString id, Grant grant, long ageMs) {
         byte[] row = Rows.createEmptyRow(id, grant.getVersionFloor());
         if (grant.hasExpiredRemovalMs()) {
             Rows.setRemovalTimeMs(row, grant.getExpiredRemovalMs());
             Rows.setFlag(row, Rows.REMOVAL_EXPIRED_FLAG, true);
+            // FutureTimes lowers a wrong time to this age, which must not precede the removal.
+            Rows.setStoredAgeMs(row, ageMs - Directory.TOMBSTONE_RETENTION_MS);
+        }
+        if (grant.hasBackupFenceMs()) {
+            Rows.setBackupFenceMs(row, grant.getBackupFenceMs());
         }
         if (grant.hasEvictedRemovalMs()) {
             Rows.setBackupFenceMs(row, grant.getEvictedRemovalMs());
@@ -66,7 +90,7 @@ final class ExpiredRemovals {
     }
 
     long getByteCount() {
-        return (long) timesMsByHash.size() * ENTRY_BYTES;
+        return (long) (timesMsByHash.size() + fencesMsByHash.size()) * ENTRY_BYTES;
     }
 
     void saveTo(DirectoryState.Builder state) {
@@ -75,6 +99,7 @@ final class ExpiredRemovals {
         for (long hash : hashes) {
             state.addRemovedTruckHashes(hash).addRemovalTimesMs(timesMsByHash.get(hash));
         }
+        state.putAllBackupFencesMs(new TreeMap<>(fencesMsByHash));
         if (evictedMs != NEVER_MS) {
             state.setEvictedRemovalMs(evictedMs);
         }
@@ -86,6 +111,7 @@ final class ExpiredRemovals {
         for (int index = 0; index < truckCount; index++) {
             timesMsByHash.put(state.getRemovedTruckHashes(index), state.getRemovalTimesMs(index));
         }
+        fencesMsByHash.putAll(state.getBackupFencesMsMap());
         evictedMs = state.hasEvictedRemovalMs() ? state.getEvictedRemovalMs() : NEVER_MS;
     }
 }

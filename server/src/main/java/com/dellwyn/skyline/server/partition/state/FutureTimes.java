@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.proto.partition.UpdateTimes;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Lowers the times that a wrong server clock assigned, so that they do not outrank correct updates. A time counts as
@@ -78,9 +79,14 @@ public final class FutureTimes {
         return needsCorrection(update, row, nowMs) ? lowerBackup(update, nowMs, findFloorMs(row)) : update;
     }
 
-    /** Returns {@code update} with all of its times below those of {@code row}, if it was exported before they were lowered. */
-    static FieldUpdate demoteFencedBackup(FieldUpdate update, byte[] row) {
-        if (!precedesFence(update, row)) {
+    /**
+     * Returns {@code update} with all of its times below those of {@code row}, if it was exported before they were lowered,
+     * or if it has only an upper bound of its times and {@code row} has reached that.
+     */
+    static FieldUpdate demoteOutdatedBackup(FieldUpdate update, byte[] row) {
+        boolean hasReachedBound = update.getTimes().hasUpperBoundMs()
+                && Rows.getNewestTimeMs(row) >= update.getTimes().getUpperBoundMs();
+        if (!hasReachedBound && !precedesFence(update, row)) {
             return update;
         }
         long floorMs = findFloorMs(row);
@@ -98,6 +104,18 @@ public final class FutureTimes {
         raiseFence(
                 fenced, isLowered ? Math.max(loweredMs + 1, Longs.max(UpdateRules.getAllTimesMs(update))) : loweredMs);
         return fenced;
+    }
+
+    /** The converse of {@link #precedesFence}: whether the imported times of {@code row} precede the fence of {@code update}. */
+    static boolean fencesEarlierImports(FieldUpdate update, byte[] row) {
+        long fenceMs = update.getTimes().getLoweredMs();
+        if (fenceMs <= Math.max(0, Rows.getBackupFenceMs(row))) {
+            return false;
+        }
+        long[] timesMs = Rows.getAllTimesMs(row);
+        return IntStream.range(0, timesMs.length)
+                .filter(index -> (Rows.getImportMask(row) & 1 << index) != 0)
+                .allMatch(index -> timesMs[index] <= fenceMs);
     }
 
     private static boolean precedesFence(FieldUpdate update, byte[] row) {

@@ -311,7 +311,7 @@ public final class PartitionState {
         if (refuseUpdates(operation, slot, result)) {
             return;
         }
-        byte[] row = slot == RowTable.NO_SLOT ? ExpiredRemovals.createFirstRow(id, grant) : trucks.getRow(slot);
+        byte[] row = slot == RowTable.NO_SLOT ? ExpiredRemovals.createFirstRow(id, grant, ageMs) : trucks.getRow(slot);
         boolean hasAppeared = false;
         Outcome admission = Outcome.APPLIED;
         for (FieldUpdate update : operation.getUpdatesList()) {

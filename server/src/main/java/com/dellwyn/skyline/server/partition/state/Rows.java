@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  *   <li>A truck, or an absent one, which is removed or incomplete: the record, then a little-endian trailer. That has
  *       the version (8 bytes), the time of each {@link Field} but the fixes (6 each), the time of the newest full update
  *       (6) and of the newest removal (6), the stored age (6), the position's age (6), the verified time (6), the
- *       backup fence (6) and the flags (1). A field without a value has the time {@link #NEVER_MS}, and is zero or empty.
+ *       backup fence (6), the import mask (1) and the flags (1). A field without a value has the time {@link #NEVER_MS}, and is zero or empty.
  *   <li>A pointer: only a record without fixes. The criteria hold the age, and the time of the fixes holds the owner.
  * </ul>
  */
@@ -53,7 +53,7 @@ public final class Rows {
     static final int CLOCK_TIME_FLAG = 64;
 
     static final int MAX_EQUIPMENT_BYTES = 32;
-    static final int TRAILER_BYTES = 75;
+    static final int TRAILER_BYTES = 76;
     static final byte[] NO_EQUIPMENT = {};
 
     private static final int TIME_BYTES = 6;
@@ -77,6 +77,7 @@ public final class Rows {
         // Every byte of NEVER_MS is -1.
         Arrays.fill(row, row.length - TRAILER_BYTES, row.length, (byte) NEVER_MS);
         setVersion(row, version);
+        setImportMask(row, 0);
         setFlags(row, ABSENT_FLAG);
         return row;
     }
@@ -243,6 +244,15 @@ public final class Rows {
 
     static void setBackupFenceMs(byte[] row, long timeMs) {
         writeTime(row, BACKUP_FENCE_INDEX, timeMs);
+    }
+
+    /** Returns which times came from an export, with one bit for each index of {@link #getAllTimesMs}. */
+    static int getImportMask(byte[] row) {
+        return Byte.toUnsignedInt(row[row.length - 2]);
+    }
+
+    static void setImportMask(byte[] row, int importMask) {
+        row[row.length - 2] = (byte) importMask;
     }
 
     /** Returns the partition's age at the arrival of the fixes. */

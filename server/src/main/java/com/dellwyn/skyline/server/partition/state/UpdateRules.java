@@ -15,6 +15,11 @@ import com.google.common.primitives.Longs;
  * <p>Invariant: every other time in a row is newer than its removal, or is {@link Rows#NEVER_MS}.
  */
 public final class UpdateRules {
+    /** The bits that follow those of the fields in {@link Rows#getImportMask}. */
+    private static final int FULL_UPDATE_BIT = 1 << Field.ALL.size();
+
+    private static final int REMOVAL_BIT = FULL_UPDATE_BIT << 1;
+
     private UpdateRules() {}
 
     /** Returns the mask of the fields that {@code update} has. */
@@ -39,18 +44,78 @@ public final class UpdateRules {
      */
     static byte[] applyUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
         if (update.hasTimes()) {
-            byte[] fenced = FutureTimes.fenceBackup(row, update, nowMs);
-            return correctAndMerge(fenced, FutureTimes.demoteFencedBackup(update, row), nowMs, ageMs);
+            return importUpdate(row, update, nowMs, ageMs);
         }
         if (update.hasTimeMs()) {
-            return correctAndMerge(
-                    FutureTimes.correctAndFence(row, update.getTimeMs(), nowMs, ageMs), update, nowMs, ageMs);
+            byte[] corrected = FutureTimes.correctAndFence(row, update.getTimeMs(), nowMs, ageMs);
+            return updateImportMask(corrected, correctAndMerge(corrected, update, nowMs, ageMs), false);
         }
         byte[] next = mergeUpdate(row, update, nowMs, ageMs);
         if (nowMs > Rows.getNewestTimeMs(row)) {
             Rows.setFlag(next, Rows.CLOCK_TIME_FLAG, true);
         }
+        return updateImportMask(row, next, false);
+    }
+
+    private static byte[] importUpdate(byte[] row, FieldUpdate update, long nowMs, long ageMs) {
+        byte[] kept = FutureTimes.fencesEarlierImports(update, row) ? dropImports(row, update) : row;
+        byte[] fenced = FutureTimes.fenceBackup(kept, update, nowMs);
+        byte[] next = correctAndMerge(fenced, FutureTimes.demoteOutdatedBackup(update, kept), nowMs, ageMs);
+        if (kept != row) {
+            Rows.setStoredAgeMs(next, ageMs);
+            Rows.setVersion(next, Rows.getVersion(row) + 1);
+        }
+        return updateImportMask(fenced, next, true);
+    }
+
+    /** Returns {@code row} without the imported values and times that the exported {@code update} replaces or removes. */
+    private static byte[] dropImports(byte[] row, FieldUpdate update) {
+        int droppedMask = Rows.getImportMask(row);
+        if (getRemovalTimeMs(update, update.getTimeMs()) == NEVER_MS) {
+            droppedMask &= getFieldMask(update) | (isComplete(update) ? FULL_UPDATE_BIT : 0);
+        }
+        if ((droppedMask & FULL_UPDATE_BIT) == 0 && Rows.getFullUpdateTimeMs(row) != NEVER_MS) {
+            // No required field may be missing, or older than the full update that stays.
+            droppedMask &= ~Field.REQUIRED_MASK;
+        }
+        if (droppedMask == 0) {
+            return row;
+        }
+        byte[] kept = mergeFields(row, update, NEVER_MS, 0, droppedMask & (FULL_UPDATE_BIT - 1));
+        if ((droppedMask & FULL_UPDATE_BIT) != 0) {
+            Rows.setFullUpdateTimeMs(kept, NEVER_MS);
+        }
+        if ((droppedMask & REMOVAL_BIT) != 0) {
+            Rows.setRemovalTimeMs(kept, NEVER_MS);
+            Rows.setFlag(kept, Rows.REMOVAL_EXPIRED_FLAG, false);
+        }
+        Rows.setImportMask(kept, Rows.getImportMask(row) & ~droppedMask);
+        Rows.setFlag(kept, Rows.ABSENT_FLAG, !isExistent(kept));
+        return kept;
+    }
+
+    /** Records the origin of the times in which {@code next} differs from {@code row}, and returns {@code next}. */
+    private static byte[] updateImportMask(byte[] row, byte[] next, boolean isImport) {
+        int importMask = Rows.getImportMask(row);
+        if (next == row || (importMask == 0 && !isImport)) {
+            return next;
+        }
+        long[] previousMs = Rows.getAllTimesMs(row);
+        long[] nextMs = Rows.getAllTimesMs(next);
+        for (int index = 0; index < nextMs.length; index++) {
+            if (nextMs[index] != previousMs[index]) {
+                importMask =
+                        isImport && nextMs[index] != NEVER_MS ? importMask | 1 << index : importMask & ~(1 << index);
+            }
+        }
+        Rows.setImportMask(next, importMask);
         return next;
+    }
+
+    private static boolean isExistent(byte[] row) {
+        return Rows.getFullUpdateTimeMs(row) != NEVER_MS
+                || ((Rows.getRemovalTimeMs(row) == NEVER_MS || Rows.hasFlag(row, Rows.REMOVAL_EXPIRED_FLAG))
+                        && findMissingFields(row) == 0);
     }
 
     /** Returns whether {@code update} is of an export that may precede an evicted removal of the truck in {@code row}. */
@@ -100,8 +165,7 @@ public final class UpdateRules {
         Rows.setRemovalTimeMs(next, removalMs);
         Rows.setFullUpdateTimeMs(next, fullUpdateMs);
         Rows.setFlag(next, Rows.REMOVAL_EXPIRED_FLAG, isRemovalExpired);
-        boolean exists = fullUpdateMs != NEVER_MS
-                || ((removalMs == NEVER_MS || isRemovalExpired) && findMissingFields(next) == 0);
+        boolean exists = isExistent(next);
         Rows.setFlag(next, Rows.ABSENT_FLAG, !exists);
         boolean existsThroughout = exists && Rows.isTruck(row);
         if (Field.FIXES.isIn(newerMask)) {

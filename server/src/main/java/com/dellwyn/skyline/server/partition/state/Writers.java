@@ -53,8 +53,11 @@ public final class Writers {
     /** Beyond this many, they are evicted at once. */
     private static final int MAX_BULK_WRITER_COUNT = 2_000;
 
-    /** Bounds how far one client's clock can raise the watermark above the send times of the others. */
-    private static final long MAX_SEND_TIME_LEAD_MS = Duration.ofSeconds(30).toMillis();
+    /**
+     * How far a send time may differ from the clock, which may have stepped since the client learned it. The clock passes
+     * the whole range within a tombstone's retention.
+     */
+    private static final long MAX_SEND_TIME_OFFSET_MS = Directory.TOMBSTONE_RETENTION_MS / 2;
 
     private static final int FILTER_BITS_PER_TRUCK = 4;
     private static final long MIN_RETRY_WINDOW_MS = Duration.ofMinutes(1).toMillis();
@@ -152,8 +155,8 @@ public final class Writers {
 
     /** After its tombstone's retention, a truck can be created in a partition to which no handoff brought the watermark. */
     private boolean acceptsSendTime(long sentAtMs, long nowMs) {
-        return sentAtMs > Math.max(watermarkMs, nowMs - Directory.TOMBSTONE_RETENTION_MS)
-                && sentAtMs <= getAcceptedSendTimeMs(nowMs) + MAX_SEND_TIME_LEAD_MS;
+        return sentAtMs > Math.max(watermarkMs, nowMs - MAX_SEND_TIME_OFFSET_MS)
+                && sentAtMs <= getAcceptedSendTimeMs(nowMs) + MAX_SEND_TIME_OFFSET_MS;
     }
 
     /** The watermark can be ahead of {@code nowMs} after a clock was corrected. */
