@@ -1,9 +1,37 @@
 # K11: `overlap` collapses at scale 1.0
 
-**Admitted by** the repository: answers lag by [9 to over 40 s](dense-overlap.md).
+**Admitted by** the repository: answers lagged by [9 to over 40 s](dense-overlap.md).
 
-**Open.** No fix has been tried since 0.2.0.
+## Cause
 
-**Cause.** The port's zone needs more CPU time than it gets. Updates within a writer's baseline are slowed only if most zones lag, so its backlog has no bound. A fix must slow only the updates that reach that zone. `overlap` was not run again after [the fix of the kernels](k10-hotspot-lags.md).
+The port's zone needs more CPU time than it gets. Updates within a writer's baseline were slowed only if most zones lagged, so its backlog had no bound.
+Every limit also depended on cuts, which only gateways with queries hold, which take a probe to age, and which also lag after a failure.
 
-**Test.** `AdmissionFreshnessTest.smallLossOfCapacityInOneZoneStaysFresh`, expected to fail, lags by 4.7 s after 30 s, against 1.75 s if all zones are slow.
+## Fix
+
+The engines measure their own backlog, and each node streams it to all gateways (`server.backlog`). A zone names the partitions that supply at least a third as many bytes as its largest source.
+A gateway limits the updates of those partitions (`PartitionThrottle`, `PartitionLimit`). [The manual](../docs/overload.md#limits-per-partition) has the rules.
+The same limit serves [the start of a load](n81-late-at-start-of-load.md) and [costlier updates](k15-mass-changes.md).
+
+## Attempts
+
+| attempt | result |
+| --- | --- |
+| The recent admitted rate, times a factor that falls with the backlog's age | Oscillated in `AdmissionFreshnessTest`: 4.1 s at twice the capacity. An age shows an excess only when it reaches the head of the queue. |
+| A limit on the unapplied updates, from the rate at which they are applied (kept) | 1.5 s there, at the full capacity |
+| A fixed target of 0.8 s | In a throwaway model, a zone with stable ticks of 0.6 s kept 76% of its rate. With a target that rises to 1 s while the age stays below 1.25 s, it keeps 93%. |
+| Every request waits 1 s, and the slow zone also holds the burst window | On the cluster the whole fleet fell to 44,000 of 60,000 updates/s. By the code, the Java client keeps only 10,000 updates in flight after refusals. Hence the short wait of mixed requests. |
+
+## Results
+
+`bench --workload overlap --scale 1 --warmup 35 --duration 15` on 32 AMD EPYC vCPUs, one run each. No verified answer was wrong.
+
+| build | seed | host wait, s | updates/s | maximum freshness, s | failed updates |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 81003 | 104 | 60,147 | 20.5 | 0 |
+| the last attempt above | 81003 | 226 | 44,243 | 3.0 | 19,757 |
+
+**Cost.** The port's updates are refused, and fail if the client's retries end first. Other trucks in the same partitions share their limit. A zone whose ticks take over 0.6 s
+for another reason slows its partitions for up to 20 s, and for longer if its ticks stay below 0.7 s. Each gateway keeps an idle stream to each node with engines.
+
+**Tests.** `AdmissionFreshnessTest.smallLossOfCapacityInOneZoneStaysFresh` and `overloadedZoneGetsMostOfItsCapacityAndLimitsNoOtherPartition`. `SlowZoneTest` covers the reports.

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.candidate;
 import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.server.model.Messages;
 import com.dellwyn.skyline.server.partition.PartitionObserver;
+import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.CandidatesGrpc;
 import com.dellwyn.skyline.server.proto.FilterDifference;
 import com.dellwyn.skyline.server.proto.SealedBatches;
@@ -101,7 +102,16 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
         Leadership leadership = leaderships.get(partition);
         if (leadership != null) {
             leadership.submit(source -> source.applyEntry(sequence, slots, records, dependencies));
+            leadership.backlog.addInput(partition, slots.length);
         }
+    }
+
+    /** Returns the backlog of each led partition that has built its certificates. */
+    public List<Backlog> measureBacklogs() {
+        return leaderships.values().stream()
+                .filter(Leadership::hasSealed)
+                .map(leadership -> leadership.backlog.measureBacklog())
+                .toList();
     }
 
     @Override

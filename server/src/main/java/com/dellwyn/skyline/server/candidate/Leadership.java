@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.candidate;
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
 import com.dellwyn.skyline.engine.candidate.ShippingCounters;
 import com.dellwyn.skyline.engine.stream.CandidateBatch.Kind;
+import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.model.EngineTicks;
 import com.dellwyn.skyline.server.model.PoolParallelism;
 import com.dellwyn.skyline.server.proto.SealedBatches;
@@ -38,6 +39,8 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private static final long MAX_TIMELY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long STARVATION_WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
 
+    final BacklogMeter backlog;
+
     private final Services services;
     private final NodeRuntime runtime;
     private final int partition;
@@ -54,6 +57,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private long starvationEndNs;
     private volatile boolean isStarved;
     private volatile boolean isStopped;
+    private volatile boolean hasSealed;
 
     Leadership(
             int partition,
@@ -69,6 +73,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         starvationEndNs = runtime.getMonotonicNs();
         this.partition = partition;
         this.term = term;
+        backlog = new BacklogMeter(runtime::getMonotonicNs);
         shippedCounter = registry.counter("skyline.candidate.changes.shipped");
         filteredCounter = registry.counter("skyline.candidate.changes.filtered");
         tickTimer = registry.timer("skyline.candidate.ticks");
@@ -82,6 +87,11 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     /** See {@code PartitionLoad.starved}. Thread-safe. */
     boolean isStarved() {
         return isStarved;
+    }
+
+    /** Returns whether the first tick, which builds all certificates, has ended. */
+    boolean hasSealed() {
+        return hasSealed;
     }
 
     /** The first tick runs at once, because every cut waits for its certificates. */
@@ -156,10 +166,13 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private void runTick(long dueNs) {
         long startNs = runtime.getMonotonicNs();
         long startCpuNs = runtime.getThreadCpuNs();
+        backlog.startInput();
         for (int count = tasks.size(); count > 0; count--) {
             tasks.remove().accept(source);
         }
         source.sealBatches();
+        backlog.finishInput();
+        hasSealed = true;
         long endNs = runtime.getMonotonicNs();
         if (endNs - dueNs > Math.max(MAX_TIMELY_TICK_NS, 2 * (runtime.getThreadCpuNs() - startCpuNs))) {
             starvationEndNs = endNs + STARVATION_WINDOW_NS;

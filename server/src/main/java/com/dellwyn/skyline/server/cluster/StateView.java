@@ -139,6 +139,16 @@ public final class StateView implements ClusterView {
         return findMember(nodeId).map(Member::getDown).orElse(true);
     }
 
+    @Override
+    public List<Integer> listEngineNodeIds() {
+        return Stream.concat(
+                        state.getPartitionsList().stream().flatMap(group -> getHostNodeIds(group).stream()),
+                        zones.getLeaves().stream().flatMap(leaf -> leaf.values().stream()))
+                .distinct()
+                .filter(nodeId -> !isNodeDown(nodeId))
+                .toList();
+    }
+
     public Optional<Member> findMember(int nodeId) {
         return Optional.ofNullable(members.get(nodeId));
     }

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.coordinator;
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.EngineTicks;
+import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.CoordinatorGrpc;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.QueryCommands;
@@ -74,6 +75,13 @@ public final class CoordinatorRole implements AutoCloseable {
     /** See {@link ZoneRegistry#tryLoadZones}. */
     public boolean tryLoadZones(List<ZoneKey> keys) {
         return zones.tryLoadZones(keys);
+    }
+
+    /** Returns the backlog of each live zone that has queries. */
+    public List<Backlog> measureBacklogs() {
+        return zones.listZones().stream()
+                .flatMap(zone -> zone.measureBacklog().stream())
+                .toList();
     }
 
     @Override

@@ -67,13 +67,14 @@ final class GatewayQueries {
         }
     }
 
-    /** Starts the waiting moves whose min_cut {@code isReached}, and adds them to {@code moves}. Returns whether there was any. */
-    boolean takeMoves(List<QueryMove> moves, Predicate<List<Long>> isReached) {
-        List<OpenQuery> commands = waitingCommands.values().stream()
-                .filter(command ->
-                        openQueries.containsKey(command.getQueryKey()) && isReached.test(command.getMinCutList()))
-                .toList();
-        for (OpenQuery command : commands) {
+    /** Returns whether a move waits whose min_cut {@code isReached}. */
+    boolean hasMove(Predicate<List<Long>> isReached) {
+        return hasWaitingCommands() && streamMoves(isReached).findAny().isPresent();
+    }
+
+    /** Starts up to {@code maxCount} of those moves, the oldest first, and adds them to {@code moves}. */
+    void takeMoves(List<QueryMove> moves, Predicate<List<Long>> isReached, int maxCount) {
+        for (OpenQuery command : streamMoves(isReached).limit(maxCount).toList()) {
             waitingCommands.remove(command.getQueryKey());
             ServedQuery served = Objects.requireNonNull(openQueries.get(command.getQueryKey()));
             if (tryAdmit(command, served)) {
@@ -83,7 +84,6 @@ final class GatewayQueries {
                 closeQuery(command.getQueryKey(), false);
             }
         }
-        return !commands.isEmpty();
     }
 
     /** Sends the changes that led to the cut in {@code header}. */
@@ -143,6 +143,12 @@ final class GatewayQueries {
 
     boolean hasWaitingCommands() {
         return !waitingCommands.isEmpty();
+    }
+
+    private Stream<OpenQuery> streamMoves(Predicate<List<Long>> isReached) {
+        return waitingCommands.values().stream()
+                .filter(command ->
+                        openQueries.containsKey(command.getQueryKey()) && isReached.test(command.getMinCutList()));
     }
 
     /** Returns null if the opening is deferred. */

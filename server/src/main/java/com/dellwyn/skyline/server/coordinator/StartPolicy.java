@@ -24,6 +24,11 @@ final class StartPolicy {
     /** The owner learns of a planned move at about the same time, and then starts its stream. */
     private static final long STREAM_START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
+    private static final long MAX_TIMELY_REPLAY_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
+    /** A follower that is behind must replay at most this share of its last step's entries in the next. */
+    private static final double MAX_BACKLOG_RATIO = 0.8;
+
     private StartPolicy() {}
 
     /** Returns the next state of a zone that has waited for {@code waitNs}, which may be {@code WAITING} again. */
@@ -44,6 +49,14 @@ final class StartPolicy {
         };
         boolean isCheckpointExpected = standby != null && standby.isAdvancing(nowNs, FOLLOWING_TIMEOUT_NS);
         return isCheckpointExpected || waitNs < timeoutNs ? ZoneState.WAITING : ZoneState.SUBSCRIBING;
+    }
+
+    /**
+     * Returns whether a follower is too slow for the log, given that {@code entryCount} entries arrived while it replayed
+     * {@code lastEntryCount} in {@code lastDurationNs}. It evaluates every cut, whereas a live zone merges its backlog into one.
+     */
+    static boolean isFallingBehind(int lastEntryCount, long lastDurationNs, int entryCount) {
+        return lastDurationNs > MAX_TIMELY_REPLAY_NS && entryCount > MAX_BACKLOG_RATIO * lastEntryCount;
     }
 
     static boolean shouldKeepFollowing(Placement placement, Standby standby, long nowNs) {

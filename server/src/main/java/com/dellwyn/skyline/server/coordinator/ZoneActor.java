@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.model.EngineTicks;
 import com.dellwyn.skyline.server.model.PoolParallelism;
+import com.dellwyn.skyline.server.proto.Backlog;
 import com.dellwyn.skyline.server.proto.ExplainRecordRequest;
 import com.dellwyn.skyline.server.proto.OpenQuery;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
@@ -12,6 +13,7 @@ import com.dellwyn.skyline.server.proto.ZoneKey;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
 import com.dellwyn.skyline.server.transport.BoundedSender;
 import io.micrometer.core.instrument.Timer;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -67,6 +69,13 @@ final class ZoneActor {
 
     ZoneLoad getLoad() {
         return meter.getLoad();
+    }
+
+    /** Returns empty unless the zone is live and has queries. */
+    Optional<Backlog> measureBacklog() {
+        return getState() == ZoneState.LIVE && getLoad().getQueryCount() > 0
+                ? Optional.of(lifecycle.backlog.measureBacklog())
+                : Optional.empty();
     }
 
     /** Returns whether a task threw. The zone's state is then unknown, so it publishes nothing more. */
@@ -170,9 +179,7 @@ final class ZoneActor {
 
         @Override
         public boolean sharesSmallBatches() {
-            return getState() == ZoneState.TAKING_OVER
-                    || getState() == ZoneState.SUBSCRIBING
-                    || getLoad().getUtilization() > MAX_SINGLE_THREAD_UTILIZATION;
+            return lifecycle.isStarting() || getLoad().getUtilization() > MAX_SINGLE_THREAD_UTILIZATION;
         }
     }
 }

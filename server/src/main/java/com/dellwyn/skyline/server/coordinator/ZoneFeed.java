@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.assembly.ZoneAssembler;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
+import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.proto.FilterDifference;
 import com.dellwyn.skyline.server.proto.StreamInventory;
@@ -25,11 +26,13 @@ final class ZoneFeed implements Upstream {
 
     private final ZoneKey key;
     private final PartitionLinks links;
+    private final BacklogMeter backlog;
     private final Counter refetchCounter;
     private final Queue<CandidateBatch> batches = new ConcurrentLinkedQueue<>();
     private final SubscriptionCommands.Builder feedback = SubscriptionCommands.newBuilder();
 
-    ZoneFeed(ZoneKey key, PartitionLinks links, MeterRegistry meters) {
+    ZoneFeed(ZoneKey key, PartitionLinks links, BacklogMeter backlog, MeterRegistry meters) {
+        this.backlog = backlog;
         this.key = key;
         this.links = links;
         refetchCounter = meters.counter("skyline.refetches");
@@ -49,6 +52,8 @@ final class ZoneFeed implements Upstream {
 
     void receiveBatch(CandidateBatch batch) {
         batches.add(batch);
+        backlog.addInput(
+                batch.stream().partition(), batch.kind() == CandidateBatch.Kind.DELTA ? batch.changes().length : 0);
     }
 
     /** Sends the feedback before the entry is evaluated, so that the partitions' next batches answer it. */

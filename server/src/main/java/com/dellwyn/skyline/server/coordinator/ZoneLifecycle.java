@@ -9,6 +9,7 @@ import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Zone;
+import com.dellwyn.skyline.server.backlog.BacklogMeter;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.coordinator.StartPolicy.Placement;
@@ -62,8 +63,18 @@ final class ZoneLifecycle {
     /** After a failover, the other zones of the node first get the CPU time to catch up. */
     private static final long STANDBY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The longest time after a tick in which further groups of moves and openings may start. */
+    private static final long MAX_COMMAND_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A zone whose tick takes less has no backlog left from its start. */
+    private static final long CAUGHT_UP_TICK_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** A live zone has a measured utilization after this, and is ready even if it has not caught up. */
+    private static final long STARTUP_DURATION_NS = TimeUnit.SECONDS.toNanos(4);
+
     final Zone zone;
     final ZoneQueries queries;
+    final BacklogMeter backlog;
 
     private final ZoneKey key;
     private final Shared shared;
@@ -78,11 +89,14 @@ final class ZoneLifecycle {
     private volatile ZoneState state = ZoneState.WAITING;
     private volatile boolean isInBackground;
     private volatile boolean isColdStart;
-    private long stateStartNs;
+    private volatile long stateStartNs;
+    private boolean hasCaughtUp;
     private boolean isLoadingCold;
     private boolean hasTakenOver;
     private Standby.@Nullable Reader reader;
     private int replayedTruckCount;
+    private int lastReplayEntryCount;
+    private long lastReplayDurationNs;
 
     /** Whether the side thread uses the assembler. Only that thread clears it. */
     private volatile boolean isAssemblerAside;
@@ -92,7 +106,8 @@ final class ZoneLifecycle {
         this.shared = shared;
         this.threads = threads;
         services = shared.services();
-        feed = new ZoneFeed(key, shared.links(), services.meters());
+        backlog = new BacklogMeter(services.runtime()::getMonotonicNs);
+        feed = new ZoneFeed(key, shared.links(), backlog, services.meters());
         int partitionCount = services.views().get().getPartitionCount();
         memory = shared.admission().openAccount();
         zone = new Zone(ZoneKeys.getTile(key), partitionCount, SETTINGS, feed, threads.parallelism(), memory);
@@ -123,6 +138,16 @@ final class ZoneLifecycle {
         return isAssemblerAside;
     }
 
+    /** Returns whether the zone is not live, or only since so recently that its utilization is unknown. Thread-safe. */
+    boolean isStarting() {
+        return state != ZoneState.LIVE || services.runtime().getMonotonicNs() - stateStartNs < STARTUP_DURATION_NS;
+    }
+
+    /** Returns whether queries that move here get current answers. */
+    boolean isReady() {
+        return hasCaughtUp || !isStarting();
+    }
+
     int getCandidateCount() {
         return state == ZoneState.LIVE || isLoadingCold ? zone.getAssembler().getCandidateCount() : replayedTruckCount;
     }
@@ -133,6 +158,8 @@ final class ZoneLifecycle {
 
     /** Returns whether the zone has assembled a cut. Otherwise the next tick should follow soon. */
     boolean runTick() {
+        long startNs = services.runtime().getMonotonicNs();
+        boolean wasServing = state == ZoneState.LIVE || (state == ZoneState.FOLLOWING && zone.isConsistent());
         boolean hasNewCut = false;
         switch (state) {
             case WAITING -> tryStart();
@@ -141,6 +168,9 @@ final class ZoneLifecycle {
             case TAKING_OVER, STOPPED -> {}
         }
         queries.finishTick();
+        if (state != ZoneState.LIVE || !hasCaughtUp) {
+            hasCaughtUp = wasServing && services.runtime().getMonotonicNs() - startNs < CAUGHT_UP_TICK_NS;
+        }
         return hasNewCut;
     }
 
@@ -232,10 +262,15 @@ final class ZoneLifecycle {
         if (table != null) {
             restoreAssembler(table, entries);
             buildEvaluator(table, entries, liveLog.listSpecs());
+        } else if (StartPolicy.isFallingBehind(lastReplayEntryCount, lastReplayDurationNs, entries.size())) {
+            logProgress("cannot keep up with the log, and skips %d cuts".formatted(entries.size()));
+            keepsFollowing = false;
         } else if (!entries.isEmpty()) {
             entries.forEach(zone.getAssembler()::restoreEntry);
             replayEntries(entries, liveLog.listSpecs());
-            queries.runCommands(services.runtime().getMonotonicNs() - nowNs);
+            runCommandsAfterTick(nowNs);
+            lastReplayEntryCount = entries.size();
+            lastReplayDurationNs = services.runtime().getMonotonicNs() - nowNs;
         }
         if (!keepsFollowing || liveLog.hasGap()) {
             closeReader();
@@ -282,6 +317,7 @@ final class ZoneLifecycle {
         // In a busy zone this tick was queued before their task.
         queries.runMoves();
         long startNs = services.runtime().getMonotonicNs();
+        backlog.startInput();
         ZoneLogEntry entry = feed.assembleCut(zone.getAssembler());
         zone.reportLoadingUsage();
         List<Integer> unreachableIds = shared.links().listUnreachableLeaderIds();
@@ -289,7 +325,12 @@ final class ZoneLifecycle {
         log.appendRecord(entry, queries.hasClients() && unreachableIds.isEmpty());
         if (entry != null) {
             publishEntry(entry);
-            queries.runCommands(services.runtime().getMonotonicNs() - startNs);
+        }
+        if (!zone.getAssembler().isRefetching()) {
+            backlog.finishInput();
+        }
+        if (entry != null) {
+            runCommandsAfterTick(startNs);
         }
         if (entry != null && state == ZoneState.SUBSCRIBING) {
             endLoading();
@@ -301,6 +342,11 @@ final class ZoneLifecycle {
                     services.views().get().findStandbyNodeIds(key, services.nodeId(), unreachableIds), startNs);
         }
         return entry != null;
+    }
+
+    /** In a lagging zone the next tick is already queued, so the commands get as much time as this one has taken. */
+    private void runCommandsAfterTick(long tickStartNs) {
+        queries.runCommands(Math.min(MAX_COMMAND_DURATION_NS, services.runtime().getMonotonicNs() - tickStartNs));
     }
 
     private Placement getPlacement() {
@@ -320,8 +366,8 @@ final class ZoneLifecycle {
         } else if (state == ZoneState.LIVE) {
             shared.liveZoneCount().decrementAndGet();
         }
-        state = next;
         stateStartNs = services.runtime().getMonotonicNs();
+        state = next;
         logProgress("enters " + next + (next == ZoneState.LIVE ? " with " + getCandidateCount() + " candidates" : ""));
     }
 

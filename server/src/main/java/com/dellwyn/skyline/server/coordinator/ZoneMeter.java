@@ -66,7 +66,7 @@ final class ZoneMeter {
             }
             windowStartNs += elapsedNs;
         }
-        load = newLoad.setReady(lifecycle.zone.isConsistent())
+        load = newLoad.setReady(lifecycle.isReady())
                 .setDense(lifecycle.zone.getDenseTruckCount() >= MIN_DENSE_TRUCK_COUNT)
                 .setQueryCount(lifecycle.queries.getQueryCount())
                 .setCandidateCount(lifecycle.getCandidateCount())

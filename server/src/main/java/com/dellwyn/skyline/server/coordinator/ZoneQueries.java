@@ -24,12 +24,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The queries and explanations of one zone, and the cut at which they are answered. Moves run first, all that
- * have queued up at once. Openings cost
- * several times as much and come by the thousand after a failure, so they run in groups, which threads share and between
- * which the zone's ticks run. See journal/inventories.md. Used on the zone's thread.
+ * The queries and explanations of one zone, and the cut at which they are answered. Moves and openings can come by the
+ * thousand, so they run in groups, which threads share and between which the zone's ticks run. See journal/inventories.md.
+ * Used on the zone's thread.
  */
 final class ZoneQueries {
+    /** Among dense trucks, a move costs several times as much in a group of 6 as in one of 300. */
+    private static final int MAX_MOVE_GROUP_SIZE = 64;
+
     private static final int MAX_EXPLANATION_GROUP_SIZE = 16;
     private static final long EXPLANATION_GROUP_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -129,12 +131,17 @@ final class ZoneQueries {
     }
 
     /**
-     * Runs the commands that waited for the published cut. In a lagging zone the next tick is already queued, and may block
-     * the cut again. So openings first get as much time as this tick has taken.
+     * Runs groups of the commands that waited for the published cut, at least one and until {@code durationNs} has passed.
+     * Queues a task for the rest.
      */
-    void runCommands(long tickDurationNs) {
-        runMoves();
-        openGroups(tickDurationNs);
+    void runCommands(long durationNs) {
+        long startNs = runtime.getMonotonicNs();
+        while (runGroups()) {
+            if (runtime.getMonotonicNs() - startNs >= durationNs) {
+                gateways.values().forEach(this::queueGroupIfWaiting);
+                return;
+            }
+        }
     }
 
     /** Ends a tick of the zone, with or without a new cut. */
@@ -180,14 +187,14 @@ final class ZoneQueries {
         }
     }
 
-    /** Runs the waiting moves whose min_cut the published cut reaches. */
+    /** Runs one group of the waiting moves whose min_cut the published cut reaches, with equal shares per gateway. */
     void runMoves() {
+        List<GatewayQueries> servedGateways = gateways.values().stream()
+                .filter(queries -> queries.hasMove(this::isReached))
+                .toList();
         List<QueryMove> moves = new ArrayList<>();
-        List<GatewayQueries> servedGateways = new ArrayList<>();
-        for (GatewayQueries queries : gateways.values()) {
-            if (queries.hasWaitingCommands() && queries.takeMoves(moves, this::isReached)) {
-                servedGateways.add(queries);
-            }
+        for (GatewayQueries queries : servedGateways) {
+            queries.takeMoves(moves, this::isReached, Math.ceilDiv(MAX_MOVE_GROUP_SIZE, servedGateways.size()));
         }
         if (!moves.isEmpty()) {
             zone.moveQueries(moves);
@@ -196,15 +203,10 @@ final class ZoneQueries {
         servedGateways.forEach(queries -> queries.publishCut(header));
     }
 
-    /** Opens one group, and more until {@code durationNs} has passed. Queues a task for the rest. */
-    private void openGroups(long durationNs) {
-        long startNs = runtime.getMonotonicNs();
-        while (openGroup().isFull()) {
-            if (runtime.getMonotonicNs() - startNs >= durationNs) {
-                gateways.values().forEach(this::queueGroupIfWaiting);
-                return;
-            }
-        }
+    /** Runs a group of moves and one of openings, and returns whether more may be ready. */
+    private boolean runGroups() {
+        runMoves();
+        return openGroup().isFull() || gateways.values().stream().anyMatch(queries -> queries.hasMove(this::isReached));
     }
 
     private OpeningGroup openGroup() {

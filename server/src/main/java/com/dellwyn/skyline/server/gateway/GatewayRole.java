@@ -1,12 +1,15 @@
 package com.dellwyn.skyline.server.gateway;
 
 import com.dellwyn.skyline.api.SkylineGrpc;
+import com.dellwyn.skyline.server.backlog.BacklogMonitor;
+import com.dellwyn.skyline.server.backlog.ClusterBacklog;
 import com.dellwyn.skyline.server.cluster.ClusterAdmin;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.gateway.limit.PageReadQueue;
 import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
 import com.dellwyn.skyline.server.gateway.limit.RequestBudget;
 import com.dellwyn.skyline.server.gateway.watch.QueryService;
+import com.dellwyn.skyline.server.gateway.watch.Reachability;
 import com.dellwyn.skyline.server.partition.Fleet;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
@@ -30,6 +33,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.ResourceLeakDetector;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -74,6 +78,7 @@ public final class GatewayRole implements AutoCloseable {
     private final Executor workers;
     private final ClusterAdmin admin;
     private final QueryService queries;
+    private final BacklogMonitor backlogs;
     private final Server server;
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -100,6 +105,7 @@ public final class GatewayRole implements AutoCloseable {
                 limits.maxQueriesPerStream(),
                 limits.maxUnsentBytes(),
                 name -> admin.getClusterLoad().getEquipmentNamesList().contains(name));
+        backlogs = new BacklogMonitor(runtime, channels, views);
         try {
             InetSocketAddress address = new InetSocketAddress(options.host(), options.port());
             if (address.isUnresolved()) {
@@ -121,7 +127,12 @@ public final class GatewayRole implements AutoCloseable {
             ApiMetrics metrics = new ApiMetrics(registry);
             builder.decorator(metrics::serveTimed);
             RequestAdmission admission = new RequestAdmission(
-                    () -> admin.getClusterLoad().getLag(), queries::measureCutAges, eventLoops, runtime, registry);
+                    () -> admin.getClusterLoad().getLag(),
+                    queries::measureCutAges,
+                    this::getBacklog,
+                    eventLoops,
+                    runtime,
+                    registry);
             new HttpApi(fleet, metrics, queries, admin, workers, admission, access, budget, responses, pageReads)
                     .addRoutes(builder);
             builder.service(
@@ -145,6 +156,7 @@ public final class GatewayRole implements AutoCloseable {
             server.start().join();
         } catch (RuntimeException e) {
             queries.close();
+            backlogs.close();
             stopEventLoops();
             Throwable cause = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
             throw new IllegalStateException(
@@ -164,6 +176,7 @@ public final class GatewayRole implements AutoCloseable {
             return;
         }
         queries.close();
+        backlogs.close();
         // Armeria closes the port and the connections at once, then idles for 2 s before its acceptor thread ends.
         runtime.completeOnTimeout(
                         server.stop()
@@ -215,6 +228,11 @@ public final class GatewayRole implements AutoCloseable {
         updateHealth.run();
         TaskGuard.repeatTask(eventLoops, HEALTH_INTERVAL, updateHealth);
         return health.getHealthService();
+    }
+
+    /** Returns empty while a partition is unreachable, because its pending updates would fill the burst window. */
+    private Optional<ClusterBacklog> getBacklog() {
+        return backlogs.getBacklog().filter(_ -> queries.checkReachability() != Reachability.INCOMPLETE);
     }
 
     private Status checkReadiness() {

@@ -65,7 +65,7 @@ final class UpdateBatch {
     CompletableFuture<UpdateResponse> applyTo(
             Fleet fleet, ApiMetrics metrics, RequestAdmission admission, ServiceRequestContext context) {
         return admission
-                .runUpdates(context, decoded.getUpdatesCount(), () -> fleet.applyUpdates(decoded.build()))
+                .runUpdates(context, decoded.build(), fleet::guessPartition, fleet::applyUpdates)
                 .thenApply(this::insertErrors)
                 .whenComplete((response, failure) -> {
                     if (failure == null) {

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.node;
 
+import com.dellwyn.skyline.server.backlog.BacklogReporter;
 import com.dellwyn.skyline.server.candidate.CandidateRole;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
@@ -103,6 +104,12 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         } else {
             coordinatorRole = null;
         }
+        services.add(resources.addResource(new BacklogReporter(
+                runtime,
+                views,
+                channels.getLiveness(),
+                coordinatorRole == null ? List::of : coordinatorRole::measureBacklogs,
+                candidateRole::measureBacklogs)));
     }
 
     public List<BindableService> getServices() {

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
 import com.dellwyn.skyline.api.ExportPage;
 import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.partition.routing.Confirmation;
@@ -25,6 +26,11 @@ public interface Fleet {
     }
 
     CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request);
+
+    /** Returns the partition that probably owns the truck of {@code update}, or -1. It sends no message. */
+    default int guessPartition(Update update) {
+        return -1;
+    }
 
     /** Throws RESOURCE_EXHAUSTED if a large request of updates would be refused now, so that it need not be read. */
     void checkBulkCapacity();

@@ -2,9 +2,12 @@ package com.dellwyn.skyline.server.partition;
 
 import com.dellwyn.skyline.api.ChangesRequest;
 import com.dellwyn.skyline.api.ChangesResponse;
+import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.GetTruckResponse;
+import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.routing.Confirmation;
 import com.dellwyn.skyline.server.partition.routing.FeedReader;
@@ -15,6 +18,7 @@ import com.dellwyn.skyline.server.partition.routing.SequenceConfirmer;
 import com.dellwyn.skyline.server.partition.routing.Tasks;
 import com.dellwyn.skyline.server.partition.routing.TruckReader;
 import com.dellwyn.skyline.server.partition.routing.UpdateRouter;
+import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.PeerChannels;
@@ -34,6 +38,7 @@ public final class FleetClient implements Fleet, AutoCloseable {
     private final Peers peers;
     private final Supplier<ClusterView> views;
     private final Leaders leaders;
+    private final OwnerCache owners = new OwnerCache();
     private final UpdateRouter router;
     private final TruckReader truckReader;
     private final FeedReader feedReader;
@@ -50,7 +55,6 @@ public final class FleetClient implements Fleet, AutoCloseable {
         this.peers = new Peers(channels, runtime);
         this.views = views;
         this.leaders = new Leaders(peers, views);
-        OwnerCache owners = new OwnerCache();
         confirmer = new SequenceConfirmer(peers, views, leaders);
         router = new UpdateRouter(peers, views, loads, leaders, owners, confirmer, registry);
         truckReader = new TruckReader(peers, views, leaders, owners);
@@ -64,6 +68,18 @@ public final class FleetClient implements Fleet, AutoCloseable {
         } catch (StatusRuntimeException exception) {
             return CompletableFuture.failedFuture(exception);
         }
+    }
+
+    @Override
+    public int guessPartition(Update update) {
+        int owner = owners.findOwner(TruckIds.computeHash(update.getTruckIdBytes()));
+        if (owner >= 0 || update.getFixesCount() == 0) {
+            return owner;
+        }
+        Fix fix = update.getFixes(0);
+        return Math.abs(fix.getLat()) <= 90 && Math.abs(fix.getLon()) <= 180
+                ? views.get().findRegion(FacePoint.fromE7((int) (1e7 * fix.getLat()), (int) (1e7 * fix.getLon())))
+                : -1;
     }
 
     @Override

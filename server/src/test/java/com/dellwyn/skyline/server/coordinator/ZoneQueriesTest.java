@@ -39,7 +39,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZoneQueriesTest {
     private static final int QUERY_COUNT = 200;
@@ -157,7 +156,7 @@ class ZoneQueriesTest {
                 .receiveBatch(new CandidateBatch(
                         new StreamId(0, 1, 1), CandidateBatch.Kind.SNAPSHOT, 0, 0, Map.of(), changes.drain()));
 
-        assertThatThrownBy(loading::advanceCut).hasMessageContaining("this one is the largest");
+        assertThatThrownBy(loading::advanceCut).hasMessageContaining("this zone is the largest");
         assertThat(loading.isConsistent()).isFalse();
     }
 
@@ -222,11 +221,16 @@ class ZoneQueriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "all queued moves run before the zone's next tick", withExceptions = AssertionError.class)
     void runsManyMovesInGroupsBetweenWhichTicksRun() {
         runFirstTaskAfterMoves(QUERY_COUNT);
 
         assertThat(call.messages.getFirst().getFrames(0).getDeltasCount()).isLessThanOrEqualTo(QUERY_COUNT / 2);
+
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+        assertThat(call.messages.stream().flatMap(message -> message.getFrames(0).getDeltasList().stream()))
+                .hasSize(QUERY_COUNT);
     }
 
     private void runFirstTaskAfterMoves(int moveCount) {

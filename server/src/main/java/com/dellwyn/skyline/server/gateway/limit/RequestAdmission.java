@@ -3,8 +3,13 @@ package com.dellwyn.skyline.server.gateway.limit;
 import com.dellwyn.skyline.api.ExplainResponse;
 import com.dellwyn.skyline.api.SkylineRequest;
 import com.dellwyn.skyline.api.SkylineResponse;
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.server.backlog.ClusterBacklog;
 import com.dellwyn.skyline.server.gateway.watch.CutAges;
+import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
@@ -15,12 +20,17 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +55,10 @@ public final class RequestAdmission {
     /** The property is for measuring the engine at a fixed update rate, however far answers lag. */
     private static final boolean THROTTLES_WRITERS = !Boolean.getBoolean("skyline.ignoreLag");
 
+    private static final Status BACKLOGGED = Status.RESOURCE_EXHAUSTED.withDescription(
+            "updates in this truck's region arrive faster than answers can include them; retry later");
+
+    private final PartitionThrottle partitions;
     private final WriterThrottle<ClientKey> writers;
     private final OneShotBudget<ClientKey> oneShots;
     private final BurstPacer bursts;
@@ -52,36 +66,71 @@ public final class RequestAdmission {
     private final Counter refusedUpdateRequests;
     private final Counter refusedOneShots;
 
-    /** {@code lags} is control's assessment of the cluster, and {@code cutAges} measures this gateway's cuts. */
+    /** {@code lags} is control's assessment of the cluster, {@code cutAges} measures this gateway's cuts, and {@code backlogs} all nodes' engines. */
     public RequestAdmission(
             Supplier<Lag> lags,
             Supplier<Optional<CutAges>> cutAges,
+            Supplier<Optional<ClusterBacklog>> backlogs,
             ScheduledExecutorService timer,
             NodeRuntime runtime,
             MeterRegistry registry) {
         this.runtime = runtime;
-        bursts = new BurstPacer(MIN_BURST_UPDATES_PER_CORE * CORE_COUNT, cutAges, timer, runtime::getMonotonicNs);
+        partitions = new PartitionThrottle(backlogs, timer, runtime::getMonotonicNs);
+        bursts = new BurstPacer(
+                MIN_BURST_UPDATES_PER_CORE * CORE_COUNT,
+                cutAges,
+                backlogs,
+                () -> partitions.countLimitedPartitions() > 0,
+                timer,
+                runtime::getMonotonicNs);
         writers = new WriterThrottle<>(MIN_UPDATES_PER_CORE_SECOND * CORE_COUNT, runtime.getMonotonicNs());
         oneShots = new OneShotBudget<>(ONE_SHOT_MEMBERS_PER_CORE_SECOND * CORE_COUNT, runtime.getMonotonicNs());
         refusedUpdateRequests = registry.counter("skyline.gateway.refusals", "request", "updates");
         refusedOneShots = registry.counter("skyline.gateway.refusals", "request", "one_shot");
         Gauge.builder("skyline.gateway.limited.writers", this::countLimitedWriters)
                 .register(registry);
+        Gauge.builder("skyline.gateway.limited.partitions", partitions::countLimitedPartitions)
+                .register(registry);
         Gauge.builder("skyline.gateway.capacity.share", bursts::getCapacityShare)
                 .register(registry);
         TaskGuard.repeatTask(timer, WriterThrottle.TICK, () -> onTick(lags.get()));
     }
 
-    /** Returns the result of {@code call}, or a failure with RESOURCE_EXHAUSTED. */
+    /**
+     * Passes the admitted updates of {@code request} to {@code call}. The others get RESOURCE_EXHAUSTED as their result, and
+     * without an admitted one the request fails with it.
+     *
+     * @param partitionFinder returns the probable partition of an update, or a negative value
+     */
     public CompletableFuture<UpdateResponse> runUpdates(
-            ServiceRequestContext context, int updateCount, Supplier<CompletableFuture<UpdateResponse>> call) {
+            ServiceRequestContext context,
+            UpdateRequest request,
+            ToIntFunction<Update> partitionFinder,
+            Function<UpdateRequest, CompletableFuture<UpdateResponse>> call) {
         ClientKey client = ClientKey.fromRequest(context);
-        return CompletableFuture.completedFuture(client)
-                .thenApply(_ -> admitRequest(
-                        refusedUpdateRequests,
-                        () -> writers.admitUpdates(client, updateCount, runtime.getMonotonicNs())))
-                .thenCompose(
-                        delayNs -> runAfterDelay(context, delayNs, () -> runPaced(context, client, updateCount, call)));
+        if (!THROTTLES_WRITERS || partitions.countLimitedPartitions() == 0 || request.getUpdatesCount() == 0) {
+            return runThrottled(context, client, request, call);
+        }
+        // A truck's updates share a queue, so none is admitted after an earlier one was refused.
+        Map<String, Integer> partitionsByTruck = new HashMap<>();
+        CompletableFuture<BitSet> decision = partitions.addRequest(
+                client,
+                request.getUpdatesList().stream()
+                        .mapToInt(update -> partitionsByTruck.computeIfAbsent(
+                                update.getTruckId(), _ -> partitionFinder.applyAsInt(update)))
+                        .toArray());
+        return runAfterEvent(context, decision, () -> {
+            BitSet refusedIndices = decision.join();
+            if (refusedIndices.isEmpty()) {
+                return runThrottled(context, client, request, call);
+            }
+            refusedUpdateRequests.increment();
+            if (refusedIndices.cardinality() == request.getUpdatesCount()) {
+                throw BACKLOGGED.asRuntimeException();
+            }
+            return runThrottled(context, client, removeUpdates(request, refusedIndices), call)
+                    .thenApply(response -> insertRefusals(request, refusedIndices, response));
+        });
     }
 
     /** Throws RESOURCE_EXHAUSTED, or returns the result of {@code query}, which is cancelled when the request ends. */
@@ -123,6 +172,49 @@ public final class RequestAdmission {
                             permit.endWithoutAnswer();
                         }
                     }
+                });
+    }
+
+    private static UpdateRequest removeUpdates(UpdateRequest request, BitSet refusedIndices) {
+        return request.toBuilder()
+                .clearUpdates()
+                .addAllUpdates(IntStream.range(0, request.getUpdatesCount())
+                        .filter(index -> !refusedIndices.get(index))
+                        .mapToObj(request::getUpdates)
+                        .toList())
+                .build();
+    }
+
+    private static UpdateResponse insertRefusals(
+            UpdateRequest request, BitSet refusedIndices, UpdateResponse response) {
+        Iterator<UpdateResult> results = response.getResultsList().iterator();
+        UpdateResult.Builder refusal = UpdateResult.newBuilder().setError(Statuses.toError(BACKLOGGED));
+        UpdateResponse.Builder merged = response.toBuilder().clearResults();
+        for (int index = 0; index < request.getUpdatesCount(); index++) {
+            merged.addResults(
+                    refusedIndices.get(index)
+                            ? refusal.setTruckId(request.getUpdates(index).getTruckId())
+                                    .build()
+                            : results.next());
+        }
+        return merged.build();
+    }
+
+    private CompletableFuture<UpdateResponse> runThrottled(
+            ServiceRequestContext context,
+            ClientKey client,
+            UpdateRequest request,
+            Function<UpdateRequest, CompletableFuture<UpdateResponse>> call) {
+        int updateCount = request.getUpdatesCount();
+        return CompletableFuture.completedFuture(client)
+                .thenApply(_ -> admitRequest(
+                        refusedUpdateRequests,
+                        () -> writers.admitUpdates(client, updateCount, runtime.getMonotonicNs())))
+                .thenCompose(delayNs -> runAfterDelay(
+                        context, delayNs, () -> runPaced(context, client, updateCount, () -> call.apply(request))))
+                .thenApply(response -> {
+                    partitions.countResults(response);
+                    return response;
                 });
     }
 

@@ -15,7 +15,7 @@ public final class OwnerCache {
     private final int[] entries = new int[ENTRY_COUNT];
 
     /** Returns the owner for the hash of a truck id, or {@link #UNKNOWN}. */
-    int findOwner(long hash) {
+    public int findOwner(long hash) {
         int entry = entries[findEntry(hash)];
         return (entry & ~OWNER_MASK) == getFingerprint(hash) ? (entry & OWNER_MASK) - 1 : UNKNOWN;
     }

@@ -2,8 +2,15 @@ package com.dellwyn.skyline.server.gateway.limit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.api.UpdateResult;
+import com.dellwyn.skyline.server.backlog.BacklogReporter;
+import com.dellwyn.skyline.server.backlog.ClusterBacklog;
 import com.dellwyn.skyline.server.gateway.watch.CutAges;
+import com.dellwyn.skyline.server.proto.Backlog;
+import com.dellwyn.skyline.server.proto.BacklogReport;
 import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
@@ -13,6 +20,8 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A gateway's {@link RequestAdmission} in virtual time, between an open-loop writer and a queue that stands for the slowest
- * zones. Rates are in requests per second. Each expected failure differs from a passing test only by its trigger.
+ * zones. Rates are in requests per second.
  */
 final class AdmissionFreshnessTest {
     private static final Duration PROMISED_LAG = Duration.ofSeconds(2);
@@ -39,6 +48,11 @@ final class AdmissionFreshnessTest {
     private static final int UPDATES_PER_REQUEST =
             5 * Math.max(2, Runtime.getRuntime().availableProcessors());
 
+    private static final Duration REPORT_DELAY = Duration.ofMillis(100);
+    private static final int ZONE_COUNT = 40;
+    private static final int SLOW_PARTITION = 0;
+    private static final int OTHER_PARTITION = 1;
+
     @AutoClose
     private final Simulation simulation = new Simulation(1);
 
@@ -49,11 +63,16 @@ final class AdmissionFreshnessTest {
             .build();
     private final Queue<Long> unappliedAckTimesNs = new ArrayDeque<>();
     private Lag reportedLag = Lag.LAG_NONE;
+    private int reportedBacklogMs;
+    private int otherUpdatesPerRequest;
+    private long acknowledgedCount;
+    private long otherAcknowledgedCount;
     private boolean hasQueries = true;
     private boolean isOnlyOneZoneSlow;
     private final RequestAdmission admission = new RequestAdmission(
             () -> reportedLag,
             this::measureCutAges,
+            this::createBacklog,
             process.createUrgentScheduler("gateway"),
             process,
             new SimpleMeterRegistry());
@@ -69,7 +88,6 @@ final class AdmissionFreshnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a gateway without queries has no burst window", withExceptions = AssertionError.class)
     void burstThroughAGatewayWithoutQueriesStaysFresh() {
         hasQueries = false;
         burstThroughAGatewayWithQueriesStaysFresh();
@@ -81,50 +99,166 @@ final class AdmissionFreshnessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no steady writer is slowed in the first 15 s of a load",
-            withExceptions = AssertionError.class)
     void smallLossOfCapacityAtTheStartOfALoadStaysFresh() {
         var _ = measureMaxLag(5, 0, STEADY_RATE);
         smallLossOfCapacityStaysFresh();
     }
 
     @Test
-    @ExpectedToFail(value = "no steady writer is slowed unless most zones lag", withExceptions = AssertionError.class)
     void smallLossOfCapacityInOneZoneStaysFresh() {
         isOnlyOneZoneSlow = true;
         smallLossOfCapacityStaysFresh();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "updates within a baseline are admitted by count, whatever they cost",
-            withExceptions = AssertionError.class)
     void fivefoldCostPerUpdateStaysFresh() {
         assertThat(measureMaxLag(30, STEADY_RATE, 2 * STEADY_RATE / 5)).isLessThan(PROMISED_LAG);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "the updates of the first half second are acknowledged before any backlog shows their cost",
+            withExceptions = AssertionError.class)
+    void tenfoldCostPerUpdateStaysFresh() {
+        assertThat(measureMaxLag(10, STEADY_RATE, 2 * STEADY_RATE / 10)).isLessThan(PROMISED_LAG);
+    }
+
+    @Test
+    void tenfoldCostPerUpdateIsFreshAfterItsFirstBacklog() {
+        var _ = measureMaxLag(6, STEADY_RATE, 2 * STEADY_RATE / 10);
+
+        assertThat(measureMaxLag(20, STEADY_RATE, 2 * STEADY_RATE / 10)).isLessThan(PROMISED_LAG);
+    }
+
+    @Test
+    void overloadedZoneGetsMostOfItsCapacityAndLimitsNoOtherPartition() {
+        isOnlyOneZoneSlow = true;
+        otherUpdatesPerRequest = UPDATES_PER_REQUEST;
+        var _ = measureMaxLag(20, STEADY_RATE, 2 * STEADY_RATE);
+        acknowledgedCount = 0;
+        otherAcknowledgedCount = 0;
+
+        assertThat(measureMaxLag(60, STEADY_RATE, STEADY_RATE / 2)).isLessThan(PROMISED_LAG);
+
+        long offeredCount = 60L * STEADY_RATE * UPDATES_PER_REQUEST;
+        assertThat(acknowledgedCount).isGreaterThan(offeredCount / 2 * 90 / 100);
+        assertThat(otherAcknowledgedCount).isGreaterThan(offeredCount * 98 / 100);
+    }
+
+    @Test
+    void endOfALongTickAdmitsNoSecondBacklog() {
+        isOnlyOneZoneSlow = true;
+        var _ = measureMaxLag(8, STEADY_RATE, 0);
+        int appliedRate = unappliedAckTimesNs.size() / UPDATES_PER_REQUEST / 8;
+        unappliedAckTimesNs.clear();
+
+        assertThat(measureMaxLag(10, STEADY_RATE, appliedRate)).isLessThan(PROMISED_LAG);
+    }
+
+    @Test
+    void fullRateReturnsAfterAZoneHasStalled() {
+        isOnlyOneZoneSlow = true;
+        var _ = measureMaxLag(3, STEADY_RATE, 0);
+        var _ = measureMaxLag(6, STEADY_RATE, 3 * STEADY_RATE);
+        acknowledgedCount = 0;
+
+        var _ = measureMaxLag(5, STEADY_RATE, 3 * STEADY_RATE);
+
+        assertThat(acknowledgedCount).isGreaterThanOrEqualTo(5L * STEADY_RATE * UPDATES_PER_REQUEST);
+    }
+
+    @Test
+    void refusedUpdatesKeepTheirIndicesAndAreNotApplied() {
+        isOnlyOneZoneSlow = true;
+        var _ = measureMaxLag(3, STEADY_RATE, 0);
+        simulation.runFor(Duration.ofSeconds(2));
+        acknowledgedCount = 0;
+        int pairCount = 100;
+        UpdateRequest.Builder request = UpdateRequest.newBuilder();
+        for (int count = 0; count < pairCount; count++) {
+            request.addUpdates(createUpdate(SLOW_PARTITION)).addUpdates(createUpdate(OTHER_PARTITION));
+        }
+
+        CompletableFuture<UpdateResponse> response = sendRequest(request.build());
+        simulation.runFor(Duration.ofMillis(150));
+
+        assertThat(acknowledgedCount).isBetween(1L, pairCount / 2L);
+        List<UpdateResult> results =
+                response.getNow(UpdateResponse.getDefaultInstance()).getResultsList();
+        assertThat(results).hasSize(2 * pairCount);
+        for (int index = 0; index < results.size(); index++) {
+            boolean isRefused = index % 2 == 0 && index / 2 >= acknowledgedCount;
+            assertThat(results.get(index).getTruckId())
+                    .isEqualTo(request.getUpdates(index).getTruckId());
+            assertThat(results.get(index).getError().getCode()).isEqualTo(isRefused ? "RESOURCE_EXHAUSTED" : "");
+        }
+    }
+
     private Duration measureMaxLag(int seconds, int offeredRate, int appliedRate) {
+        UpdateRequest request = UpdateRequest.newBuilder()
+                .addAllUpdates(Collections.nCopies(UPDATES_PER_REQUEST, createUpdate(SLOW_PARTITION)))
+                .addAllUpdates(Collections.nCopies(otherUpdatesPerRequest, createUpdate(OTHER_PARTITION)))
+                .build();
+        int appliedCount = appliedRate / STEPS_PER_SECOND * UPDATES_PER_REQUEST;
         long maxLagNs = 0;
         for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
             for (int count = 0; count < offeredRate / STEPS_PER_SECOND; count++) {
-                var _ = admission.runUpdates(context, UPDATES_PER_REQUEST, this::acknowledgeRequest);
+                var _ = sendRequest(request);
             }
             simulation.runFor(STEP);
             maxLagNs = Math.max(maxLagNs, getLagNs());
-            for (int count = 0; count < appliedRate / STEPS_PER_SECOND && getLagNs() >= PIPELINE_DELAY_NS; count++) {
+            for (int count = 0; count < appliedCount && getLagNs() >= PIPELINE_DELAY_NS; count++) {
                 unappliedAckTimesNs.remove();
             }
             Lag extent = isOnlyOneZoneSlow ? Lag.LAG_SOME_ZONES : Lag.LAG_MOST_ZONES;
             Lag lag = getLagNs() > LATE_AGE_NS ? extent : Lag.LAG_NONE;
             simulation.schedule(CONTROL_DELAY, () -> reportedLag = lag);
+            int backlogMs =
+                    (int) Duration.ofNanos(getLagNs() - PIPELINE_DELAY_NS).toMillis();
+            simulation.schedule(REPORT_DELAY, () -> reportedBacklogMs = backlogMs);
         }
         return Duration.ofNanos(maxLagNs);
     }
 
-    private CompletableFuture<UpdateResponse> acknowledgeRequest() {
-        unappliedAckTimesNs.add(simulation.getTimeNs());
-        return CompletableFuture.completedFuture(UpdateResponse.getDefaultInstance());
+    /** The id of a truck is its partition. */
+    private static Update createUpdate(int partition) {
+        return Update.newBuilder().setTruckId(Integer.toString(partition)).build();
+    }
+
+    private static int getPartition(Update update) {
+        return Integer.parseInt(update.getTruckId());
+    }
+
+    private CompletableFuture<UpdateResponse> sendRequest(UpdateRequest request) {
+        return admission.runUpdates(context, request, AdmissionFreshnessTest::getPartition, this::acknowledgeRequest);
+    }
+
+    private CompletableFuture<UpdateResponse> acknowledgeRequest(UpdateRequest request) {
+        UpdateResponse.Builder response = UpdateResponse.newBuilder();
+        for (Update update : request.getUpdatesList()) {
+            if (getPartition(update) == SLOW_PARTITION) {
+                unappliedAckTimesNs.add(simulation.getTimeNs());
+                acknowledgedCount++;
+            } else {
+                otherAcknowledgedCount++;
+            }
+            response.addResults(
+                    UpdateResult.newBuilder().setTruckId(update.getTruckId()).setPartition(getPartition(update)));
+        }
+        return CompletableFuture.completedFuture(response.build());
+    }
+
+    private Optional<ClusterBacklog> createBacklog() {
+        Backlog backlog = Backlog.newBuilder()
+                .setAgeMs(reportedBacklogMs)
+                .addPartitions(SLOW_PARTITION)
+                .build();
+        int lateZoneCount = isOnlyOneZoneSlow ? 1 : ZONE_COUNT;
+        return ClusterBacklog.mergeReports(List.of(BacklogReport.newBuilder()
+                .setZoneCount(ZONE_COUNT)
+                .addAllZoneBacklogs(Collections.nCopies(
+                        reportedBacklogMs < BacklogReporter.MIN_AGE_MS ? 0 : lateZoneCount, backlog))
+                .build()));
     }
 
     private long getLagNs() {

@@ -53,14 +53,19 @@ final class ZoneCluster {
 
     /** Does what control does: the successors warm up, and then the map changes. */
     void changeMap(KdTree nextMap, int maxDelayMs) {
+        changeMap(nextMap, 10, maxDelayMs, Duration.ofSeconds(5));
+    }
+
+    /** The map changes {@code minDelayMs} to {@code maxDelayMs} after the successors are ready. */
+    void changeMap(KdTree nextMap, int minDelayMs, int maxDelayMs, Duration readyTimeout) {
         List<ZoneAssignment> warmingZones = new ArrayList<>(StateView.listAssignments(nextMap));
         warmingZones.removeAll(StateView.listAssignments(view.getZoneMap()));
         view = new StateView(
                 view.getState().toBuilder().addAllWarmingZones(warmingZones).build());
         simulation.check(
-                simulation.runUntil(() -> warmingZones.stream().allMatch(this::isReady), Duration.ofSeconds(5)),
+                simulation.runUntil(() -> warmingZones.stream().allMatch(this::isReady), readyTimeout),
                 "the successors are not ready");
-        simulation.runFor(simulation.drawDuration(10, maxDelayMs));
+        simulation.runFor(simulation.drawDuration(minDelayMs, maxDelayMs));
         view = new StateView(view.getState().toBuilder()
                 .clearWarmingZones()
                 .clearZones()

@@ -1,13 +1,19 @@
 package com.dellwyn.skyline.server.simulation.zone;
 
+import com.dellwyn.skyline.server.backlog.BacklogReporter;
 import com.dellwyn.skyline.server.candidate.CandidateRole;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
 import com.dellwyn.skyline.server.coordinator.ZoneServices;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
+import com.google.common.collect.Streams;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.cumulative.CumulativeCounter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -16,7 +22,15 @@ final class ZoneNode {
     final SimulatedProcess process;
     final CandidateRole candidates;
     final CoordinatorRole coordinator;
-    final MeterRegistry meters = new SimpleMeterRegistry();
+    final MeterRegistry meters = new DelayingRegistry();
+
+    /** The virtual time that a zone takes for each cut. */
+    Duration cutDuration = Duration.ZERO;
+
+    /** Is added once to {@link #cutDuration}. */
+    Duration nextCutDelay = Duration.ZERO;
+
+    boolean hasUnreachablePeer;
 
     ZoneNode(SimulatedProcess process, SimulatedNetwork network, Supplier<ClusterView> views) {
         this.process = process;
@@ -34,13 +48,39 @@ final class ZoneNode {
                         () -> 0,
                         meters),
                 Long.MAX_VALUE);
+        BacklogReporter reporter = new BacklogReporter(
+                process, views, _ -> hasUnreachablePeer, coordinator::measureBacklogs, candidates::measureBacklogs);
         network.startServer(
                 process,
-                Stream.concat(candidates.getServices().stream(), coordinator.getServices().stream())
+                Streams.concat(
+                                candidates.getServices().stream(),
+                                coordinator.getServices().stream(),
+                                Stream.of(reporter))
                         .toList());
     }
 
     boolean isResponsive() {
         return process.isAlive() && !process.isPaused();
+    }
+
+    /** A zone increments the counter of its events once per cut, between the evaluation and the publication. */
+    private final class DelayingRegistry extends SimpleMeterRegistry {
+        @Override
+        protected Counter newCounter(Meter.Id id) {
+            if (!id.getName().equals("skyline.zone.events")) {
+                return super.newCounter(id);
+            }
+            return new CumulativeCounter(id) {
+                @Override
+                public void increment(double amount) {
+                    super.increment(amount);
+                    Duration duration = cutDuration.plus(nextCutDelay);
+                    nextCutDelay = Duration.ZERO;
+                    if (duration.isPositive()) {
+                        process.startTimer(duration).join();
+                    }
+                }
+            };
+        }
     }
 }

@@ -1,0 +1,115 @@
+package com.dellwyn.skyline.server.backlog;
+
+import com.dellwyn.skyline.server.cluster.ClusterView;
+import com.dellwyn.skyline.server.proto.BacklogReport;
+import com.dellwyn.skyline.server.proto.BacklogRequest;
+import com.dellwyn.skyline.server.proto.BacklogsGrpc;
+import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.dellwyn.skyline.server.transport.PeerChannels;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's streams from the {@link BacklogReporter} of each node with engines. Thread-safe. */
+public final class BacklogMonitor implements AutoCloseable {
+    /** The backlogs of a node that has fallen silent must not limit updates. */
+    private static final long REPORT_VALIDITY_NS = 5 * BacklogReporter.INTERVAL.toNanos();
+
+    private static final long RECONNECT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private record ReceivedReport(BacklogReport report, long timeNs) {}
+
+    private final NodeRuntime runtime;
+    private final PeerChannels channels;
+    private final Supplier<ClusterView> views;
+    private final Map<Integer, ReportStream> streams = new TreeMap<>();
+    private long nextReconnectNs;
+    private boolean isClosed;
+
+    public BacklogMonitor(NodeRuntime runtime, PeerChannels channels, Supplier<ClusterView> views) {
+        this.runtime = runtime;
+        this.channels = channels;
+        this.views = views;
+        nextReconnectNs = runtime.getMonotonicNs();
+    }
+
+    /** See {@link ClusterBacklog#mergeReports}. It also opens the missing streams, so it must be called periodically. */
+    public synchronized Optional<ClusterBacklog> getBacklog() {
+        long nowNs = runtime.getMonotonicNs();
+        if (!isClosed && nowNs - nextReconnectNs >= 0) {
+            nextReconnectNs = nowNs + RECONNECT_INTERVAL_NS;
+            updateStreams(views.get().listEngineNodeIds());
+        }
+        return ClusterBacklog.mergeReports(
+                streams.values().stream().map(stream -> stream.getReport(nowNs)).toList());
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        updateStreams(List.of());
+    }
+
+    private void updateStreams(List<Integer> nodeIds) {
+        streams.entrySet().removeIf(entry -> {
+            boolean isObsolete = entry.getValue().hasEnded || !nodeIds.contains(entry.getKey());
+            if (isObsolete) {
+                entry.getValue().call.cancel("the gateway closed the stream", null);
+            }
+            return isObsolete;
+        });
+        // A stream outlives the client call in whose context it may be created.
+        Context.ROOT.run(() -> nodeIds.forEach(nodeId -> streams.computeIfAbsent(nodeId, this::openStream)));
+    }
+
+    private ReportStream openStream(int nodeId) {
+        ReportStream stream = new ReportStream(channels.getChannel(nodeId, PeerChannels.Lane.REQUESTS)
+                .newCall(BacklogsGrpc.getStreamBacklogsMethod(), CallOptions.DEFAULT));
+        stream.call.start(stream, new Metadata());
+        stream.call.request(Integer.MAX_VALUE);
+        stream.call.sendMessage(BacklogRequest.getDefaultInstance());
+        stream.call.halfClose();
+        return stream;
+    }
+
+    private final class ReportStream extends ClientCall.Listener<BacklogReport> {
+        final ClientCall<BacklogRequest, BacklogReport> call;
+        volatile boolean hasEnded;
+        private volatile @Nullable ReceivedReport latest;
+
+        ReportStream(ClientCall<BacklogRequest, BacklogReport> call) {
+            this.call = call;
+        }
+
+        BacklogReport getReport(long nowNs) {
+            ReceivedReport received = latest;
+            if (received == null || hasEnded) {
+                return BacklogReport.getDefaultInstance();
+            }
+            return nowNs - received.timeNs() < REPORT_VALIDITY_NS
+                    ? received.report()
+                    : BacklogReport.newBuilder()
+                            .setZoneCount(received.report().getZoneCount())
+                            .build();
+        }
+
+        @Override
+        public void onMessage(BacklogReport report) {
+            latest = new ReceivedReport(report, runtime.getMonotonicNs());
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            hasEnded = true;
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package com.dellwyn.skyline.server.simulation.zone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.server.backlog.BacklogMonitor;
+import com.dellwyn.skyline.server.backlog.ClusterBacklog;
+import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.simulation.SimulatedProcess;
+import com.dellwyn.skyline.server.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A zone on node 1, on nodes whose evaluation of a cut takes a given virtual time. */
+final class SlowZoneTest {
+    private static final Duration PROMISED_LAG = Duration.ofSeconds(2);
+    private static final Duration READY_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration STEP = Duration.ofMillis(100);
+
+    @AutoClose
+    private final Simulation simulation = new Simulation(1);
+
+    private final ZoneCluster cluster = new ZoneCluster(simulation);
+    private final FleetModel fleet = new FleetModel(simulation, cluster.nodes, List.of());
+    private final GatewayModel gateway = new GatewayModel(simulation, cluster.network, cluster::getView, fleet);
+    private final SimulatedProcess writer = new SimulatedProcess(simulation, 4);
+    private final BacklogMonitor backlogs =
+            new BacklogMonitor(writer, cluster.network.createChannels(writer), cluster::getView);
+
+    @BeforeEach
+    void loadZone() {
+        var _ = measureMaxBacklog(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void queriesDoNotStarveOnASuccessorThatIsSlowerThanTheLog() {
+        getNode(2).cutDuration = Duration.ofMillis(300);
+
+        cluster.changeMap(
+                KdTree.create(tile -> new KdTree.Leaf(tile, List.of(tile.face() == 0 ? 2 : 1))),
+                8_000,
+                8_001,
+                READY_TIMEOUT);
+
+        for (int count = 0; count < 20; count++) {
+            List<Long> cut = fleet.getCut();
+            assertThat(simulation.runUntil(() -> gateway.haveAllReached(cut), PROMISED_LAG))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void successorIsReadyOnlyWhenItHasCaughtUp() {
+        getNode(2).cutDuration = Duration.ofMillis(60);
+        getNode(2).nextCutDelay = Duration.ofSeconds(5);
+
+        cluster.changeMap(
+                KdTree.create(tile -> new KdTree.Leaf(tile, List.of(tile.face() == 0 ? 2 : 1))), 10, 11, READY_TIMEOUT);
+
+        List<Long> cut = fleet.getCut();
+        assertThat(simulation.runUntil(() -> gateway.haveAllReached(cut), PROMISED_LAG))
+                .isTrue();
+    }
+
+    @Test
+    void gatewayWithoutQueriesLearnsOfABacklogAndItsSources() {
+        assertThat(measureMaxBacklog(Duration.ofSeconds(1))).isZero();
+
+        getNode(1).cutDuration = Duration.ofMillis(500);
+
+        assertThat(measureMaxBacklog(Duration.ofSeconds(3)))
+                .isBetween(Duration.ofMillis(800), Duration.ofMillis(1_100));
+        assertThat(backlogs.getBacklog().orElseThrow().agesNs()).containsOnlyKeys(0, 1);
+    }
+
+    @Test
+    void backlogThatLastsFor20SecondsLimitsNoUpdates() {
+        getNode(1).cutDuration = Duration.ofSeconds(1);
+        assertThat(measureMaxBacklog(Duration.ofSeconds(22))).isGreaterThan(Duration.ofSeconds(1));
+
+        assertThat(measureMaxBacklog(Duration.ofSeconds(3))).isZero();
+    }
+
+    @Test
+    void backlogDuringAFailoverLimitsNoUpdates() {
+        getNode(1).cutDuration = Duration.ofMillis(500);
+        getNode(1).hasUnreachablePeer = true;
+
+        assertThat(measureMaxBacklog(Duration.ofSeconds(3))).isZero();
+    }
+
+    @Test
+    void backlogOfAnUnreachableNodeExpires() {
+        getNode(1).cutDuration = Duration.ofMillis(500);
+        assertThat(measureMaxBacklog(Duration.ofSeconds(2))).isPositive();
+
+        cluster.network.blockLink(1, writer.getNodeId());
+        simulation.runFor(Duration.ofMillis(600));
+
+        assertThat(measureMaxBacklog(Duration.ofSeconds(1))).isZero();
+    }
+
+    private ZoneNode getNode(int nodeId) {
+        return cluster.nodes.stream()
+                .filter(node -> node.process.getNodeId() == nodeId)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Duration measureMaxBacklog(Duration duration) {
+        long maxAgeNs = 0;
+        for (long step = duration.dividedBy(STEP); step > 0; step--) {
+            simulation.runFor(STEP);
+            maxAgeNs = Math.max(
+                    maxAgeNs,
+                    backlogs.getBacklog().map(ClusterBacklog::commonAgeNs).orElse(0L));
+        }
+        return Duration.ofNanos(maxAgeNs);
+    }
+}
