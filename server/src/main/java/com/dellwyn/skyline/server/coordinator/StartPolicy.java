@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.server.coordinator.log.Standby;
+import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ final class StartPolicy {
 
     /** The owner learns of a planned move at about the same time, and then starts its stream. */
     private static final long STREAM_START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Gateways move their queries within this time after a change of the map. */
+    private static final long RELOCATION_DURATION_NS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long MAX_TIMELY_REPLAY_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
@@ -59,8 +63,14 @@ final class StartPolicy {
         return lastDurationNs > MAX_TIMELY_REPLAY_NS && entryCount > MAX_BACKLOG_RATIO * lastEntryCount;
     }
 
-    static boolean shouldKeepFollowing(Placement placement, Standby standby, long nowNs) {
-        return standby.isAdvancing(nowNs, FOLLOWING_TIMEOUT_NS)
-                && (placement == Placement.WARMING || standby.hasClients());
+    /**
+     * The log of another zone is followed only while queries move from it, because a sibling shard never loses all its clients.
+     *
+     * @param servingNs the time for which {@code zone} has followed without being warmed
+     */
+    static boolean shouldKeepFollowing(ZoneKey zone, Placement placement, Standby standby, long servingNs, long nowNs) {
+        boolean expectsQueries =
+                standby.hasClients() && (standby.getKey().equals(zone) || servingNs < RELOCATION_DURATION_NS);
+        return standby.isAdvancing(nowNs, FOLLOWING_TIMEOUT_NS) && (placement == Placement.WARMING || expectsQueries);
     }
 }

@@ -95,6 +95,7 @@ final class ZoneLifecycle {
     private boolean hasTakenOver;
     private Standby.@Nullable Reader reader;
     private int replayedTruckCount;
+    private long servingStartNs;
     private int lastReplayEntryCount;
     private long lastReplayDurationNs;
 
@@ -256,7 +257,12 @@ final class ZoneLifecycle {
     private void followLog() {
         Standby.Reader liveLog = requireNonNull(reader);
         long nowNs = services.runtime().getMonotonicNs();
-        boolean keepsFollowing = StartPolicy.shouldKeepFollowing(getPlacement(), liveLog.getStandby(), nowNs);
+        Placement placement = getPlacement();
+        if (placement == Placement.WARMING || !zone.isConsistent()) {
+            servingStartNs = nowNs;
+        }
+        boolean keepsFollowing =
+                StartPolicy.shouldKeepFollowing(key, placement, liveLog.getStandby(), nowNs - servingStartNs, nowNs);
         ZoneTable table = zone.isConsistent() ? null : liveLog.readTable();
         List<ZoneLogEntry> entries = liveLog.readEntries();
         if (table != null) {
@@ -299,10 +305,18 @@ final class ZoneLifecycle {
 
     /** Evaluates {@code specs} at every cut of {@code entries}, so that their clients can resume from any of those. */
     private void replayEntries(List<ZoneLogEntry> entries, Set<QuerySpec> specs) {
-        Tile tile = ZoneKeys.getTile(key);
-        specs.removeIf(spec -> !tile.contains(FacePoint.fromE7(spec.getLatE7(), spec.getLonE7())));
-        queries.restoreQueries(specs);
+        if (!isFollowingOtherShard()) {
+            Tile tile = ZoneKeys.getTile(key);
+            specs.removeIf(spec -> !tile.contains(FacePoint.fromE7(spec.getLatE7(), spec.getLonE7())));
+            queries.restoreQueries(specs);
+        }
         entries.forEach(this::publishEntry);
+    }
+
+    /** The specs of such a log do not show which queries will move here. Those are logged from their deferred openings on. */
+    private boolean isFollowingOtherShard() {
+        return state == ZoneState.FOLLOWING
+                && requireNonNull(reader).getStandby().getKey().getShard() != key.getShard();
     }
 
     private void publishEntry(ZoneLogEntry entry) {

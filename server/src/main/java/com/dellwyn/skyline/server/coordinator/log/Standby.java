@@ -125,7 +125,7 @@ public final class Standby {
         return reader;
     }
 
-    ZoneKey getKey() {
+    public ZoneKey getKey() {
         return key;
     }
 

@@ -65,6 +65,23 @@ final class SlowZoneTest {
     }
 
     @Test
+    void newShardStopsFollowingASiblingThatKeepsItsClients() {
+        // One of the two new shards is on the sibling's fallback, whose log stream never ends.
+        KdTree shardedMap =
+                KdTree.create(tile -> new KdTree.Leaf(tile, tile.face() == 0 ? List.of(1, 2, 3) : List.of(1)));
+
+        cluster.changeMap(shardedMap, 10, 11, READY_TIMEOUT);
+        simulation.runFor(Duration.ofSeconds(10));
+
+        // Only a live zone has a standby.
+        assertThat(cluster.nodes.stream()
+                        .mapToDouble(node ->
+                                node.meters.get("skyline.standby.zones").gauge().value())
+                        .sum())
+                .isEqualTo(3);
+    }
+
+    @Test
     void gatewayWithoutQueriesLearnsOfABacklogAndItsSources() {
         assertThat(measureMaxBacklog(Duration.ofSeconds(1))).isZero();
 
