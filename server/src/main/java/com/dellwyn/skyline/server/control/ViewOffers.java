@@ -68,7 +68,7 @@ final class ViewOffers {
                             // One generation more can be a move that has only begun.
                             boolean isComplete = offered.getMovingSinceVersion() == 0;
                             return (offered.getGeneration() > current.getGeneration() + (isComplete ? 0 : 1)
-                                            || (isComplete && hasJoinedAfterFork))
+                                            || hasJoinedAfterFork)
                                     && StateView.getHostNodeIds(offered).contains(nodeId);
                         })
                         .toList();
