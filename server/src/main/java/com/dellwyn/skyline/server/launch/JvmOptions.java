@@ -74,21 +74,13 @@ public final class JvmOptions {
             "-XX:JavaPriority10_To_OSPriority=0");
 
     /**
-     * With less than a core per node, most code runs in the quick compiler's version for minutes. Profiling, G1's write
+     * With less than a core per node, most code runs in the quick compiler's version for minutes. G1's write
      * barriers, pools of several threads and frequent messages then cost so much that restarted nodes cannot catch up
-     * with their load. Without profiles some vector code stays slow, so larger nodes keep them. See
-     * journal/overload-and-cold-start.md and journal/restarts.md.
+     * with their load. Profiling is costly too, but must stay on: without it the kernels allocate their vectors. See
+     * journal/overload-and-cold-start.md and journal/k24-slow-kernels-on-small-nodes.md.
      */
-    private static final List<String> SHARED_CORE_FLAGS = List.of(
-            "-XX:ActiveProcessorCount=1",
-            "-Dskyline.sealIntervalMs=150",
-            "-XX:+UseSerialGC",
-            "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:-C1ProfileBranches",
-            "-XX:-C1ProfileCalls",
-            "-XX:-C1ProfileVirtualCalls",
-            "-XX:-C1ProfileInlinedCalls",
-            "-XX:-C1ProfileCheckcasts");
+    private static final List<String> SHARED_CORE_FLAGS =
+            List.of("-XX:ActiveProcessorCount=1", "-Dskyline.sealIntervalMs=150", "-XX:+UseSerialGC");
 
     private JvmOptions() {}
 

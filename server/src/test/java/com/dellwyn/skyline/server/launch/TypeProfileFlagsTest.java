@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.server.proto.NodeSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Without type profiles, C2 can compile the kernels with the Vector API's Java fallback. See journal/restarts.md. */
 final class TypeProfileFlagsTest {
@@ -17,7 +16,6 @@ final class TypeProfileFlagsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nodes that share a core disable C1's profiling", withExceptions = AssertionError.class)
     void nodeWithLessThanOneCoreCollectsProfiles() {
         assertThat(listDisabledProfiles(CORE_COUNT + 1)).isEmpty();
     }
