@@ -13,7 +13,11 @@
 | Isolation of 3 to 6 s | 3, 7 | 4.0, at most 8.0 | Also loads of other nodes' zones on the isolated node, [now fixed in part](k18-late-after-rejoin.md#loads-of-no-use-after-a-network-partition) |
 
 So answers wait for the build, and for the 0.9 s that detect a silent node, and for nothing else. The worst real case, 20 s, followed an isolation. This does not model the builds' competition for CPUs.
-From the code: builds run in the pool of the live zones, so on a node with few cores they can delay those too. The simulation's seed 20,091,187 names a run of older code, and is still not diagnosed.
+From the code: builds run in the pool of the live zones, so on a node with few cores they can delay those too.
+
+**A needless wait after a link loss, fixed.** `StrictScenarioTest` (`LINK_LOSS`, seed 1) showed an answer of 3,370 ms, against a bound of 3,000. An owner that is cut off from a leader tells its followers
+to stop following, but did so only with its next cut, and it had none. The follower waited for its timeout of 1.2 s. `LogWriter` now sends that at once, and the same run passes.
+`ZoneLogTest.standbyLearnsWithoutANewCutThatTheOwnerHasNoClients` shows it. Seed 20,091,187 of older code had the same symptom, but was not replayed.
 
 **Tests.** `RecoveryFreshnessTest.takeoverBuildsEachZoneOnceAndWaitsForNothingElse` keeps the first row. `answersStayFreshAfterAKillWithFullSizeBuilds` is expected to fail: it injects 3 s into each build.
 It would not detect a fix that only makes builds faster.

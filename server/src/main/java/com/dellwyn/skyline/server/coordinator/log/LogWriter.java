@@ -60,8 +60,10 @@ public final class LogWriter {
 
     /** Sends {@code entry}, if there is one, and the changes of the specs. Call it in each tick, before the evaluation. */
     public void appendRecord(@Nullable ZoneLogEntry entry, boolean zoneHasClients) {
+        // A zone that is cut off from a leader may assemble no more cuts, and its followers must still learn of it.
+        boolean hasLostClients = hasClients && !zoneHasClients;
         hasClients = zoneHasClients;
-        if (!streams.isEmpty() && (entry != null || !addedSpecs.isEmpty())) {
+        if (!streams.isEmpty() && (entry != null || !addedSpecs.isEmpty() || hasLostClients)) {
             ZoneLogRecord.Builder builder = entry == null ? ZoneLogRecord.newBuilder() : EntryCodec.encodeEntry(entry);
             ZoneLogRecord record = builder.addAllAddedSpecs(addedSpecs)
                     .addAllRemovedSpecs(removedSpecs)

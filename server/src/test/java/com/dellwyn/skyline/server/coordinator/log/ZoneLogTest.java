@@ -72,6 +72,17 @@ final class ZoneLogTest implements Upstream {
     }
 
     @Test
+    void standbyLearnsWithoutANewCutThatTheOwnerHasNoClients() {
+        runTicks(20);
+        assertThat(standbys.isServedElsewhere(KEY)).isTrue();
+
+        writer.appendRecord(null, false);
+        simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(standbys.isServedElsewhere(KEY)).isFalse();
+    }
+
+    @Test
     void standbyThatOutgrowsTheLimitIsDiscarded() {
         runTicks(20);
         assertThat(standbys.countReadyStandbys()).isEqualTo(1);
