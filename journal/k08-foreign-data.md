@@ -12,6 +12,8 @@ A header field would have missed the first segment of every founder. Files that 
 **Fixed** for cursors from version 0.4.0 on. The first leader moves a log of base 0 to one of the highest 1,000 bases, which new logs no longer draw. Only those bases accept sequences of base 0, and the skipped range
 refuses any beyond the log's own last one. The base follows from the cluster id, because a drawn one would differ after a restore, and cuts could fall.
 
+A tester's lead by the code: a replica that copied its feed before a snapshot took the base from the first page, and so stopped before the move. It now takes it from the source's applied sequence (`FeedRepairTest`).
+
 **Impossible** for a cursor that was issued before that. It is the same number in both clusters and must stay valid. Files that earlier versions wrote cannot gain an id either. No id was added to feed files, which are named by their sequences.
 
 **Cost.** 41 bytes per segment and 38 per snapshot. Version 0.2.0 cannot read the new record.

@@ -206,6 +206,7 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
             if (request.getRepair()) {
                 return hosted.getFeed().readPage(request.getAfter(), Long.MAX_VALUE).toBuilder()
                         .setSkippedSequenceCount(hosted.getRestarts().getSkippedCount())
+                        .setAppliedSequence(hosted.getAppliedSequence())
                         .build();
             }
             long sequence = hosted.getAppliedSequence();

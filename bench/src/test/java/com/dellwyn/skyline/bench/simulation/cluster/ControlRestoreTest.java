@@ -62,8 +62,8 @@ final class ControlRestoreTest {
 
     /** The restored nodes have served, and only one of them runs with the later nodes. */
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void laterNodesDoNotOverwriteARestoredNodeWhosePeersAreDown(int replacedCount) {
+    @CsvSource({"2, 3", "2, 1", "3, 3"})
+    void laterNodesDoNotOverwriteARestoredNodeWhosePeersAreDown(int replacedCount, int restoredId) {
         OperatedCluster.runSeeds(3, operator -> {
             List<Integer> laterIds = rollBackReplacements(operator, replacedCount, ALL_SEED_IDS);
             operator.startNodes(FIRST_IDS);
@@ -74,9 +74,10 @@ final class ControlRestoreTest {
                     laterIds.stream().map(operator.cluster::expectExit).toList();
 
             operator.startNodes(laterIds);
-            operator.startNodes(List.of(3));
+            operator.startNodes(List.of(restoredId));
             operator.runFor(30);
-            operator.startNodes(List.of(1, 2));
+            operator.startNodes(
+                    FIRST_IDS.stream().filter(id -> id != restoredId).toList());
             operator.runFor(15);
 
             assertThat(exits).allMatch(exit -> exit.getNow("").contains("joined after the copies"));

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition.feed;
 import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
+import com.google.common.primitives.Longs;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.util.List;
@@ -72,10 +73,7 @@ public final class FeedRepair {
             throws IOException {
         for (Source source : sources) {
             try {
-                // The replica learns from this page the base of the sequences, and a bound on what its entries skip.
-                FeedPage page = source.readPage(after);
-                long knownSequence = Math.max(after, Math.max(page.getThrough(), page.getResumeAfter()));
-                long limit = Sequences.computeNext(knownSequence, 0, lastIndex + page.getSkippedSequenceCount());
+                long limit = computeLimit(source.readPage(after), after, lastIndex);
                 long gap = fillGaps(feed, after, limit, sources);
                 if (gap == limit || source.readPage(gap).getBlocks().isEmpty()) {
                     feed.syncEntries();
@@ -86,5 +84,11 @@ public final class FeedRepair {
             }
         }
         return false;
+    }
+
+    /** Returns a bound on the sequence of {@code lastIndex}. {@code page} shows the base, and a bound on what entries skip. */
+    static long computeLimit(FeedPage page, long after, long lastIndex) {
+        long knownSequence = Longs.max(after, page.getThrough(), page.getResumeAfter(), page.getAppliedSequence());
+        return Sequences.computeNext(knownSequence, 0, lastIndex + page.getSkippedSequenceCount());
     }
 }
