@@ -12,7 +12,8 @@ Rows may omit empty last cells, and files may lack a final line ending, so the r
 
 Refusing every file without a final line ending was rejected: RFC 4180 allows it, and many programs write it. A cut inside a last cell that still looks complete gives the bytes of a valid file, so no reader can detect it. In an export the last cell holds no value of the truck.
 
-Another tester, a model, cut a file after its last separator. The row lost its time, and replaced a newer position. An empty last cell now counts if all rows above have a value there, and so does a final decimal point.
+Another tester, a model, cut a file after its last separator. The row lost its time, and replaced a newer position. An empty last time or weight now counts if all rows above have one, and so does a final decimal point.
+The first version counted an empty last cell of any column, and a further tester showed that it refused valid files. Other empty cells leave the stored value, so they store nothing wrong.
 
 ## Cost
 

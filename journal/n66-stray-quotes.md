@@ -15,7 +15,8 @@ The first version refused an export of the fuzz test, whose ids hold line breaks
 An independent tester, a model, showed that a two-line address before two numbers was refused too. Shorter lines now count only if both quotes are in the same column.
 
 A third tester, a model, broke both directions: `"123 Main St⏎Chicago, IL, 60601"` in the third column was refused, and a stray quote before a comma merged two rows. Counting valid lines was the wrong evidence, since any text is a valid id or equipment.
-Now two valid lines must have the header's width, or one must take a number, a time or a flag from between the quotes. A line that is too wide is read with its excess in the quoted column. A multi-line cell whose lines are whole rows of text columns stays ambiguous, and is refused.
+Now two valid lines must have the header's width, or one must take a number, a time or a flag from between the quotes. A line that is too wide is read with its excess in the quoted column. A further tester showed that `"Via Roma, 12⏎Milano, 20121"` before a price was still refused. So a line whose quoted separators are all followed by a space is text, unless the header is written that way too.
+`"PO 12,345⏎Weight 42,000"` in that column stays ambiguous, and is refused.
 
 ## Cost
 

@@ -62,7 +62,7 @@ final class CsvAmbiguities {
                 row.subList(quotedIndex + 1, quotedIndex + 1 + line.size() - width)
                         .clear();
             }
-            if ((allowsShortRows || row.size() >= width) && isValidLine(row)) {
+            if ((allowsShortRows || row.size() >= width) && !isProse(line) && isValidLine(row)) {
                 validCount++;
                 fullWidthCount += line.size() == width ? 1 : 0;
                 hasQuotedValue |= hasQuotedValue(row);
@@ -130,6 +130,15 @@ final class CsvAmbiguities {
             lines.removeLast();
         }
         return lines;
+    }
+
+    /** Returns whether a space follows each quoted separator of {@code line}, unlike the file's own separators. */
+    private boolean isProse(List<LineCell> line) {
+        List<LineCell> laterCells =
+                line.stream().filter(LineCell::isQuoted).skip(1).toList();
+        return !header.mayBePadded()
+                && !laterCells.isEmpty()
+                && laterCells.stream().allMatch(cell -> cell.text().startsWith(" "));
     }
 
     private boolean isValidLine(List<LineCell> row) {

@@ -67,11 +67,13 @@ final class TruncationDetector {
         return null;
     }
 
-    /** One row is enough for a time, because a row without one replaces newer values. */
+    /** Only a missing time or weight has a default. One row is enough for a time, which replaces newer values. */
     private boolean isAlwaysFilled(int index, Column column) {
         return index < minCellCount
                 && !indexesWithEmptyCell.get(index)
-                && completeRowCount >= (column.getField() == Column.OBSERVED_AT ? 1 : MIN_SAMPLE_COUNT);
+                && (column == Column.WEIGHT
+                        ? completeRowCount >= MIN_SAMPLE_COUNT
+                        : column.getField() == Column.OBSERVED_AT && completeRowCount > 0);
     }
 
     private static BadValueException createError(String evidence) {

@@ -54,7 +54,9 @@ final class DamagedFileTest {
                 "truck_id,lat,lon,address,speed,course/A,41.5,-87.5,\"12 Main St/Chicago IL\",55,90/B,42.5,-88.5,Yard,0,0/",
                 "truck_id,equipment,address,price,lat,lon/A,van,\"123 Main St/Chicago, IL, 60601\",2.1,41.5,-87.5/B,van,Yard,2,41,-87/",
                 "truck_id,equipment,address,price,lat,lon/A,van,\"Dock 4/123 Main St, Chicago, IL\",2.1,41.5,-87.5/B,van,Yard,2,41,-87/",
-                "truck_id,address,price/A,\"Main St, 12/Berlin\",2.1/B,Yard,2/"
+                "truck_id,address,price/A,\"Main St, 12/Berlin\",2.1/B,Yard,2/",
+                "truck_id,address,price,lat,lon/A,\"Via Roma, 12/Milano, 20121\",2.1,45.4,9.1/B,Yard,2,45.5,9.2/",
+                "truck_id,price,notes/A,2,\"Call first/Doors 3, 4, 5\"/B,2,/"
             })
     void readsValidRowsThatResembleHeadersOrEnclosedRows(String text) throws IOException {
         assertThat(parseText(text.replace('/', '\n')).getTruckIds()).containsExactly("A", "B");
@@ -96,7 +98,7 @@ final class DamagedFileTest {
     @ValueSource(
             strings = {
                 "truck_id,lat,lon,time/A,41,-87,1700000000/Z,41,-87,",
-                "truck_id,rating,price/A,4,2.5/B,4,2.5/C,4,2.5/Z,4,",
+                "truck_id,lat,lon,weight/A,41,-87,2/B,41,-87,2/C,41,-87,2/Z,41,-87,",
                 "truck_id,rating,price/A,4,2.5/Z,4,2."
             })
     void refusesALastRowThatEndsBeforeOrInsideItsLastValue(String text) throws IOException {
@@ -111,7 +113,7 @@ final class DamagedFileTest {
             strings = {
                 "truck_id,price,notes/A,2,x/B,2,x/C,2,x/Z,2,",
                 "truck_id,price,equipment/A,2,van/B,2,/C,2,van/D,2,van/Z,2,",
-                "truck_id,price,equipment/A,2,van/Z,2,"
+                "truck_id,price,equipment/A,2,van/B,2,van/C,2,van/Z,2,"
             })
     void readsALastRowWithAnEmptyOptionalCell(String text) throws IOException {
         assertThat(parseText(text.replace('/', '\n')).getTruckIds()).contains("Z");
@@ -200,6 +202,7 @@ final class DamagedFileTest {
                 "truck_id,notes,lat,lon/A,\"Big Red, day cab,41,-87/B,low, 102\",34,-118/",
                 "truck_id,notes,equipment,price/A,\",53,2/B,,48,3/C,\",53,4/",
                 "truck_id,notes,price,rating/A,\"call,2/B,53\",3,4/",
+                "truck_id, notes, price/A, \"call, 2/B, 53\", 3/",
                 "truck_id,notes,equipment/A,\",van/B,\",reefer/"
             })
     void refusesStrayQuotesThatEncloseRows(String text) {
