@@ -57,3 +57,20 @@ Tried and not kept: a loading zone reported 800 more bytes per candidate, 40 MB 
 that had been answered. In the fourth case one node still exited. Not built: charging every node for half of its replicas' candidates. It lowers the documented 1 KB capacity by a quarter, and `ReplicaCapacity` would have to place by the same measure.
 
 The budgets of a gateway, the captures of exports, and snapshots that are being sent or installed are outside that sum. Each is bounded, but all at their limits together exceed the heap.
+
+## Standing queries on an admitted fleet
+
+**Open.** An independent tester, a model, subscribed one query in each of 12 cities on one node with 40 partitions and uniform trucks.
+
+| heap, MB | trucks | result |
+| --- | --- | --- |
+| 512 | 160,000 | All are fresh. |
+| 512 | 190,000 | `OutOfMemoryError` after 7 answers, in 2 of 2 runs. 0.3.0 exits too. |
+| 512 | 240,000 | 5 or 6 have no fresh answer after 70 s, and `status` lists no problem. |
+| 1,024 | 400,000 | All are fresh. |
+| 1,024 | 490,000 | 3 have no fresh answer after 60 s. |
+
+By the code, `MemoryAdmission` loads two zones at once whatever the heap, a loading zone reports a fraction of what it allocates, and the admission of trucks reserves nothing for zones.
+No fix for this case has been tried. `RowGrowthTest` shows only the missing reserve for a failover.
+
+The lower capacity has a cost too: a node of 1 GB with 660,000 trucks from 0.3.0 refused updates that add a fix, and its backup restored 517,942 trucks into the same size.

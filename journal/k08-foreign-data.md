@@ -19,3 +19,5 @@ A tester's lead by the code: a replica that copied its feed before a snapshot to
 **Cost.** 41 bytes per segment and 38 per snapshot. Version 0.2.0 cannot read the new record.
 
 **Tests.** `ForeignFileTest`. `RestartsTest.logsOfTheFirstReleaseKeepTheirCursorsAndRefuseLaterOnesOfEachOther` replaces `ForeignCursorTest`, which expected the move of `computeNext` instead of a restart entry.
+
+`RestartsTest.earlierCursorOfAnotherLogOfTheFirstReleaseIsRefused` is expected to fail. No test copies a foreign feed file.

@@ -33,3 +33,17 @@ Seven of the testers' scripts had to follow a changed procedure. They were compa
 - One deletes the peers file before it reuses a configuration for a new cluster.
 - A tester's script of a rollback to one node also deletes the peers file, which [is a step of that procedure](rollback-to-one-node-waits.md).
 - The script of the moved partition expected writes without forcing. It now requires none without forcing and writes with it, which is the new rule.
+
+## After 0.3.0
+
+Five models that wrote none of the changes read the tests of the fixes that they tested.
+
+| change | as strict? |
+| --- | --- |
+| `IsolatedGatewayResumeTest.isolatedGatewayReturnsToTheOwnersThatHaveItsCuts` | No. This new test's isolation was shortened from 4 s to 3 s after it failed. The 4 s case [stays as an expected failure](k20-resets-after-partitions.md). |
+| `NumberedUpdateTest.formerOwnerFreesAWriterOfManyTrucks`, an expected failure | Replaced by a bound on the memory of all bulk writers. One such writer is still kept for its hour. |
+| `ForeignCursorTest`, an expected failure | Replaced by two cases of `RestartsTest`, of which one is expected to fail. |
+| `ModelTruck`, `GoldenClusterTest` | Yes. They follow the new rule for expired removals. |
+| `WatcherTest`, `FeedReadBudgetTest`, `CommandsIT`, `DamagedFileTest` | Stricter. |
+
+The author of the change reports that `RestartsTest.wrongClocksDoNotExhaustTheBase` is unedited but proves less, because its log now ends in the range of forced recoveries.

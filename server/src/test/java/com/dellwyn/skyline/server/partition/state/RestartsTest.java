@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartsTest {
     private static final long BASE = 300_000_000_000L;
@@ -105,6 +106,22 @@ class RestartsTest {
         index = 1;
         restartAfter(Duration.ZERO, 0);
         assertThat(Sequences.isForeign(cursor, appendUpdate())).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "all logs of version 0.1.0 had the base 0", withExceptions = AssertionError.class)
+    void earlierCursorOfAnotherLogOfTheFirstReleaseIsRefused() {
+        base = 0;
+        long foreignCursor = appendUpdate();
+        List<byte[]> equallyLongLog = Snapshots.captureState(state).get();
+
+        clusterId = "second";
+        state = Snapshots.restoreState(0, equallyLongLog);
+        restartAfter(Duration.ZERO, 0);
+
+        assertThat(Sequences.isForeign(foreignCursor, appendUpdate())
+                        || state.getRestarts().findGap(foreignCursor).isPresent())
+                .isTrue();
     }
 
     /** Version 0.3.0 skips only the time since the last entry, and must still pass this version after a downgrade. */
