@@ -20,7 +20,7 @@ final class RowGrowthTest {
     private static final int TRUCK_COUNT = 2_000;
     private static final int BATCH_SIZE = 100;
 
-    /** The fleet takes 15% of this with one fix per truck, and over 60% with 32. */
+    /** The fleet takes 20% of this with one fix per truck, and over 60% with 32. */
     private static final long HEAP_BYTES = 2 << 20;
 
     @Test
@@ -30,10 +30,17 @@ final class RowGrowthTest {
             cluster.start();
             cluster.machines.getLast().getProcess().setMaxHeapBytes(HEAP_BYTES);
             assertThat(updateFleet(simulation, cluster, 0, 1)).allMatch(UpdateResult::getApplied);
+            long initialBytes = cluster.getNode(3).getRowBytes();
 
             List<UpdateResult> results = updateFleet(simulation, cluster, 1, 32);
 
-            assertThat(results).filteredOn(UpdateResult::getApplied).hasSizeBetween(300, 600);
+            long appliedCount =
+                    results.stream().filter(UpdateResult::getApplied).count();
+            long rowBytes = cluster.getNode(3).getRowBytes();
+            assertThat(appliedCount).isBetween((long) BATCH_SIZE, 600L);
+            assertThat(rowBytes - HEAP_BYTES / 4)
+                    .as("the excess over a quarter of the heap, which only the last applied batch may cause")
+                    .isBetween(1L, (rowBytes - initialBytes) * BATCH_SIZE / appliedCount);
             assertThat(results.getLast().getError().getCode()).isEqualTo("RESOURCE_EXHAUSTED");
             assertThat(updateBatch(simulation, cluster, TRUCK_COUNT - BATCH_SIZE, 2, 1))
                     .allMatch(UpdateResult::getApplied);
