@@ -4,7 +4,7 @@
 
 **Cause.** Every feed read started at once. A page takes tens of milliseconds to decode and encode, on virtual threads, which are not preempted. An update waited behind all of them, at each of its steps.
 
-**Fix.** `PageReadQueue` admits one page of a feed or an export per two cores, fairly among clients, until the page is encoded.
+**Fix.** `PageReadQueue` admits one page of a feed or an export per two cores, fairly among clients, until the page is encoded. [Only pages with changes](leaderless-feeds-block-healthy-feeds.md) enter it.
 
 | rejected | reason |
 | --- | --- |

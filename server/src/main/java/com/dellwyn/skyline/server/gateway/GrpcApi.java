@@ -117,10 +117,11 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
 
     @Override
     public void getChanges(ChangesRequest request, StreamObserver<ChangesResponse> responses) {
+        ServiceRequestContext context = ServiceRequestContext.current();
         sendResult(
                 responses,
-                () -> pageReads.readFeedPage(
-                        ServiceRequestContext.current(), () -> fleet.getChanges(UnknownFields.requireNone(request))));
+                () -> fleet.getChanges(
+                        UnknownFields.requireNone(request), read -> pageReads.readFeedPage(context, read)));
     }
 
     @Override

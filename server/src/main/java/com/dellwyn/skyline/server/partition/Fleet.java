@@ -10,6 +10,7 @@ import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.partition.routing.Confirmation;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * A gateway's access to all partitions: validation, routing, batching and retries. Thread-safe and non-blocking.
@@ -25,6 +26,11 @@ public interface Fleet {
         void close();
     }
 
+    /** Decides when the read of a feed's page starts, or refuses it. */
+    interface PageScheduler {
+        CompletableFuture<ChangesResponse> scheduleRead(Supplier<CompletableFuture<ChangesResponse>> read);
+    }
+
     CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request);
 
     /** Returns the partition that probably owns the truck of {@code update}, or -1. It sends no message. */
@@ -37,7 +43,15 @@ public interface Fleet {
 
     CompletableFuture<GetTruckResponse> getTruck(String truckId);
 
-    CompletableFuture<ChangesResponse> getChanges(ChangesRequest request);
+    /**
+     * Calls {@code scheduler} only after a replica has reported changes to read. An empty page and an unavailable partition
+     * need almost no memory or CPU time, so they neither wait for other pages nor delay them.
+     */
+    CompletableFuture<ChangesResponse> getChanges(ChangesRequest request, PageScheduler scheduler);
+
+    default CompletableFuture<ChangesResponse> getChanges(ChangesRequest request) {
+        return getChanges(request, Supplier::get);
+    }
 
     CompletableFuture<Export> openExport();
 

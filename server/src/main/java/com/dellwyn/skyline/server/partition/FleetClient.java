@@ -93,8 +93,14 @@ public final class FleetClient implements Fleet, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<ChangesResponse> getChanges(ChangesRequest request) {
-        return startRead(() -> feedReader.readChanges(request));
+    public CompletableFuture<ChangesResponse> getChanges(ChangesRequest request, PageScheduler scheduler) {
+        return startRead(() -> feedReader.findReplicaWithChanges(request))
+                .thenCompose(nodeId -> nodeId.isPresent()
+                        ? scheduler.scheduleRead(
+                                () -> startRead(() -> feedReader.readChanges(request, nodeId.getAsInt())))
+                        : CompletableFuture.completedFuture(ChangesResponse.newBuilder()
+                                .setThrough(request.getAfter())
+                                .build()));
     }
 
     @Override

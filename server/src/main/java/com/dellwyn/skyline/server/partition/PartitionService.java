@@ -222,7 +222,9 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
                         .build();
             }
             if (sequence > request.getAfter()) {
-                return hosted.getFeed().readPage(request.getAfter(), sequence);
+                return request.getProbe()
+                        ? FeedPage.newBuilder().setThrough(sequence).build()
+                        : hosted.getFeed().readPage(request.getAfter(), sequence);
             }
             return FeedPage.newBuilder()
                     .setCoverage(

@@ -108,7 +108,11 @@ class FakeFleet implements Fleet {
     }
 
     @Override
-    public CompletableFuture<ChangesResponse> getChanges(ChangesRequest request) {
+    public CompletableFuture<ChangesResponse> getChanges(ChangesRequest request, PageScheduler scheduler) {
+        return scheduler.scheduleRead(() -> readChanges(request));
+    }
+
+    private CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {
         feedReadCount.incrementAndGet();
         return feedReadCompletion.thenApply(_ -> ChangesResponse.newBuilder()
                 .addChanges(Change.newBuilder()

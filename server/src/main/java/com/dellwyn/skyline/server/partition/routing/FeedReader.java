@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.model.Quantity;
 import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.model.Statuses;
 import com.dellwyn.skyline.server.partition.feed.FeedBlocks;
+import com.dellwyn.skyline.server.partition.routing.Leaders.Answer;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.proto.partition.FeedRequest;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -41,38 +43,54 @@ public final class FeedReader {
         this.leaders = leaders;
     }
 
-    public ChangesResponse readChanges(ChangesRequest request) {
+    /** Returns a node that has applied changes after the request's sequence, or empty if the leader confirms that there are none. */
+    public OptionalInt findReplicaWithChanges(ChangesRequest request) {
+        FeedRequest probe = createFeedRequest(request).setProbe(true).build();
+        Answer<FeedPage> answer = readWithRetries(probe, List.of());
+        return answer.response().getThrough() > request.getAfter()
+                ? OptionalInt.of(answer.nodeId())
+                : OptionalInt.empty();
+    }
+
+    /** Tries {@code firstNodeId} before the presumed leader, which may be silent. */
+    public ChangesResponse readChanges(ChangesRequest request, int firstNodeId) {
+        return FeedBlocks.decodePage(readWithRetries(createFeedRequest(request).build(), List.of(firstNodeId))
+                .response());
+    }
+
+    private FeedRequest.Builder createFeedRequest(ChangesRequest request) {
         int partition = request.getPartition();
         Quantity.requireInRange("partition", partition, 0, views.get().getPartitionCount() - 1);
         if (request.getAfter() < 0) {
             throw Statuses.createInvalidArgument("after is " + request.getAfter() + ", but must be at least 0");
         }
-        FeedRequest feedRequest = FeedRequest.newBuilder()
-                .setPartition(partition)
-                .setAfter(request.getAfter())
-                .build();
+        return FeedRequest.newBuilder().setPartition(partition).setAfter(request.getAfter());
+    }
+
+    private Answer<FeedPage> readWithRetries(FeedRequest request, List<Integer> firstNodeIds) {
+        int partition = request.getPartition();
         long startNanos = runtime.getMonotonicNs();
         Set<Integer> slowNodeIds = new LinkedHashSet<>();
         do {
-            Set<Integer> nodeIds = new LinkedHashSet<>(List.of(leaders.getLeader(partition)));
+            Set<Integer> nodeIds = new LinkedHashSet<>(firstNodeIds);
+            nodeIds.add(leaders.getLeader(partition));
             nodeIds.addAll(views.get().getReplicaNodeIds(partition));
-            Optional<FeedPage> page = readFromReplicas(feedRequest, nodeIds, ATTEMPT_TIMEOUT, slowNodeIds);
+            Optional<Answer<FeedPage>> page = readFromReplicas(request, nodeIds, ATTEMPT_TIMEOUT, slowNodeIds);
             if (page.isPresent()) {
-                return FeedBlocks.decodePage(page.get());
+                return page.get();
             }
             Tasks.sleepFor(runtime, Leaders.RETRY_DELAY);
         } while (runtime.getMonotonicNs() - startNanos < TIMEOUT.toNanos());
         return slowNodeIds.stream()
                 .findFirst()
-                .flatMap(nodeId -> readFromReplicas(feedRequest, Set.of(nodeId), SLOW_REPLICA_TIMEOUT, new HashSet<>()))
-                .map(FeedBlocks::decodePage)
+                .flatMap(nodeId -> readFromReplicas(request, Set.of(nodeId), SLOW_REPLICA_TIMEOUT, new HashSet<>()))
                 .orElseThrow(() -> Tasks.createUnavailable(
                         "no reachable replica of partition %d can serve the changes after sequence %d"
                                 .formatted(partition, request.getAfter())));
     }
 
     /** Returns empty if a replica that did not answer may have the page. Adds the reachable ones that time out to {@code slowNodeIds}. */
-    private Optional<FeedPage> readFromReplicas(
+    private Optional<Answer<FeedPage>> readFromReplicas(
             FeedRequest request, Set<Integer> nodeIds, Duration timeout, Set<Integer> slowNodeIds) {
         int partition = request.getPartition();
         List<Integer> replicaNodeIds = views.get().getReplicaNodeIds(partition);
@@ -94,7 +112,7 @@ public final class FeedReader {
             Sequences.requireSameLog("after", request.getAfter(), page.getThrough());
             switch (page.getCoverage()) {
                 case COVERED -> {
-                    return Optional.of(page);
+                    return Optional.of(new Answer<>(nodeId, page));
                 }
                 case NOT_REACHED -> throw createOutOfRange(request, "has only reached sequence " + page.getThrough());
                 case SKIPPED ->

@@ -97,7 +97,8 @@ class SlowLinkReadTest extends PartitionsGrpc.PartitionsImplBase {
     private CompletableFuture<ChangesResponse> startFeedRead() {
         FeedReader reader = new FeedReader(peers, () -> view, new Leaders(peers, () -> view));
         return CompletableFuture.supplyAsync(
-                () -> reader.readChanges(ChangesRequest.getDefaultInstance()), gateway::startVirtualThread);
+                () -> reader.readChanges(ChangesRequest.getDefaultInstance(), NODE_IDS.getFirst()),
+                gateway::startVirtualThread);
     }
 
     private CompletableFuture<Map<ByteString, Ownership>> startSearch() {
