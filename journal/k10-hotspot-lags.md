@@ -1,6 +1,6 @@
 # K10: `hotspot` lagged by 7 to 22 s
 
-**Admitted by** the repository ([the first search](hotspot-regression.md)). **The main cause is fixed. The maximum still passed 2 s in two of three runs.**
+**Admitted by** the repository ([the first search](hotspot-regression.md)). **Two causes are fixed. The maximum still passed 2 s in two of three runs, both on a contended host.**
 
 ## Search
 
@@ -41,10 +41,29 @@ The flag is removed. `bench --workload hotspot --scale 1 --warmup 35 --duration 
 
 **Cost.** The flag had shortened [a restart of all nodes](cold-gateways.md#gains) at scale 0.02 by about 2.5 s. That was not measured again.
 
+## The division of the port's zone
+
+Answers then still lagged by 1.6 to 3.5 s while control divided the port's zone. Its successors [followed the log on one thread, and were ready before they had caught up](k16-stalled-queries.md).
+They also stayed on one thread until their utilization was first measured. With those fixes and [the limit per partition](k11-overlap-collapses.md), the maximum during the division fell from 2.71 and 2.09 s to
+0.98 and 0.85 s (seeds 81001 and 81002, host waits of 6 to 45 s). The changes were not measured apart.
+
+The command above, alternating, on a host that was mostly contended. No verified answer was wrong.
+
+| build | seed | host wait, s | updates/s | freshness p99 / max, ms | ack p99, ms | maximum in the warm-up, s | queries reset |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 82001 | 693 | 57,843 | 1,498 / 10,784 | 4,383 | 9.3 | 210 |
+| after | 82001 | 162 | 60,527 | 466 / **2,206** | 571 | 3.6 | 201 |
+| 0.3.0 | 82002 | 387 | 59,955 | 1,044 / 10,134 | 238 | 10.7 | 0 |
+| after | 82002 | 534 | **55,435**, and 59 failed | 860 / **3,349** | 13,009 | 2.5 | 36 |
+| 0.3.0 | 82003 | 371 | 57,562 | 1,449 / 6,170 | 3,996 | 9.0 | 753 |
+| after | 82003 | 27 | 60,075 | 293 / 1,371 | 158 | 2.0 | 508 |
+
+The host waits of a pair differ too much to give the size of the gain.
+
 ## Open
 
-Answers lag by 1.6 to 3.5 s while new zones follow their predecessor's log, 25 to 40 s into the load, which is when control divides the port's zone. The run with the most host wait lagged without that.
-Nothing slows writers for one zone ([K11](k11-overlap-collapses.md)) or [at the start of a load](n81-late-at-start-of-load.md).
+A successor subscribes to the partitions only after its queries have moved to it, and they wait for its first own cut. That took 0.3 to 2.5 s in these runs, and coincides with the maxima of seed 82001.
+A successor that leaves the log early resets its queries.
 
 **Tests.** `VectorKernelsTest.kernelsKeepTheDefaultCompileThresholds` checks only the flags, since the compiler's result varies between runs.
-`AdmissionFreshnessTest.smallLossOfCapacityInOneZoneStaysFresh` is expected to fail.
+`SlowZoneTest.queriesAdvanceWhileASuccessorWaitsForItsFirstOwnCut` is expected to fail.

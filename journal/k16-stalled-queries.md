@@ -16,6 +16,8 @@ It had reported itself ready with its first cut, so queries moved to it, and wai
 - A zone is ready only after a tick of under 300 ms, or after it has been live for 4 s.
 - A zone shares its batches between threads until it has been live for 4 s.
 
+The first version discarded such a successor as superseded when the map changed, and followed again. Its test missed that, because no time passed between its checks. The zone is now kept until it has had a client.
+
 Merging the log's entries was rejected without a run: a batch must not reuse a slot for another id, and consecutive entries do.
 
 Read without a find: the holds and deferrals of a relocation, the window of openings, chains of refetches, and the rotation of openings among gateways. Each has a bound.

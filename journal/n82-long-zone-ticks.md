@@ -12,10 +12,10 @@
 Moves run in groups of 64, with equal shares per gateway, between which ticks run. After a tick, further groups of moves and openings start for at most 250 ms.
 
 The backlog is not sliced. A longer batch costs less per update, so slices would publish more often but fall further behind. It is [bounded at admission](k11-overlap-collapses.md) instead.
-On `overlap` at scale 1.0, the longest of the last 22 logged ticks fell from 8.3 to 1.1 s, in one run each.
+On `overlap` at scale 1.0, seed 82004, the longest tick fell from 4.7 to 1.9 s, in one run each.
 
 **Cost.** Among dense trucks, [a move in a small group costs more](dense-overlap.md), so a mass move ends later. That was not measured.
 
-**Open.** One group, one rebuild of a zone and the first backlog of a much costlier load are still single steps, and can take seconds.
+**Open.** One group, one rebuild of a zone and the first backlog of a much costlier load are still single steps, and can take seconds: [10 s in one repricing](n80-heavy-writer-on-other-gateway.md).
 
 **Test.** `ZoneQueriesTest.runsManyMovesInGroupsBetweenWhichTicksRun`.

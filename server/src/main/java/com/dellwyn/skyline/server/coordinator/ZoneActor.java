@@ -78,6 +78,11 @@ final class ZoneActor {
                 : Optional.empty();
     }
 
+    /** See {@link ZoneLifecycle#isTooSlowToFollow}. */
+    boolean isTooSlowToFollow() {
+        return lifecycle.isTooSlowToFollow();
+    }
+
     /** Returns whether a task threw. The zone's state is then unknown, so it publishes nothing more. */
     boolean hasFailed() {
         return hasFailed;

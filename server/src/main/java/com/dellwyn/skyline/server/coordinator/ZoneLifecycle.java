@@ -90,6 +90,7 @@ final class ZoneLifecycle {
     private volatile boolean isInBackground;
     private volatile boolean isColdStart;
     private volatile long stateStartNs;
+    private volatile boolean isTooSlowToFollow;
     private boolean hasCaughtUp;
     private boolean isLoadingCold;
     private boolean hasTakenOver;
@@ -144,6 +145,11 @@ final class ZoneLifecycle {
         return state != ZoneState.LIVE || services.runtime().getMonotonicNs() - stateStartNs < STARTUP_DURATION_NS;
     }
 
+    /** Returns whether the zone has left a log that it could not keep up with, and has not been live with a client since. Thread-safe. */
+    boolean isTooSlowToFollow() {
+        return isTooSlowToFollow;
+    }
+
     /** Returns whether queries that move here get current answers. */
     boolean isReady() {
         return hasCaughtUp || !isStarting();
@@ -169,6 +175,9 @@ final class ZoneLifecycle {
             case TAKING_OVER, STOPPED -> {}
         }
         queries.finishTick();
+        if (state == ZoneState.LIVE && queries.hasClients()) {
+            isTooSlowToFollow = false;
+        }
         if (state != ZoneState.LIVE || !hasCaughtUp) {
             hasCaughtUp = wasServing && services.runtime().getMonotonicNs() - startNs < CAUGHT_UP_TICK_NS;
         }
@@ -271,6 +280,7 @@ final class ZoneLifecycle {
         } else if (StartPolicy.isFallingBehind(lastReplayEntryCount, lastReplayDurationNs, entries.size())) {
             logProgress("cannot keep up with the log, and skips %d cuts".formatted(entries.size()));
             keepsFollowing = false;
+            isTooSlowToFollow = true;
         } else if (!entries.isEmpty()) {
             entries.forEach(zone.getAssembler()::restoreEntry);
             replayEntries(entries, liveLog.listSpecs());

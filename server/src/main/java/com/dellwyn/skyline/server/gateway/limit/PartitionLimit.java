@@ -39,10 +39,13 @@ final class PartitionLimit {
     private static final double MAX_RATE_FACTOR = 2;
     private static final double RATE_TIME_CONSTANT_S = 1;
 
+    /** The pause between two batches of a writer is no sign of a lower capacity. */
+    private static final double IDLE_RATE_TIME_CONSTANT_S = 20;
+
     /** The allowance that unused time saves. */
     private static final double MAX_CREDIT_S = 0.1;
 
-    /** A limit ends when the backlog has been short and no update has waited for this long. */
+    /** A limit ends when the backlog has been short for this long, also if updates wait. */
     private static final double RELEASE_DELAY_S = 3;
 
     private record Acknowledgements(int updateCount, double timeS) {}
@@ -74,13 +77,13 @@ final class PartitionLimit {
     }
 
     /** Advances the limit by {@code elapsedS}. {@code ageS} is the age of the backlog, or 0 if none is reported. */
-    void advanceTime(double elapsedS, double ageS, boolean hasWaitingUpdates) {
+    void advanceTime(double elapsedS, double ageS) {
         if (!isActive()) {
             targetS = MIN_TARGET_S;
             allowance = 0;
         }
         timeS += elapsedS;
-        if (ageS >= ACTIVATION_AGE_S || hasWaitingUpdates) {
+        if (ageS >= ACTIVATION_AGE_S) {
             releaseTimeS = timeS + RELEASE_DELAY_S;
         }
         measureAppliedRate(elapsedS, Math.max(ageS, UNREPORTED_AGE_S));
@@ -96,12 +99,12 @@ final class PartitionLimit {
     }
 
     private void measureAppliedRate(double elapsedS, double ageS) {
+        appliedRate *= Math.exp(-elapsedS / (unapplied.isEmpty() ? IDLE_RATE_TIME_CONSTANT_S : RATE_TIME_CONSTANT_S));
         if (newCount > 0) {
             unapplied.add(new Acknowledgements(newCount, timeS));
             unappliedCount += newCount;
             newCount = 0;
         }
-        appliedRate *= Math.exp(-elapsedS / RATE_TIME_CONSTANT_S);
         while (!unapplied.isEmpty() && timeS - unapplied.element().timeS() >= ageS) {
             Acknowledgements applied = unapplied.remove();
             unappliedCount -= applied.updateCount();

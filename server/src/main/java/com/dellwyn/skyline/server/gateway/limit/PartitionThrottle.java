@@ -144,11 +144,7 @@ final class PartitionThrottle {
         lastPollNs = nowNs;
         Map<Integer, Long> agesNs = backlogs.get().map(ClusterBacklog::agesNs).orElse(Map.of());
         queues.forEach((partition, queue) -> {
-            queue.limit()
-                    .advanceTime(
-                            elapsedS,
-                            agesNs.getOrDefault(partition, 0L) / 1e9,
-                            !queue.updates().isEmpty());
+            queue.limit().advanceTime(elapsedS, agesNs.getOrDefault(partition, 0L) / 1e9);
             decideUpdates(queue, nowNs);
         });
         limitedCount = (int) queues.values().stream()

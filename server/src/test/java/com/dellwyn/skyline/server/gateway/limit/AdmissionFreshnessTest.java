@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -61,6 +63,7 @@ final class AdmissionFreshnessTest {
                     HttpRequest.of(HttpMethod.POST, "/v1/updates"))
             .serverConfigurator(server -> server.requestTimeoutMillis(0))
             .build();
+    private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
     private final Queue<Long> unappliedAckTimesNs = new ArrayDeque<>();
     private Lag reportedLag = Lag.LAG_NONE;
     private int reportedBacklogMs;
@@ -75,7 +78,7 @@ final class AdmissionFreshnessTest {
             this::createBacklog,
             process.createUrgentScheduler("gateway"),
             process,
-            new SimpleMeterRegistry());
+            registry);
 
     @BeforeEach
     void establishBaseline() {
@@ -91,6 +94,17 @@ final class AdmissionFreshnessTest {
     void burstThroughAGatewayWithoutQueriesStaysFresh() {
         hasQueries = false;
         burstThroughAGatewayWithQueriesStaysFresh();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the first windows of a burst are admitted by count, whatever they cost",
+            withExceptions = AssertionError.class)
+    void costlyBurstOnAnIdleClusterStaysFresh() {
+        hasQueries = false;
+        var _ = measureMaxLag(5, 0, STEADY_RATE);
+
+        assertThat(measureMaxLag(10, STEADY_RATE, STEADY_RATE / 10)).isLessThan(PROMISED_LAG);
     }
 
     @Test
@@ -153,6 +167,31 @@ final class AdmissionFreshnessTest {
         unappliedAckTimesNs.clear();
 
         assertThat(measureMaxLag(10, STEADY_RATE, appliedRate)).isLessThan(PROMISED_LAG);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void periodicBatchesAreNotRefusedForShortBacklogs(boolean hasBacklogAfterEachBatch) {
+        var _ = measureMaxLag(60, 0, STEADY_RATE);
+        isOnlyOneZoneSlow = true;
+        UpdateRequest batch = UpdateRequest.newBuilder()
+                .addAllUpdates(Collections.nCopies(500, createUpdate(SLOW_PARTITION)))
+                .build();
+        acknowledgedCount = 0;
+
+        for (int index = 0; index < 10; index++) {
+            var _ = sendRequest(batch);
+            simulation.runFor(Duration.ofMillis(1_100));
+            unappliedAckTimesNs.clear();
+            reportedBacklogMs = index == 0 || hasBacklogAfterEachBatch ? 500 : 0;
+            simulation.runFor(Duration.ofMillis(200));
+            reportedBacklogMs = 0;
+            simulation.runFor(Duration.ofMillis(1_200));
+        }
+
+        assertThat(acknowledgedCount).isEqualTo(10L * batch.getUpdatesCount());
+        assertThat(registry.get("skyline.gateway.limited.partitions").gauge().value())
+                .isEqualTo(hasBacklogAfterEachBatch ? 1 : 0);
     }
 
     @Test

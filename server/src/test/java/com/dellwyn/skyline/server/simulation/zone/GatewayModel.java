@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,14 @@ final class GatewayModel {
 
     boolean haveAllReached(List<Long> cut) {
         return queries.stream().allMatch(query -> !query.cut.isEmpty() && covers(query.cut, cut));
+    }
+
+    /** Returns a condition like {@link #haveAllReached} that ignores the queries which subscribe after this call. */
+    BooleanSupplier createReachedCondition(List<Long> cut) {
+        List<Query> currentQueries = List.copyOf(queries);
+        return () -> currentQueries.stream()
+                .filter(queries::contains)
+                .allMatch(query -> !query.cut.isEmpty() && covers(query.cut, cut));
     }
 
     static boolean covers(List<Long> cut, List<Long> other) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.server.backlog.BacklogMonitor;
 import com.dellwyn.skyline.server.backlog.ClusterBacklog;
 import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.proto.SealedBatches;
+import com.dellwyn.skyline.server.proto.ZoneBatch;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A zone on node 1, on nodes whose evaluation of a cut takes a given virtual time. */
 final class SlowZoneTest {
@@ -44,11 +47,7 @@ final class SlowZoneTest {
                 8_001,
                 READY_TIMEOUT);
 
-        for (int count = 0; count < 20; count++) {
-            List<Long> cut = fleet.getCut();
-            assertThat(simulation.runUntil(() -> gateway.haveAllReached(cut), PROMISED_LAG))
-                    .isTrue();
-        }
+        assertQueriesStayFresh();
     }
 
     @Test
@@ -62,6 +61,23 @@ final class SlowZoneTest {
         List<Long> cut = fleet.getCut();
         assertThat(simulation.runUntil(() -> gateway.haveAllReached(cut), PROMISED_LAG))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a successor subscribes to the partitions only after its queries have moved to it",
+            withExceptions = AssertionError.class)
+    void queriesAdvanceWhileASuccessorWaitsForItsFirstOwnCut() {
+        cluster.network.setResponseDelay(response -> response instanceof SealedBatches sealed
+                        && sealed.getBatchesList().stream()
+                                .anyMatch(batch -> batch.getKind() == ZoneBatch.Kind.KIND_SNAPSHOT)
+                ? Duration.ofSeconds(3)
+                : Duration.ZERO);
+
+        cluster.changeMap(
+                KdTree.create(tile -> new KdTree.Leaf(tile, List.of(tile.face() == 0 ? 2 : 1))), 10, 11, READY_TIMEOUT);
+
+        assertQueriesStayFresh();
     }
 
     @Test
@@ -117,6 +133,14 @@ final class SlowZoneTest {
         simulation.runFor(Duration.ofMillis(600));
 
         assertThat(measureMaxBacklog(Duration.ofSeconds(1))).isZero();
+    }
+
+    private void assertQueriesStayFresh() {
+        for (int count = 0; count < 20; count++) {
+            simulation.runFor(STEP);
+            assertThat(simulation.runUntil(gateway.createReachedCondition(fleet.getCut()), PROMISED_LAG))
+                    .isTrue();
+        }
     }
 
     private ZoneNode getNode(int nodeId) {
