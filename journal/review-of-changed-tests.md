@@ -47,3 +47,8 @@ Five models that wrote none of the changes read the tests of the fixes that they
 | `WatcherTest`, `FeedReadBudgetTest`, `CommandsIT`, `DamagedFileTest` | Stricter. |
 
 The author of the change reports that `RestartsTest.wrongClocksDoNotExhaustTheBase` is unedited but proves less, because its log now ends in the range of forced recoveries.
+
+A sixth model checked the last changes.
+
+- `RowGrowthTest` expected at least 300 grown trucks, and rows that are a byte larger reach the limit after 200. It now requires the refusal at the first batch past a quarter of the heap, which is stricter. The reviewer asked for the floor of 200, against an overcount of rows.
+- `BackupIT`, `ExportRestoreTest` and `HttpApiTest` are as strict for `--old-export` as they were for the guess that it replaced. Only JSON Lines tests the option end to end.

@@ -37,7 +37,7 @@ final class RowGrowthTest {
             long appliedCount =
                     results.stream().filter(UpdateResult::getApplied).count();
             long rowBytes = cluster.getNode(3).getRowBytes();
-            assertThat(appliedCount).isBetween((long) BATCH_SIZE, 600L);
+            assertThat(appliedCount).isBetween(200L, 600L);
             assertThat(rowBytes - HEAP_BYTES / 4)
                     .as("the excess over a quarter of the heap, which only the last applied batch may cause")
                     .isBetween(1L, (rowBytes - initialBytes) * BATCH_SIZE / appliedCount);
