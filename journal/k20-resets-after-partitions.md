@@ -22,7 +22,8 @@ Resets among 69 queries in three faults of 4 s, for seeds 1 to 6:
 **Test.** `IsolatedGatewayResumeTest.isolatedGatewayReturnsToTheOwnersThatHaveItsCuts`. It has no reset in seeds 1 to 8, and fails without the fix.
 Its isolations first lasted 4 s, which passed 16 seeds, and then failed 9 of 14 after other commits. In the two failures that were traced, a stale client reconnected just after the repair.
 In one, that left the owner's zone without users for a moment, so it started again from the fallback's log and lost its own history.
-The test now isolates for 3 s, after which no client reconnects. The scenario of 4 s stays as `clientsThatLeaveAnIsolatedGatewayResume`, expected to fail.
+The test now isolates for 3 s, after which no client reconnects. The scenario of 4 s stayed as `clientsThatLeaveAnIsolatedGatewayResume`, expected to fail.
+It passes its 8 seeds again since the later fixes of followers and successors, and is a regular test. Which of those fixes did it was not traced.
 
 **Real processes show no gain.** `bench --workload anticorrelated --scale 0.01 --partitions 8 --fault partition --seed 88101` ran on 4 vCPUs of a machine with load averages of 55 to 100.
 Its Java clients leave a cut-off gateway, so they seldom meet this cause. For the first partition of each run:

@@ -37,9 +37,6 @@ final class IsolatedGatewayResumeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a client that leaves the isolated gateway can be reset",
-            withExceptions = AssertionError.class)
     void clientsThatLeaveAnIsolatedGatewayResume() {
         for (long seed = 1; seed <= SEED_COUNT; seed++) {
             runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
