@@ -32,7 +32,8 @@ rule asks which control nodes joined after the fork. An id per Raft term would a
 
 **Bugs of this fix,** from the scripts of another tester, a model.
 
-- A stopped node refused a control group that had run on old disks and then replaced a node. It now follows a group with a voter that it knows as a control host.
+- A stopped node refused a control group that had run on old disks and then replaced a node. It now follows a group of whose voters it knows a majority as control hosts.
+  The first version required one known voter, and lost data: later nodes that had only been paused still listed a restored node, and overwrote 31 to 82 of 100 acknowledged trucks. A further tester, a model, found that (`pausedLaterNodesDoNotOverwriteARestoredNodeWhosePeersAreDown`).
 - A later node was admitted if the restored cluster had moved its replicas as often. With a pause at the right moment it then led a partition, and 36 of 400 acknowledged trucks were lost.
   Every partition that its view gives it now counts as a claim, whatever the generation (`ViewOffersTest`). The cost: if control returns to old disks during a new node's first move, that node may have to start empty.
   A later node with only a control replica, or only replicas that its view has already moved away, is still admitted. It deletes them within seconds, and no run has assigned one to it before that.

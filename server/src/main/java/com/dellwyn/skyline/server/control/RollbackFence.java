@@ -9,7 +9,7 @@ import com.dellwyn.skyline.server.proto.ReportResponse;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,15 +143,16 @@ final class RollbackFence {
     }
 
     /**
-     * A control group on old disks has forked too, and merges the views. It has a voter that this node knows as a control
-     * host, whereas a group of later nodes works only without the restored ones.
+     * A control group on old disks has forked too, and merges the views. This node knows most of its voters as control
+     * hosts. Fewer are not enough, because later nodes that have a majority can still list a restored node as a voter.
      */
     private boolean refusesControlGroup(ClusterState state) {
-        boolean hasKnownVoter = state.getControlGroup().getMovingSinceVersion() == 0
-                && !Collections.disjoint(
-                        StateView.getVoterNodeIds(state.getControlGroup()),
-                        StateView.getHostNodeIds(views.get().getState().getControlGroup()));
-        boolean isRefused = !hasKnownVoter
+        Collection<Integer> voterIds = StateView.getVoterNodeIds(state.getControlGroup());
+        Collection<Integer> knownIds =
+                StateView.getHostNodeIds(views.get().getState().getControlGroup());
+        boolean hasKnownMajority = state.getControlGroup().getMovingSinceVersion() == 0
+                && 2 * voterIds.stream().filter(knownIds::contains).count() > voterIds.size();
+        boolean isRefused = !hasKnownMajority
                 && StateView.getHostNodeIds(state.getControlGroup()).stream()
                         .anyMatch(nodeId -> Lineage.hasJoinedAfterFork(
                                 nodeId, state, views.get().getState()));

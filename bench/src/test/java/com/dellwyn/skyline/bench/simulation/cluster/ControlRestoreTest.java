@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -212,6 +213,29 @@ final class ControlRestoreTest {
         });
     }
 
+    /** Their state still lists node 3 as a control voter, and they have a majority without it. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 1})
+    void pausedLaterNodesDoNotOverwriteARestoredNodeWhosePeersAreDown(int restoredId) {
+        OperatedCluster.runSeeds(3, operator -> {
+            List<Integer> laterIds = rollBackReplacements(operator, 2, ALL_SEED_IDS, true);
+            operator.startNodes(FIRST_IDS);
+            operator.waitUntilReady(FIRST_IDS);
+            List<Update> fleet = operator.storeFleet(1);
+            operator.killNodes(FIRST_IDS);
+            var _ = laterIds.stream().map(operator.cluster::expectExit).toList();
+
+            operator.startNodes(Stream.of(restoredId, 3).distinct().toList());
+            operator.runFor(8);
+            laterIds.forEach(id -> operator.getMachine(id).getProcess().setPaused(false));
+            operator.runFor(30);
+            operator.startNodes(restoredId == 3 ? List.of(1, 2) : List.of(2));
+            operator.runFor(15);
+
+            FIRST_IDS.forEach(id -> assertThat(operator.exportFleet(id)).hasSameElementsAs(fleet));
+        });
+    }
+
     /** Its placements then have no higher generation than those of the restored cluster. */
     @Test
     void laterNodeExitsAfterTheRestoredClusterHasMovedItsReplicasToo() {
@@ -260,6 +284,11 @@ final class ControlRestoreTest {
     /** Replaces nodes by later ones, stops all, and restores the first nodes' earlier disks. Returns the later nodes. */
     private static List<Integer> rollBackReplacements(
             OperatedCluster operator, int replacedCount, List<Integer> seedIds) {
+        return rollBackReplacements(operator, replacedCount, seedIds, false);
+    }
+
+    private static List<Integer> rollBackReplacements(
+            OperatedCluster operator, int replacedCount, List<Integer> seedIds, boolean pausesLaterNodes) {
         List<Integer> laterIds = List.of(4, 5, 6).subList(0, replacedCount);
         operator.cluster.start();
         operator.storeFleet(1);
@@ -273,7 +302,11 @@ final class ControlRestoreTest {
         FIRST_IDS.subList(0, replacedCount).forEach(id -> operator.drainNode(id, 4));
         operator.storeFleet(4);
         operator.killNodes(FIRST_IDS);
-        operator.killNodes(laterIds);
+        if (pausesLaterNodes) {
+            laterIds.forEach(id -> operator.getMachine(id).getProcess().setPaused(true));
+        } else {
+            operator.killNodes(laterIds);
+        }
         operator.setSeeds(seedIds);
         copies.forEach((id, copy) -> operator.getMachine(id).restoreDisk(copy));
         operator.runFor(2);
