@@ -15,13 +15,16 @@ The first version refused an export of the fuzz test, whose ids hold line breaks
 An independent tester, a model, showed that a two-line address before two numbers was refused too. Shorter lines now count only if both quotes are in the same column.
 
 A third tester, a model, broke both directions: `"123 Main St⏎Chicago, IL, 60601"` in the third column was refused, and a stray quote before a comma merged two rows. Counting valid lines was the wrong evidence, since any text is a valid id or equipment.
-Now two valid lines must have the header's width, or one must take a number, a time or a flag from between the quotes. A line that is too wide is read with its excess in the quoted column. A further tester showed that `"Via Roma, 12⏎Milano, 20121"` before a price was still refused. So a line whose quoted separators are all followed by a space is text, unless the header is written that way too.
+Now two valid lines must have the header's width, or one must take a number, a time or a flag from between the quotes. A line that is too wide is read with its excess in the quoted column. A further tester showed that `"Via Roma, 12⏎Milano, 20121"` before a price was still refused. So a line whose quoted separators were all followed by a space counted as text, unless the header was written that way too.
+
+That rule brought the bug back in 0.4.0, as a model tester showed: one such line was enough, so `"Big Red, day cab` hid the row below it, and the header says nothing about the padding of rows. Now the whole row is judged. It is text only if
+white space follows every separator in its multi-line cells, and no separator between its cells. The parser trims cells, so `CsvRows` keeps the unparsed text of such rows.
 `"PO 12,345⏎Weight 42,000"` in that column stays ambiguous, and is refused.
 
 ## Cost
 
-None for rows on one line, beyond a scan for line breaks.
+A scan for line breaks, and one copy of each character into a buffer of one batch. In a padded file, a two-line address that also reads as two rows is refused.
 
 ## Tests
 
-`DamagedFileTest.refusesStrayQuotesThatEncloseRows`.
+`DamagedFileTest.refusesStrayQuotesThatEncloseRows`, `strayQuotesAreRefusedForEveryColumnTextAndPadding` and `paddingIsJudgedPerRowInALargeFile`.

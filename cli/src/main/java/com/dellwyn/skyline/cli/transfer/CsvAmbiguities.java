@@ -30,22 +30,28 @@ final class CsvAmbiguities {
     private final CsvHeader header;
     private final CsvRowParser parser;
     private final String separator;
+    private final Pattern paddedSeparator;
+    private final Pattern unpaddedSeparator;
 
     /** Each check overwrites the last result of {@code parser}. */
     CsvAmbiguities(CsvHeader header, CsvRowParser parser) {
         this.header = header;
         this.parser = parser;
         separator = header.format().getDelimiterString();
+        paddedSeparator = Pattern.compile(Pattern.quote(separator) + " ");
+        unpaddedSeparator = Pattern.compile(Pattern.quote(separator) + "(?![ \r\n])");
     }
 
     /**
      * Returns whether a quoted cell spans lines of which at least two are valid rows without the quotes. Ids and addresses
      * may hold line breaks and separators, so two such lines must have the header's width, or one must take a number, a
      * time or a flag from between the quotes.
+     *
+     * @param source the row as it is written in the file, if it spans lines
      */
-    boolean hasEnclosedRows(List<String> cells) {
+    boolean hasEnclosedRows(List<String> cells, String source) {
         int quotedIndex = Iterables.indexOf(cells, LINE_BREAKS::matchesAnyOf);
-        if (quotedIndex < 0) {
+        if (quotedIndex < 0 || isProse(cells, source)) {
             return false;
         }
         int width = header.names().size();
@@ -62,7 +68,7 @@ final class CsvAmbiguities {
                 row.subList(quotedIndex + 1, quotedIndex + 1 + line.size() - width)
                         .clear();
             }
-            if ((allowsShortRows || row.size() >= width) && !isProse(line) && isValidLine(row)) {
+            if ((allowsShortRows || row.size() >= width) && isValidLine(row)) {
                 validCount++;
                 fullWidthCount += line.size() == width ? 1 : 0;
                 hasQuotedValue |= hasQuotedValue(row);
@@ -132,13 +138,20 @@ final class CsvAmbiguities {
         return lines;
     }
 
-    /** Returns whether a space follows each quoted separator of {@code line}, unlike the file's own separators. */
-    private boolean isProse(List<LineCell> line) {
-        List<LineCell> laterCells =
-                line.stream().filter(LineCell::isQuoted).skip(1).toList();
-        return !header.mayBePadded()
-                && !laterCells.isEmpty()
-                && laterCells.stream().allMatch(cell -> cell.text().startsWith(" "));
+    /**
+     * Returns whether white space follows every separator in the multi-line cells, and none between the cells. Enclosed
+     * rows would have separators like those between the cells.
+     */
+    private boolean isProse(List<String> cells, String source) {
+        long paddedCount = 0;
+        for (String cell : cells) {
+            if (LINE_BREAKS.matchesAnyOf(cell)
+                    && unpaddedSeparator.matcher(cell).find()) {
+                return false;
+            }
+            paddedCount += paddedSeparator.matcher(cell).results().count();
+        }
+        return paddedSeparator.matcher(source).results().count() == paddedCount;
     }
 
     private boolean isValidLine(List<LineCell> row) {

@@ -23,15 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param lineNumber 0 for a file without a header, whose columns are named by their positions
  * @param columns the column of each name, or null where it is not read
  * @param skippedLineCount the number of lines with text above the header
- * @param mayBePadded whether a space may follow the separators of a row
  */
 record CsvHeader(
-        CSVFormat format,
-        long lineNumber,
-        List<String> names,
-        List<@Nullable Column> columns,
-        int skippedLineCount,
-        boolean mayBePadded) {
+        CSVFormat format, long lineNumber, List<String> names, List<@Nullable Column> columns, int skippedLineCount) {
 
     private static final int MAX_LINE_NUMBER = 100;
 
@@ -70,17 +64,11 @@ record CsvHeader(
                         .toList();
                 boolean hasId = columns.contains(Column.TRUCK_ID);
                 if (hasId ? columns.size() > 1 : !columns.isEmpty() && mapping.getTruckId() != null) {
-                    return createHeader(
-                            format,
-                            lineNumber,
-                            names,
-                            skippedLineCount,
-                            line.contains(format.getDelimiterString() + " "),
-                            mapping);
+                    return createHeader(format, lineNumber, names, skippedLineCount, mapping);
                 }
                 if (fallback.isEmpty() && !columns.isEmpty() && names.size() > 1) {
                     int fallbackLineNumber = lineNumber;
-                    fallback = Optional.of(() -> createHeader(format, fallbackLineNumber, names, 0, true, mapping));
+                    fallback = Optional.of(() -> createHeader(format, fallbackLineNumber, names, 0, mapping));
                 }
             }
             if (!Column.normalizeName(line).isEmpty()) {
@@ -109,7 +97,7 @@ record CsvHeader(
                     List<String> names = IntStream.rangeClosed(1, cellCount)
                             .mapToObj(Integer::toString)
                             .toList();
-                    return createHeader(format, 0, names, 0, true, mapping);
+                    return createHeader(format, 0, names, 0, mapping);
                 }
             }
         }
@@ -177,7 +165,7 @@ record CsvHeader(
                         && !DIGITS.matchesAnyOf(idCell)
                         && !Collections.disjoint(namedColumns, columns)
                         && !isValidData.test(row);
-        return isHeader ? createHeader(format, rowLineNumber, rowNames, 0, true, mapping) : null;
+        return isHeader ? createHeader(format, rowLineNumber, rowNames, 0, mapping) : null;
     }
 
     /**
@@ -244,14 +232,9 @@ record CsvHeader(
     }
 
     private static CsvHeader createHeader(
-            CSVFormat format,
-            long lineNumber,
-            List<String> names,
-            int skippedLineCount,
-            boolean mayBePadded,
-            ColumnMapping mapping) {
+            CSVFormat format, long lineNumber, List<String> names, int skippedLineCount, ColumnMapping mapping) {
         try {
-            return new CsvHeader(format, lineNumber, names, mapping.resolveNames(names), skippedLineCount, mayBePadded);
+            return new CsvHeader(format, lineNumber, names, mapping.resolveNames(names), skippedLineCount);
         } catch (BadValueException e) {
             throw new IllegalArgumentException(
                     (lineNumber == 0 ? "" : "line " + lineNumber + ": ") + e.getMessage(), e);

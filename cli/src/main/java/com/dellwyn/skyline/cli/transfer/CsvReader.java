@@ -52,8 +52,8 @@ final class CsvReader {
             sink.onNote("The header is at line " + header.lineNumber() + ". The lines above it were skipped.");
         }
         new CsvRows(reader, header)
-                .forEachRow((cells, lineNumber, isLast) ->
-                        readRow(cells, lineNumber, !isLast || hasFinalLineEnding.getAsBoolean()));
+                .forEachRow((cells, source, lineNumber, isLast) ->
+                        readRow(cells, source, lineNumber, !isLast || hasFinalLineEnding.getAsBoolean()));
 
         passUpdates();
         return rowCount;
@@ -71,11 +71,11 @@ final class CsvReader {
         return new Section(header, parser, new CsvAmbiguities(header, parser), new TruncationDetector(header));
     }
 
-    private void readRow(List<String> cells, long lineNumber, boolean hasLineEnding) {
+    private void readRow(List<String> cells, String source, long lineNumber, boolean hasLineEnding) {
         if (isBlank(cells) || section.header.isRepeatedBy(cells)) {
             return;
         }
-        if (section.ambiguities.hasEnclosedRows(cells)) {
+        if (section.ambiguities.hasEnclosedRows(cells, source)) {
             throw new IllegalArgumentException(
                     "line " + lineNumber + ": a quoted cell starts in this row and holds"
                             + " the rows below it; delete the stray quotes, or the line breaks of the cell; nothing was imported");

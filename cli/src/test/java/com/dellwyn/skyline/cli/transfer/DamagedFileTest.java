@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.dellwyn.skyline.api.FieldTimes;
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.Update;
+import com.google.common.collect.Lists;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +59,8 @@ final class DamagedFileTest {
                 "truck_id,equipment,address,price,lat,lon/A,van,\"Dock 4/123 Main St, Chicago, IL\",2.1,41.5,-87.5/B,van,Yard,2,41,-87/",
                 "truck_id,address,price/A,\"Main St, 12/Berlin\",2.1/B,Yard,2/",
                 "truck_id,address,price,lat,lon/A,\"Via Roma, 12/Milano, 20121\",2.1,45.4,9.1/B,Yard,2,45.5,9.2/",
+                "truck_id,address,price/A,Yard,2/B,\"Via Roma, 12,/Milano, 20121\",2.1",
+                "truck_id,address,price/\"A\",\"Via Roma, 12/Milano, 20121\",\"2.1\"/B,Yard,2/",
                 "truck_id,price,notes/A,2,\"Call first/Doors 3, 4, 5\"/B,2,/"
             })
     void readsValidRowsThatResembleHeadersOrEnclosedRows(String text) throws IOException {
@@ -203,12 +208,49 @@ final class DamagedFileTest {
                 "truck_id,notes,equipment,price/A,\",53,2/B,,48,3/C,\",53,4/",
                 "truck_id,notes,price,rating/A,\"call,2/B,53\",3,4/",
                 "truck_id, notes, price/A, \"call, 2/B, 53\", 3/",
+                "truck_id,notes,price/A, \"call, 2/B, 53\", 3/",
+                "truck_id,price,notes/A, 2, \"call/B, 3, 53\"",
+                "truck_id,price,lat,lon,notes/A,2,41.5,-87.5,\"Big Red, day cab/B,3,42.5,-87.5,trailer 53\"/",
+                "truck_id,notes,price,lat,lon/A,\"call,2,41.5,-87.5/B, 53\",3,42.5,-87.5/",
                 "truck_id,notes,equipment/A,\",van/B,\",reefer/"
             })
     void refusesStrayQuotesThatEncloseRows(String text) {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> parseText(text.replace('/', '\n')))
                 .withMessageContainingAll("line 2", "stray quotes");
+    }
+
+    @Test
+    void strayQuotesAreRefusedForEveryColumnTextAndPadding() {
+        List<String> texts = List.of("call", "Big Red, day cab", " 53", "low, 102");
+        List<String> separators = List.of(",", ", ");
+        for (int index = 1; index <= 4; index++) {
+            for (List<String> parts : Lists.cartesianProduct(texts, texts, separators, separators)) {
+                String text = String.join(
+                        "\n",
+                        joinRow(parts.get(2), index, "notes", "truck_id", "price", "lat", "lon"),
+                        joinRow(parts.get(3), index, "\"" + parts.get(0), "A", "2", "41.5", "-87.5"),
+                        joinRow(parts.get(3), index, parts.get(1) + "\"", "B", "3", "42.5", "-88.5"));
+
+                assertThatIllegalArgumentException()
+                        .as(text)
+                        .isThrownBy(() -> parseText(text))
+                        .withMessageContainingAll("line 2", "stray quotes");
+            }
+        }
+    }
+
+    @Test
+    void paddingIsJudgedPerRowInALargeFile() throws IOException {
+        String text = "truck_id,address,price\r\n"
+                + IntStream.range(0, 20_000)
+                        .mapToObj("T%d,\"Via Roma, 12\r\nMilano, 20121\",2.1\r\n"::formatted)
+                        .collect(Collectors.joining());
+
+        assertThat(parseText(text).updates()).hasSize(20_000);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parseText(text + "A, \"call, 2\r\nB, 53\", 3\r\n"))
+                .withMessageContainingAll("line 40002", "stray quotes");
     }
 
     @ParameterizedTest
@@ -291,6 +333,12 @@ final class DamagedFileTest {
                         .build());
         assertThat(parseText(text.replace("2023-11-14T22:13:20Z", "")).updates())
                 .containsExactly(TRUCK.toBuilder().clearObservedAtMs().build());
+    }
+
+    private static String joinRow(String separator, int notesIndex, String notes, String... otherCells) {
+        List<String> cells = Lists.newArrayList(otherCells);
+        cells.add(notesIndex, notes);
+        return String.join(separator, cells);
     }
 
     private static String exportCsv(Update truck) throws IOException {
