@@ -6,4 +6,6 @@
 
 **Fix.** A line break stays only before a tab or `Caused by: `, so no text can look like the start of an entry.
 
+**Cost.** One pattern replacement per logged exception. A message of several lines is logged on one.
+
 **Test.** `NodeLogTest.lineBreakInAnExceptionMessageStartsNoEntry`.

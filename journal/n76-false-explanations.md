@@ -6,6 +6,8 @@ Found by an independent tester, a model. It said "No truck beats it" of a truck 
 
 **Fix.** The note names what was compared. The probability gets digits until it is on the stated side of the threshold. Those three causes replace the threshold.
 
+**Cost.** None at run time. The text of `skyline explain` changed; its JSON did not.
+
 **Test.** "explains other equipment" in `console.test.js`, and `model.test.js`.
 
 ## The command line
