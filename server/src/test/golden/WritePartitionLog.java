@@ -139,6 +139,9 @@ FieldUpdate.Builder createUpdate() {
                 .setWriterId(random.nextInt(3))
                 .setNumber(number)
                 .setFirstPendingNumber(Math.max(0, number - random.nextInt(4))));
+        if (random.nextBoolean()) {
+            update.getIdBuilder().setFirstSentAtMs(nowMs + Duration.ofHours(random.nextInt(-15, 15)).toMillis());
+        }
     }
     if (random.nextInt(4) == 0) {
         return update.setRemove(true);
@@ -168,7 +171,12 @@ FieldUpdate.Builder createUpdate() {
         update.setTimeMs(update.getTimeMs() + (random.nextInt(8) == 0 ? 900_000 : 0));
         UpdateTimes.Builder times = update.getTimesBuilder()
                 .setFullUpdateMs(random.nextBoolean() ? update.getTimeMs() - 3 : -1)
-                .setRemovalMs(random.nextBoolean() ? update.getTimeMs() - 4 : -1);
+                .setRemovalMs(random.nextBoolean() ? update.getTimeMs() - 4 : -1)
+                .setRemovalExpired(random.nextInt(4) == 0)
+                .setLoweredMs(random.nextInt(4) == 0 ? nowMs + random.nextInt(1_200_000) : 0);
+        if (random.nextInt(8) == 0) {
+            times.setUpperBoundMs(update.getTimeMs());
+        }
         random.longs(6, 0, 4).forEach(offsetMs -> times.addFieldMs(update.getTimeMs() - offsetMs));
     }
     return update;

@@ -44,7 +44,7 @@ final class GoldenClusterTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {FIRST_RELEASE, "0.2.0", "0.3.0"})
+    @ValueSource(strings = {FIRST_RELEASE, "0.2.0", "0.3.0", "0.4.0"})
     void opensTheDirectoriesWholeAndContinuesOnThem(String release) throws IOException {
         JsonNode responses = extractArchive(release);
         boolean isFirstRelease = release.equals(FIRST_RELEASE);
@@ -158,7 +158,7 @@ final class GoldenClusterTest {
                 createUpdate(prefix + "0", 10).setRemove(true).build(),
                 createUpdate(prefix + "1", 10).setRating(1).build(),
                 createUpdate(prefix + "2", 9).setEquipment("reefer").build(),
-                // This one is older than the return. Version 0.1.0 gave the empty equipment a time, which it drops.
+                // Older than the return. It drops only the time that 0.1.0 gave the empty equipment, so it is not applied.
                 createUpdate(prefix + "2", 19).setRemove(true).build(),
                 createUpdate(prefix + "3", 29).setRating(1).build(),
                 createUpdate(prefix + "3", 1).setPricePerMile(1).build(),

@@ -36,7 +36,7 @@ class FormatMigrationTest {
 
     /** Snapshots include the results of batches, so the outcomes must be the recorded ones too. */
     @ParameterizedTest
-    @CsvSource({"0.1.0, EXPIRE_TOMBSTONES", "0.2.0, EXPIRE_POSITIONS", "0.3.0, EXPIRE_POSITIONS"})
+    @CsvSource({"0.1.0, EXPIRE_TOMBSTONES", "0.2.0, EXPIRE_POSITIONS", "0.3.0, EXPIRE_POSITIONS", "0.4.0, EXPIRE_POSITIONS"})
     void replayFromAnySnapshotGivesTheStateThatTheEntriesGaveThen(String release, StepCase lastStep)
             throws IOException {
         List<Step> steps = readSteps(release);
@@ -87,7 +87,7 @@ class FormatMigrationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
     void corruptEntryOrSnapshotIsRefusedOrLeavesAStateThatCanBeRestored(String release) throws IOException {
         List<Step> steps = readSteps(release);
         Set<Boolean> refusals = new HashSet<>();
