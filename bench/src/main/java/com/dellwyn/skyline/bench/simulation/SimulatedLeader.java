@@ -1,6 +1,8 @@
 package com.dellwyn.skyline.bench.simulation;
 
 import com.dellwyn.skyline.engine.candidate.CandidateSource;
+import com.dellwyn.skyline.engine.candidate.PrunerBudget;
+import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.feedback.FilterSet;
 import com.dellwyn.skyline.engine.geometry.Tile;
 import com.dellwyn.skyline.engine.stream.CandidateBatch;
@@ -64,12 +66,16 @@ final class SimulatedLeader implements CandidateSource.Sink<SimulatedLeader.Link
     private int lastSequence = Integer.MAX_VALUE;
 
     SimulatedLeader(int partition, long term, List<SimulatedLogs.Entry> log) {
+        this(partition, term, log, PrunerBudget.UNLIMITED);
+    }
+
+    SimulatedLeader(int partition, long term, List<SimulatedLogs.Entry> log, PrunerBudget budget) {
         this.partition = partition;
         this.term = term;
         this.log = log;
         // Most leaders agree on slots, but no answer may depend on that.
         IntStream.range(0, (int) term / 3 % 5).forEach(freeSlots::push);
-        source = new CandidateSource<>(0, new byte[0][], Map.of(), this);
+        source = new CandidateSource<>(0, new byte[0][], Map.of(), this, Parallelism.NONE, budget);
         applyEntries(Integer.MAX_VALUE);
     }
 

@@ -2,10 +2,12 @@ package com.dellwyn.skyline.bench.simulation;
 
 import com.dellwyn.skyline.bench.simulation.SimulatedLeader.Link;
 import com.dellwyn.skyline.engine.assembly.Upstream;
+import com.dellwyn.skyline.engine.candidate.PrunerBudget;
 import com.dellwyn.skyline.engine.stream.StreamId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -31,6 +33,7 @@ public final class Simulation implements Upstream {
     private final SplittableRandom random;
     private final Scenario scenario;
     private final SimulatedLogs logs;
+    private final PrunerBudget budget;
     private final int idCount;
     private final List<SimulatedLeader> currentLeaders = new ArrayList<>();
     private final List<SimulatedLeader> allLeaders = new ArrayList<>();
@@ -39,7 +42,8 @@ public final class Simulation implements Upstream {
     private Coverage coverage = new Coverage(0, 0, 0);
     private long lastSubscription;
 
-    private Simulation(long seed) {
+    private Simulation(long seed, PrunerBudget budget) {
+        this.budget = budget;
         random = new SplittableRandom(seed).split();
         boolean favoursFeedback = random.nextInt(3) == 0;
         scenario = new Scenario(random, favoursFeedback ? Scenario.Emphasis.FEEDBACK : Scenario.Emphasis.NONE);
@@ -54,9 +58,14 @@ public final class Simulation implements Upstream {
 
     /** Runs each seed in [firstSeed, endSeed), and throws an AssertionError that names a seed which fails. */
     public static Coverage runSeeds(long firstSeed, long endSeed) {
+        return runSeeds(firstSeed, endSeed, _ -> PrunerBudget.UNLIMITED);
+    }
+
+    /** The same with the budget that {@code budgetFactory} creates for each seed. */
+    static Coverage runSeeds(long firstSeed, long endSeed, LongFunction<PrunerBudget> budgetFactory) {
         return LongStream.range(firstSeed, endSeed)
                 .parallel()
-                .mapToObj(seed -> nameFailingSeed(seed, () -> new Simulation(seed).run()))
+                .mapToObj(seed -> nameFailingSeed(seed, () -> new Simulation(seed, budgetFactory.apply(seed)).run()))
                 .reduce(new Coverage(0, 0, 0), Coverage::add);
     }
 
@@ -157,7 +166,7 @@ public final class Simulation implements Upstream {
     }
 
     private SimulatedLeader electLeader(int partition, long term) {
-        SimulatedLeader leader = new SimulatedLeader(partition, term, logs.getLog(partition));
+        SimulatedLeader leader = new SimulatedLeader(partition, term, logs.getLog(partition), budget);
         allLeaders.add(leader);
         zones.forEach(zone -> openLink(leader, zone));
         return leader;

@@ -2,6 +2,8 @@ package com.dellwyn.skyline.bench.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.engine.candidate.PrunerBudget;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -30,5 +32,24 @@ class SimulationTest {
         assertThat(coverage.verifiedCount()).isGreaterThan(50_000);
         assertThat(coverage.filterCount()).isGreaterThan(1_000);
         assertThat(coverage.refetchCount()).isGreaterThan(50);
+    }
+
+    @Test
+    void answersStayExactWhilePrunersLoseAndRegainTheirCertificates() {
+        Simulation.Coverage coverage = Simulation.runSeeds(0, 150, seed -> new PrunerBudget() {
+            private final SplittableRandom random = new SplittableRandom(seed);
+
+            @Override
+            public boolean tryReserveBytes(long byteCount, boolean isSecondary) {
+                return random.nextInt(10) == 0;
+            }
+
+            @Override
+            public boolean isExceededBySecondaries() {
+                return random.nextInt(10) == 0;
+            }
+        });
+
+        assertThat(coverage.verifiedCount()).isGreaterThan(10_000);
     }
 }

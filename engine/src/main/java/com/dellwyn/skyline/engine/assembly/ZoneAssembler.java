@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.IntConsumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,10 @@ public final class ZoneAssembler {
         public Settings withFilterDepth(int depth) {
             return new Settings(depth, firstWaveTruckCount);
         }
+
+        public Settings withMaxFirstWave(long maxTruckCount) {
+            return new Settings(filterDepth, Math.clamp(maxTruckCount, 1, firstWaveTruckCount));
+        }
     }
 
     private final Area area;
@@ -62,6 +67,7 @@ public final class ZoneAssembler {
     private Map<Long, FilterSet> sentFilters = Map.of();
 
     private long @Nullable [] publishedCut;
+    private IntConsumer snapshotListener = _ -> {};
     private boolean isRestoring;
     private boolean hasUncheckedBatches;
 
@@ -115,6 +121,11 @@ public final class ZoneAssembler {
         }
     }
 
+    /** {@code byteCountListener} gets the length of each snapshot before it is decoded. */
+    public void setSnapshotListener(IntConsumer byteCountListener) {
+        snapshotListener = byteCountListener;
+    }
+
     /** Queues a batch for {@link #assembleCut}. The batches of one stream must arrive in order and without gaps. */
     public void receiveBatch(CandidateBatch batch) {
         StreamId stream = batch.stream();
@@ -135,8 +146,7 @@ public final class ZoneAssembler {
             isRestoring = false;
             store.collectFreeSlots();
         }
-        hasUncheckedBatches |=
-                queues.releaseBatches(batch -> mirrors[batch.stream().partition()].applyBatch(batch));
+        hasUncheckedBatches |= queues.releaseBatches(this::applyBatch);
         if (store.getTruckCount() > 2 * referenceTruckCount) {
             reviewReference();
         }
@@ -205,6 +215,13 @@ public final class ZoneAssembler {
     /** Returns how often refetches followed each other for so long that all filters were suspended. */
     public long getSuspensionCount() {
         return feedback.getSuspensionCount();
+    }
+
+    private void applyBatch(CandidateBatch batch) {
+        if (batch.kind() == CandidateBatch.Kind.SNAPSHOT) {
+            snapshotListener.accept(batch.changes().length);
+        }
+        mirrors[batch.stream().partition()].applyBatch(batch);
     }
 
     private boolean checkSupport() {

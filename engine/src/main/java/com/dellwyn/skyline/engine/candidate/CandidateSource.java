@@ -16,6 +16,7 @@ import com.dellwyn.skyline.engine.stream.PartitionSummary;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,9 @@ public final class CandidateSource<S> {
 
     private static final int SUMMARY_SAMPLE_COUNT = 32;
     private static final int RECORDS_PER_TASK = 4_096;
+
+    /** The header and the padding of an array, and the reference to it. */
+    private static final int RECORD_OVERHEAD_BYTES = 24;
 
     /** Receives sealed batches. */
     public interface Sink<S> {
@@ -75,6 +79,7 @@ public final class CandidateSource<S> {
     private final Sink<S> sink;
     private final List<PendingInventory> pendingInventories = new ArrayList<>();
     private final Parallelism parallelism;
+    private final PrunerBudget budget;
     private final ShippingCounters counters = new ShippingCounters();
     private final Map<LocalPruner.Key, LocalPruner> pruners = new LinkedHashMap<>();
     private final Map<S, Subscription> subscriptions = new LinkedHashMap<>();
@@ -83,6 +88,8 @@ public final class CandidateSource<S> {
 
     /** The trucks by slot until the first subscription, so that a bulk load computes nothing. */
     private byte[] @Nullable [] pendingRecords;
+
+    private long pendingBytes;
 
     private final TruckStore trucks = new TruckStore();
 
@@ -95,7 +102,7 @@ public final class CandidateSource<S> {
 
     /** Takes ownership of {@code records}. */
     public CandidateSource(long sequence, byte[] @Nullable [] records, Map<Integer, Long> dependencies, Sink<S> sink) {
-        this(sequence, records, dependencies, sink, Parallelism.NONE);
+        this(sequence, records, dependencies, sink, Parallelism.NONE, PrunerBudget.UNLIMITED);
     }
 
     public CandidateSource(
@@ -103,16 +110,32 @@ public final class CandidateSource<S> {
             byte[] @Nullable [] records,
             Map<Integer, Long> dependencies,
             Sink<S> sink,
-            Parallelism parallelism) {
+            Parallelism parallelism,
+            PrunerBudget budget) {
+        this.budget = budget;
         this.parallelism = parallelism;
         this.sequence = sequence;
         this.pendingRecords = records;
+        pendingBytes = Arrays.stream(records)
+                .mapToLong(CandidateSource::countRecordBytes)
+                .sum();
         this.allDependencies = new HashMap<>(dependencies);
         this.sink = sink;
     }
 
     public ShippingCounters getCounters() {
         return counters;
+    }
+
+    /** Returns the heap usage between batches. */
+    public long countBytes() {
+        return pendingBytes
+                + trucks.countBytes()
+                + (long) Long.BYTES * digests.length
+                + pruners.values().stream().mapToLong(LocalPruner::countBytes).sum()
+                + subscriptions.values().stream()
+                        .mapToLong(subscription -> subscription.stream.countBytes())
+                        .sum();
     }
 
     /**
@@ -134,6 +157,7 @@ public final class CandidateSource<S> {
                 putCandidate(slot, record);
             } else {
                 pendingRecords = ObjectArrays.grow(pendingRecords, slot + 1);
+                pendingBytes += countRecordBytes(record) - countRecordBytes(pendingRecords[slot]);
                 pendingRecords[slot] = record;
             }
         }
@@ -182,6 +206,7 @@ public final class CandidateSource<S> {
             pruners.values().forEach(LocalPruner::recertify);
             pruners.replaceAll((_, pruner) -> pruner.rebuildIfSparse(trucks));
         }
+        adaptPrunersToBudget();
         for (Subscription subscription : subscriptions.values()) {
             if (subscription.nextKind == Kind.SNAPSHOT || subscription.nextKind == Kind.DELTA) {
                 hasUnsealedProgress |= subscription.stream.applyFilters(subscription.filters.get());
@@ -268,8 +293,41 @@ public final class CandidateSource<S> {
             holdsCandidates = true;
             storePendingRecords();
             pendingRecords = new byte[0][];
+            pendingBytes = 0;
         }
-        return pruners.computeIfAbsent(key, _ -> new LocalPruner(key, trucks, parallelism));
+        return pruners.computeIfAbsent(
+                key, _ -> new LocalPruner(key, trucks, parallelism, tryReserveCertificates(key, countTrucks(key))));
+    }
+
+    private int countTrucks(LocalPruner.Key key) {
+        byte[] buffer = new byte[Candidate.MAX_BYTE_COUNT];
+        return (int) IntStream.range(0, trucks.getSlotLimit())
+                .filter(trucks::contains)
+                .filter(slot -> key.equipment().isEmpty() || key.includesTruck(trucks.readTruck(slot, buffer)))
+                .count();
+    }
+
+    private boolean tryReserveCertificates(LocalPruner.Key key, int truckCount) {
+        return budget.tryReserveBytes(LocalPruner.BYTES_PER_TRUCK * truckCount, key.isSecondary());
+    }
+
+    /** Builds or releases the certificates of at most one pruner, so that the budget learns the effect before the next. */
+    private void adaptPrunersToBudget() {
+        boolean isExceeded = budget.isExceededBySecondaries();
+        for (Map.Entry<LocalPruner.Key, LocalPruner> entry : pruners.entrySet()) {
+            LocalPruner pruner = entry.getValue();
+            if (pruner.hasCertificates
+                    ? isExceeded && entry.getKey().isSecondary()
+                    : tryReserveCertificates(entry.getKey(), pruner.countScatteredTrucks())) {
+                entry.setValue(pruner.rebuildPruner(trucks, !pruner.hasCertificates));
+                hasUnsealedProgress = true;
+                return;
+            }
+        }
+    }
+
+    private static long countRecordBytes(byte @Nullable [] record) {
+        return record == null ? 0 : RECORD_OVERHEAD_BYTES + record.length;
     }
 
     /** A new leader's first batch waits for this, so threads share the trigonometry, and the store is allocated once. */

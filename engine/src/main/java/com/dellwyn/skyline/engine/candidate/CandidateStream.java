@@ -22,6 +22,9 @@ final class CandidateStream {
     /** The same for the first sweep after an inventory, which may be that of a larger zone. */
     private static final int FIRST_SWEEP_DIVISOR = 64;
 
+    /** The buffers for one truck and for the changes of a batch. */
+    private static final int FIXED_BYTES = 8 << 10;
+
     final Area area;
     final SlotChanges changes = new SlotChanges();
 
@@ -38,6 +41,10 @@ final class CandidateStream {
         this.area = area;
         this.counters = counters;
         hidden = new HiddenTrucks(area);
+    }
+
+    long countBytes() {
+        return FIXED_BYTES + isShipped.size() / Byte.SIZE + hidden.countBytes();
     }
 
     long getGeneration() {

@@ -26,11 +26,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Ships each truck of one equipment type to the zones for which it has no witness in its own partition. A
  * <em>scattered</em> cloud has none for most zones and is a witness for few, so it stays out of the fleet and reaches all.
+ * A pruner without certificates, which the {@link PrunerBudget} may require, treats every truck as scattered.
  * Streams and scattered clouds use the slots of the partition. All other slots here are rows of a {@link RowMap}.
  */
 final class LocalPruner {
     /** What makes two zones able to share a pruner. An empty equipment stands for all trucks. */
-    record Key(String equipment, boolean includesAntipode) {}
+    record Key(String equipment, boolean includesAntipode) {
+        boolean includesTruck(byte[] truck) {
+            return equipment.isEmpty() || equipment.equals(TruckRecord.getEquipment(truck));
+        }
+
+        boolean isSecondary() {
+            return includesAntipode || !equipment.isEmpty();
+        }
+    }
+
+    /** The index and the certificate of a truck. SourceMemoryTest compares it with their arrays. */
+    static final long BYTES_PER_TRUCK = 550;
+
+    /** The prefetcher, the logs and the other buffers of a fixed size. */
+    private static final int FIXED_BYTES = 16 << 10;
 
     /**
      * A new witness fires no event, since a loose bound is only wasteful. A sweep tightens the bounds instead, by this
@@ -48,6 +63,7 @@ final class LocalPruner {
 
     final CertifiedFleet fleet;
     final StreamSet streams;
+    final boolean hasCertificates;
     private final Key key;
     private final Parallelism parallelism;
     private final IntArrayList streamIndices = new IntArrayList();
@@ -76,11 +92,13 @@ final class LocalPruner {
     private int sweepSlot;
     private double sweepCredit;
 
-    LocalPruner(Key key, TruckStore trucks, Parallelism parallelism) {
-        this(key, trucks, parallelism, new StreamSet());
+    LocalPruner(Key key, TruckStore trucks, Parallelism parallelism, boolean hasCertificates) {
+        this(key, trucks, parallelism, hasCertificates, new StreamSet());
     }
 
-    private LocalPruner(Key key, TruckStore trucks, Parallelism parallelism, StreamSet streams) {
+    private LocalPruner(
+            Key key, TruckStore trucks, Parallelism parallelism, boolean hasCertificates, StreamSet streams) {
+        this.hasCertificates = hasCertificates;
         this.key = key;
         this.streams = streams;
         rows = new RowMap(!key.equipment().isEmpty());
@@ -96,6 +114,7 @@ final class LocalPruner {
         fleet.recertify(Collections.nCopies(CertifiedFleet.MAX_WORKER_COUNT, new FirstBuildListener()), false);
         isUnreported.clear();
         scatteredChanges.clear();
+        scatteredChanges.trim(Prefetcher.GROUP_SIZE);
         for (int slot = table.findNextSlot(0); slot >= 0; slot = table.findNextSlot(slot + 1)) {
             reachesSeveralZones.set(slot, reachRadii[slot] >= 1);
         }
@@ -104,10 +123,10 @@ final class LocalPruner {
     void putTruck(int slot, byte @Nullable [] truck) {
         int row = rows.findRow(slot);
         boolean wasPresent = row != RowMap.NONE && table.contains(row);
-        boolean isIncluded =
-                truck != null && (key.equipment().isEmpty() || key.equipment().equals(TruckRecord.getEquipment(truck)));
-        boolean isNowScattered =
-                truck != null && isIncluded && Candidate.getBall(truck).radius() > MAX_CLOUD_RADIUS;
+        boolean isIncluded = truck != null && key.includesTruck(truck);
+        boolean isNowScattered = truck != null
+                && isIncluded
+                && (!hasCertificates || Candidate.getBall(truck).radius() > MAX_CLOUD_RADIUS);
         if (isNowScattered || isScattered.get(slot)) {
             isScattered.set(slot, isNowScattered);
             scatteredChanges.add(slot);
@@ -158,14 +177,31 @@ final class LocalPruner {
 
     /** Returns this pruner or, once most of its trucks have left, a smaller one with its streams. Call it between batches. */
     LocalPruner rebuildIfSparse(TruckStore trucks) {
-        if (!rows.isSparse()) {
-            return this;
-        }
-        LocalPruner rebuilt = new LocalPruner(key, trucks, parallelism, streams);
-        for (int row = 0; row < rebuilt.table.getTruckCount(); row++) {
+        return rows.isSparse() ? rebuildPruner(trucks, hasCertificates) : this;
+    }
+
+    /** Returns a new pruner with the streams of this one. Call it between batches. */
+    LocalPruner rebuildPruner(TruckStore trucks, boolean buildsCertificates) {
+        LocalPruner rebuilt = new LocalPruner(key, trucks, parallelism, buildsCertificates, streams);
+        for (int row = rebuilt.table.findNextSlot(0); row >= 0; row = rebuilt.table.findNextSlot(row + 1)) {
             rebuilt.reportReach(row, WHOLE_SPHERE);
         }
+        rebuilt.isScattered.stream().filter(slot -> !isScattered.get(slot)).forEach(rebuilt::reportScatteredChange);
         return rebuilt;
+    }
+
+    int countScatteredTrucks() {
+        return isScattered.cardinality();
+    }
+
+    /** Returns the heap usage between batches, without that of the streams. */
+    long countBytes() {
+        return FIXED_BYTES
+                + fleet.countBytes()
+                + fleet.countWorkerBytes()
+                + rows.countBytes()
+                + (long) Float.BYTES * reachRadii.length
+                + (isScattered.size() + isUnreported.size()) / Byte.SIZE;
     }
 
     /** Adds streams, and writes the snapshot of each for its inventory. The fleet must be between batches. */

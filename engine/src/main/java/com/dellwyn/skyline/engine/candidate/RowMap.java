@@ -14,6 +14,9 @@ final class RowMap {
     private static final int MAX_ROWS_PER_TRUCK = 4;
     private static final int SPARE_ROW_COUNT = 64;
 
+    /** For each element of the capacity of {@code slotsByRow}, with its share of {@code rowsBySlot}. */
+    private static final int BYTES_PER_ROW = 18;
+
     private final boolean isCompact;
     private final Int2IntOpenHashMap rowsBySlot = new Int2IntOpenHashMap();
     private final IntArrayList slotsByRow = new IntArrayList();
@@ -55,6 +58,10 @@ final class RowMap {
         if (isCompact && rowsBySlot.remove(getSlot(row), row)) {
             freeRows.add(row);
         }
+    }
+
+    long countBytes() {
+        return (long) BYTES_PER_ROW * slotsByRow.elements().length;
     }
 
     boolean isSparse() {

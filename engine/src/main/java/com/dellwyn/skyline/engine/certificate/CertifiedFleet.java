@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,6 +140,16 @@ public final class CertifiedFleet {
         return index.countBytes() + certificates.countBytes();
     }
 
+    /** Returns the heap usage of the workers between batches. */
+    public long countWorkerBytes() {
+        return workers.stream().mapToLong(Recertifier::countBytes).sum();
+    }
+
+    /** {@code byteCountListener} learns of each new array for the certificates before it is allocated. */
+    public void setAllocationListener(LongConsumer byteCountListener) {
+        certificates.blocks.setAllocationListener(length -> byteCountListener.accept((long) length * Float.BYTES));
+    }
+
     /** Returns how many events have changed a certificate. */
     public long countEvents() {
         return workers.stream().mapToLong(worker -> worker.eventCount).sum();
@@ -195,6 +206,7 @@ public final class CertifiedFleet {
      */
     public void recertify(List<? extends Listener> listeners, boolean rebuildsAll) {
         index.refresh();
+        boolean isFirstBuild = certificates.blocks.getUsedCount() == 0;
         // Events cost several times a build each, so a large batch is cheaper from scratch.
         if (rebuildsAll
                 || !index.getPlane().equals(certifiedPlane)
@@ -219,6 +231,9 @@ public final class CertifiedFleet {
         changedSlots.trim(MAX_WAVE_SIZE);
         listedTrucks = new Int2ObjectOpenHashMap<>(Math.min(listedTrucks.size(), MAX_WAVE_SIZE));
         workers.forEach(Recertifier::trimBuffers);
+        if (isFirstBuild) {
+            releaseExtraWorkers();
+        }
         certificates.blocks.compactIfSparse();
     }
 
@@ -263,6 +278,13 @@ public final class CertifiedFleet {
 
     public void stopWatching(int slot) {
         isWatching.clear(slot);
+    }
+
+    /** A node may have thousands of small fleets, which need several workers only for their first build. */
+    private void releaseExtraWorkers() {
+        while (workers.size() > 1) {
+            workers.getFirst().eventCount += workers.removeLast().eventCount;
+        }
     }
 
     private void markCloudChanged(int slot) {
@@ -385,7 +407,7 @@ public final class CertifiedFleet {
                     }
                 }
             });
-            if (isFirstBuild && end < slots.size()) {
+            if (isFirstBuild) {
                 reserveCertificates((double) slots.size() / end);
             }
             flushWorkers();

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recertifier {
     private static final int RETAINED_ELEMENT_COUNT = 1 << 13;
+    private static final int TRUCKS_PER_RETAINED_ELEMENT = 4;
+
+    /** The prefetcher, the builder and the other buffers of a fixed size. */
+    private static final int FIXED_BYTES = 24 << 10;
 
     /** One changed certificate in this many is tested for a list that no pickup needs, as after a build without queries. */
     private static final int REVIEW_INTERVAL = 2;
@@ -117,10 +121,18 @@ final class Recertifier {
     /** Releases what a large batch has left. */
     void trimBuffers() {
         before.releaseView();
-        influences.trim(RETAINED_ELEMENT_COUNT);
-        resizedSlots.trim(RETAINED_ELEMENT_COUNT);
-        listedSlots.trim(RETAINED_ELEMENT_COUNT);
-        resizedData.trim(RETAINED_ELEMENT_COUNT);
+        int retainedCount = Math.min(RETAINED_ELEMENT_COUNT, trucks.getTruckCount() / TRUCKS_PER_RETAINED_ELEMENT);
+        influences.trim(retainedCount);
+        resizedSlots.trim(retainedCount);
+        listedSlots.trim(retainedCount);
+        resizedData.trim(retainedCount);
+    }
+
+    long countBytes() {
+        return FIXED_BYTES
+                + (long) Long.BYTES * influences.elements().length
+                + (long) Integer.BYTES * (resizedSlots.elements().length + listedSlots.elements().length)
+                + (long) Float.BYTES * resizedData.elements().length;
     }
 
     /** Builds the certificate of a truck, or drops that of an absent one. */

@@ -11,6 +11,9 @@ public final class HiddenTrucks {
     /** A generation that changes more than one cell in this many is worth testing against all shipped trucks. */
     private static final int LARGE_CHANGE_DIVISOR = 8;
 
+    /** For each element of the capacity of {@code slots}, with its share of {@code indicesBySlot}. */
+    private static final int BYTES_PER_SLOT = 18;
+
     private final Area area;
     private final BitSet isHidden = new BitSet();
     private final Int2IntOpenHashMap indicesBySlot = new Int2IntOpenHashMap();
@@ -30,6 +33,13 @@ public final class HiddenTrucks {
 
     public long getGeneration() {
         return filters.getGeneration();
+    }
+
+    /** Returns the heap usage, without the filters, which the partitions of a node share. */
+    public long countBytes() {
+        return isHidden.size() / Byte.SIZE
+                + (long) BYTES_PER_SLOT * slots.elements().length
+                + (long) Character.BYTES * coveringCells.length;
     }
 
     public boolean contains(int slot) {

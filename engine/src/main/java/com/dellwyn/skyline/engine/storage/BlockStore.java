@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
 /**
@@ -23,8 +24,12 @@ public final class BlockStore<A> {
     /** Each doubling of the block size has two to the power of this many size classes. */
     private static final int CLASS_BITS = 4;
 
+    /** G1 gives an array of half a region or more whole regions. This is their size in a heap of up to 1 GB. */
+    private static final int REGION_BYTES = 1 << 20;
+
     private final IntFunction<A> arrayFactory;
     private final List<IntArrayList> freeOffsetsByClass = new ArrayList<>();
+    private IntConsumer allocationListener = _ -> {};
     private A array;
     private int capacity = MIN_SPARE_CAPACITY;
 
@@ -39,6 +44,11 @@ public final class BlockStore<A> {
     public BlockStore(IntFunction<A> arrayFactory) {
         this.arrayFactory = arrayFactory;
         array = arrayFactory.apply(capacity);
+    }
+
+    /** {@code listener} gets the length of each new array before it is allocated. If it throws, discard the store. */
+    public void setAllocationListener(IntConsumer listener) {
+        allocationListener = listener;
     }
 
     /** Returns a number above every slot in use. */
@@ -78,7 +88,9 @@ public final class BlockStore<A> {
 
     /** Returns the heap usage, if an element has {@code elementBytes} bytes. */
     public long countBytes(int elementBytes) {
-        return (long) capacity * elementBytes + (long) blocks.length * Long.BYTES;
+        long arrayBytes = (long) capacity * elementBytes;
+        long unusableBytes = 2 * arrayBytes < REGION_BYTES ? 0 : Math.floorMod(-arrayBytes, REGION_BYTES);
+        return arrayBytes + unusableBytes + (long) blocks.length * Long.BYTES;
     }
 
     /** Returns the number of elements that new blocks can take before the array grows. */
@@ -178,6 +190,7 @@ public final class BlockStore<A> {
                     "a store needs %d elements, but holds at most %d".formatted(neededCount, MAX_CAPACITY));
         }
         capacity = (int) Math.min(MAX_CAPACITY, neededCount + neededCount / spareDivisor + MIN_SPARE_CAPACITY);
+        allocationListener.accept(capacity);
         array = arrayFactory.apply(capacity);
     }
 

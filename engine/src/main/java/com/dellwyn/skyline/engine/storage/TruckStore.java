@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Candidate}s by slot. Reads may be concurrent. */
@@ -14,6 +15,11 @@ public final class TruckStore {
     /** Returns a number above every slot in use. */
     public int getSlotLimit() {
         return blocks.getSlotLimit();
+    }
+
+    /** See {@link BlockStore#setAllocationListener}. */
+    public void setAllocationListener(IntConsumer byteCountListener) {
+        blocks.setAllocationListener(byteCountListener);
     }
 
     public long countBytes() {

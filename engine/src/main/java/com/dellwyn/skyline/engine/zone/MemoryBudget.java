@@ -21,4 +21,7 @@ public interface MemoryBudget {
 
     /** Called on the zone's thread after each bounded step of work. If it throws, the zone must be discarded. */
     void checkUsage(Usage usage);
+
+    /** The same before a step that allocates up to {@code byteCount} bytes beyond the last usage. */
+    default void reserveBytes(long byteCount) {}
 }

@@ -23,10 +23,26 @@ public final class Zone {
     /** The buffers and tables whose sizes do not follow the number of slots. */
     private static final long FIXED_BYTES = 2 << 20;
 
+    /** What a new slot takes, besides its truck, by the end of the first wave of certificates. */
+    private static final long NEW_SLOT_BYTES = 400;
+
+    /** An entry's header and padding for each truck, and its columns. */
+    private static final long ENTRY_BYTES_PER_TRUCK = 32;
+
+    /** A snapshot, the arrays of its trucks and their entries in the assembler's tables. */
+    private static final long DECODED_BYTES_PER_SNAPSHOT_BYTE = 4;
+
     private final ZoneAssembler assembler;
-    private final ZoneEvaluator evaluator;
+    private final Tile tile;
+    private final Parallelism parallelism;
+    private final ZoneTrucks trucks = new ZoneTrucks();
     private final MemoryBudget budget;
+
+    /** Null until its first use, because hundreds of zones may wait for their turn to load. */
+    private @Nullable ZoneEvaluator evaluator;
+
     private int reportedCandidateCount;
+    private long entryBytes;
     private boolean hasCut;
 
     public Zone(Tile tile, int partitionCount, ZoneAssembler.Settings settings, Upstream upstream) {
@@ -41,9 +57,14 @@ public final class Zone {
             Parallelism parallelism,
             MemoryBudget budget) {
         this.budget = budget;
-        evaluator = new ZoneEvaluator(
-                tile, parallelism, WorkLimits.DEFAULT, usage -> budget.checkUsage(addAssembler(usage)));
-        assembler = new ZoneAssembler(new Area(tile), partitionCount, settings, evaluator.trucks.current, upstream);
+        this.tile = tile;
+        this.parallelism = parallelism;
+        assembler = new ZoneAssembler(new Area(tile), partitionCount, settings, trucks.current, upstream);
+        trucks.current.setAllocationListener(budget::reserveBytes);
+        assembler.setSnapshotListener(byteCount -> {
+            reportLoadingUsage();
+            budget.reserveBytes(DECODED_BYTES_PER_SNAPSHOT_BYTE * byteCount);
+        });
     }
 
     /** Returns the assembler. Each entry that it assembles must go to {@link #applyEntry} before its next call. */
@@ -67,7 +88,11 @@ public final class Zone {
         if (!hasCut && candidateCount > reportedCandidateCount + reportedCandidateCount / 8) {
             reportedCandidateCount = candidateCount;
             budget.checkUsage(new MemoryBudget.Usage(
-                    FIXED_BYTES + ASSEMBLER_BYTES_PER_SLOT * candidateCount + assembler.countUnpublishedBytes(), 0, 0));
+                    FIXED_BYTES
+                            + (ASSEMBLER_BYTES_PER_SLOT + 2 * ENTRY_BYTES_PER_TRUCK) * candidateCount
+                            + assembler.countUnpublishedBytes(),
+                    0,
+                    0));
         }
     }
 
@@ -76,8 +101,9 @@ public final class Zone {
         if (hasCut) {
             throw new IllegalStateException("a zone cannot apply a table after its first cut");
         }
-        evaluator.trucks.putAll(table.getTrucks());
-        evaluator.updateAnswers();
+        budget.reserveBytes(2 * table.countBytes() + NEW_SLOT_BYTES * table.getTruckCount());
+        trucks.putAll(table.getTrucks());
+        obtainEvaluator().updateAnswers();
         hasCut = true;
     }
 
@@ -89,13 +115,16 @@ public final class Zone {
 
     /** Moves the answers to the cut of {@code entry}, and sends their changes to their sinks. */
     public void applyEntry(ZoneLogEntry entry) {
-        evaluator.trucks.current.reserveIfEmpty(entry.trucks());
+        reserveEntry(entry);
+        trucks.current.reserveIfEmpty(entry.trucks());
         for (int index = 0; index < entry.slots().length; index++) {
-            if (!evaluator.trucks.current.holdsEqual(entry.slots()[index], entry.trucks()[index])) {
-                evaluator.putTruck(entry.slots()[index], entry.trucks()[index]);
+            if (!trucks.current.holdsEqual(entry.slots()[index], entry.trucks()[index])) {
+                obtainEvaluator().putTruck(entry.slots()[index], entry.trucks()[index]);
             }
         }
-        evaluator.updateAnswers();
+        obtainEvaluator().updateAnswers();
+        entryBytes = 0;
+        obtainEvaluator().checkMemory(0);
         hasCut = true;
     }
 
@@ -104,7 +133,7 @@ public final class Zone {
      * measure what events save. See journal/comparisons.md.
      */
     public void disableEvents() {
-        evaluator.disableEvents();
+        obtainEvaluator().disableEvents();
     }
 
     /** Returns whether the zone has a cut, at which queries can open and move. */
@@ -122,64 +151,95 @@ public final class Zone {
     /** The same for several new queries. Their sinks may be called concurrently, each by one thread. */
     public void openQueries(List<Query> newQueries) {
         requireConsistent();
-        evaluator.openQueries(newQueries);
+        obtainEvaluator().openQueries(newQueries);
     }
 
     /** Like {@link #openQueries}, for queries whose clients hold their answers at the published cut. */
     public void resumeQueries(List<Query> queries) {
         requireConsistent();
-        evaluator.resumeQueries(queries);
+        obtainEvaluator().resumeQueries(queries);
     }
 
     /** Sends the difference to the query's sink, under the conditions of {@link #openQuery}. */
     public void moveQuery(Query query, QueryParameters parameters) {
         requireConsistent();
-        evaluator.moveQuery(query, parameters);
+        obtainEvaluator().moveQuery(query, parameters);
     }
 
     /** The same for several different queries. Their sinks may be called concurrently, each by one thread. */
     public void moveQueries(List<QueryMove> moves) {
         requireConsistent();
-        evaluator.moveQueries(moves);
+        obtainEvaluator().moveQueries(moves);
     }
 
     /** Returns the cores that a query would take beyond an ordinary one, which is 0 for nearly all. */
     public double estimateExtraCores(QueryParameters parameters) {
         requireConsistent();
-        return evaluator.estimateExtraCores(parameters);
+        return obtainEvaluator().estimateExtraCores(parameters);
     }
 
     public void closeQuery(Query query) {
-        evaluator.closeQuery(query);
+        obtainEvaluator().closeQuery(query);
     }
 
     /** Evaluates any candidate against the other trucks, under the conditions of {@link #openQuery}. */
     public Explanation explainTruck(byte[] truck, QueryParameters parameters) {
         requireConsistent();
-        return evaluator.explainTruck(truck, parameters);
+        return obtainEvaluator().explainTruck(truck, parameters);
     }
 
     public int getQueryCount() {
-        return evaluator.getQueryCount();
+        return evaluator == null ? 0 : evaluator.getQueryCount();
     }
 
     public int getDenseTruckCount() {
-        return evaluator.getDenseTruckCount();
+        return evaluator == null ? 0 : evaluator.getDenseTruckCount();
     }
 
     /** Returns the work of the evaluator of dense trucks so far. */
     public DenseWork getDenseWork() {
-        return evaluator.getDenseWork();
+        return obtainEvaluator().getDenseWork();
     }
 
     /** Returns how many dominance-change events have changed a certificate. */
     public long countEvents() {
-        return evaluator.countEvents();
+        return obtainEvaluator().countEvents();
+    }
+
+    private ZoneEvaluator obtainEvaluator() {
+        if (evaluator == null) {
+            evaluator = new ZoneEvaluator(tile, parallelism, WorkLimits.DEFAULT, trucks, new MemoryBudget() {
+                @Override
+                public void checkUsage(Usage usage) {
+                    budget.checkUsage(addAssembler(usage));
+                }
+
+                @Override
+                public void reserveBytes(long byteCount) {
+                    budget.reserveBytes(byteCount);
+                }
+            });
+        }
+        return evaluator;
+    }
+
+    private void reserveEntry(ZoneLogEntry entry) {
+        int slotLimit = trucks.current.getSlotLimit();
+        long newSlotBytes = 0;
+        for (int index = 0; index < entry.slots().length; index++) {
+            byte[] truck = entry.trucks()[index];
+            if (truck != null) {
+                entryBytes += ENTRY_BYTES_PER_TRUCK + truck.length;
+                newSlotBytes += entry.slots()[index] < slotLimit ? 0 : NEW_SLOT_BYTES + truck.length;
+            }
+        }
+        budget.reserveBytes(entryBytes + newSlotBytes);
     }
 
     private MemoryBudget.Usage addAssembler(MemoryBudget.Usage usage) {
-        long assemblerBytes = FIXED_BYTES + ASSEMBLER_BYTES_PER_SLOT * evaluator.trucks.current.getSlotLimit();
-        return new MemoryBudget.Usage(usage.truckBytes() + assemblerBytes, usage.queryBytes(), usage.batchBytes());
+        long assemblerBytes = FIXED_BYTES + ASSEMBLER_BYTES_PER_SLOT * trucks.current.getSlotLimit();
+        return new MemoryBudget.Usage(
+                usage.truckBytes() + assemblerBytes, usage.queryBytes(), usage.batchBytes() + entryBytes);
     }
 
     private void requireConsistent() {

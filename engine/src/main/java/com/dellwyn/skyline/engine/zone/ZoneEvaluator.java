@@ -30,9 +30,9 @@ public final class ZoneEvaluator {
     /** The columns and hash tables of owners, parts and verdicts. MemoryUsageTest compares it with their arrays. */
     private static final int BYTES_PER_SLOT = 108;
 
-    final ZoneTrucks trucks = new ZoneTrucks();
+    final ZoneTrucks trucks;
 
-    private final TruckOwners owners = new TruckOwners(trucks);
+    private final TruckOwners owners;
     private final CertifiedFleet partFleet;
     private final PartTable parts;
     private final QuerySet queries = new QuerySet();
@@ -41,7 +41,7 @@ public final class ZoneEvaluator {
     private final DenseDelegate dense;
     private final List<PickupScanner> scanners;
     private final List<BatchObserver> observers;
-    private final AnswerWriter writer = new AnswerWriter(trucks);
+    private final AnswerWriter writer;
     private final Certificate view = new Certificate();
     private final Parallelism parallelism;
     private final QueryCost queryCost;
@@ -57,14 +57,18 @@ public final class ZoneEvaluator {
     }
 
     public ZoneEvaluator(Tile tile, Parallelism parallelism, WorkLimits limits) {
-        this(tile, parallelism, limits, MemoryBudget.UNLIMITED);
+        this(tile, parallelism, limits, new ZoneTrucks(), MemoryBudget.UNLIMITED);
     }
 
-    ZoneEvaluator(Tile tile, Parallelism parallelism, WorkLimits limits, MemoryBudget budget) {
+    ZoneEvaluator(Tile tile, Parallelism parallelism, WorkLimits limits, ZoneTrucks trucks, MemoryBudget budget) {
+        this.trucks = trucks;
+        owners = new TruckOwners(trucks);
+        writer = new AnswerWriter(trucks);
         this.parallelism = parallelism;
         this.budget = budget;
 
         partFleet = new CertifiedFleet(new Scope.Inside(new Area(tile), limits), parallelism, () -> checkMemory(0));
+        partFleet.setAllocationListener(budget::reserveBytes);
         parts = new PartTable(partFleet, owners, limits);
         queryCost = new QueryCost(owners, parts);
         verdictMap = new VerdictMap(tile, partFleet.getTrucks());
@@ -118,7 +122,7 @@ public final class ZoneEvaluator {
         checkMemory(groupBytes);
     }
 
-    private void checkMemory(long groupBytes) {
+    void checkMemory(long groupBytes) {
         long slotLimit =
                 Math.max(trucks.current.getSlotLimit(), partFleet.getTrucks().getSlotLimit());
         budget.checkUsage(new MemoryBudget.Usage(

@@ -97,7 +97,7 @@ final class EquipmentPrunerTest {
     }
 
     private LocalPruner createPruner(String equipment) {
-        return new LocalPruner(new LocalPruner.Key(equipment, false), trucks, Parallelism.NONE);
+        return new LocalPruner(new LocalPruner.Key(equipment, false), trucks, Parallelism.NONE, true);
     }
 
     private void putTruck(int slot, byte @Nullable [] truck) {

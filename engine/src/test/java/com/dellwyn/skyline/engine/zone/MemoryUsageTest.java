@@ -79,6 +79,19 @@ class MemoryUsageTest {
         assertThat(recorder.entryCount).isZero();
     }
 
+    @Test
+    void zoneThatWaitsToLoadTakesLittleMemory() {
+        assertThat(measureBytes()).isLessThan(100 << 10);
+    }
+
+    @Test
+    void reservesItsFirstCutBeforeItAllocatesIt() {
+        recorder.maxReservedBytes = 5 << 20;
+        assertThatThrownBy(() -> putTrucks(20_000, slot -> createTruck(slot, drawCriteria(), slot, 1)))
+                .hasMessage("reservation over the limit");
+        assertThat(measureBytes()).as("only the assembler's tables").isLessThan(2 << 20);
+    }
+
     private long measureBytes() {
         return GraphStats.parseInstance(zone).totalSize();
     }
@@ -113,6 +126,14 @@ class MemoryUsageTest {
     private static final class Recorder implements MemoryBudget, AnswerSink, Upstream {
         Usage usage = Usage.NONE;
         long entryCount;
+        long maxReservedBytes = Long.MAX_VALUE;
+
+        @Override
+        public void reserveBytes(long byteCount) {
+            if (byteCount > maxReservedBytes) {
+                throw new IllegalStateException("reservation over the limit");
+            }
+        }
 
         @Override
         public void checkUsage(Usage newUsage) {

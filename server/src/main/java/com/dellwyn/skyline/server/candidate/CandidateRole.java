@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,12 +52,25 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
 
     private record Restart(long timeNs, long delayNs) {}
 
+    /** Creates a role that has the heap to itself. */
     public CandidateRole(NodeRuntime runtime, ScheduledExecutorService enginePool, MeterRegistry registry) {
+        this(runtime, enginePool, () -> 0, registry);
+    }
+
+    /** {@code otherBytes} returns the heap usage of the rest of the node, and must not block. */
+    public CandidateRole(
+            NodeRuntime runtime, ScheduledExecutorService enginePool, LongSupplier otherBytes, MeterRegistry registry) {
         // A single thread runs the due ticks of all partitions before the timer, so their batches share one write.
         ScheduledExecutorService timer =
                 runtime.getCoreCount() == 1 ? enginePool : runtime.createScheduler("peer-coalescer");
         backlog = new BacklogBudget(runtime.getMaxHeapBytes());
-        services = new Leadership.Services(runtime, enginePool, timer, registry);
+        services = new Leadership.Services(
+                runtime, enginePool, timer, new CandidateMemory(runtime.getMaxHeapBytes(), otherBytes), registry);
+    }
+
+    /** Returns the heap that the engines of the led partitions need. Does not block. */
+    public long getUsedBytes() {
+        return services.memory().getUsedBytes();
     }
 
     public List<BindableService> getServices() {

@@ -34,6 +34,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
             NodeRuntime runtime,
             ScheduledExecutorService pool,
             ScheduledExecutorService coalescingTimer,
+            CandidateMemory memory,
             MeterRegistry registry) {}
 
     private static final long MAX_TIMELY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -47,6 +48,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
     private final long term;
     private final ScheduledExecutorService pool;
     private final CandidateSource<Subscription> source;
+    private final CandidateMemory.Account memory;
     private final Queue<Consumer<CandidateSource<Subscription>>> tasks = new ConcurrentLinkedQueue<>();
     private final Map<BoundedSender<SealedBatches>, SealedBatches.Builder> messages = new LinkedHashMap<>();
     private final Counter shippedCounter;
@@ -77,7 +79,9 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
         shippedCounter = registry.counter("skyline.candidate.changes.shipped");
         filteredCounter = registry.counter("skyline.candidate.changes.filtered");
         tickTimer = registry.timer("skyline.candidate.ticks");
-        source = new CandidateSource<>(sequence, records, dependencies, this, new PoolParallelism(pool));
+        memory = services.memory().openAccount();
+        source = new CandidateSource<>(sequence, records, dependencies, this, new PoolParallelism(pool), memory);
+        memory.setUsedBytes(source.countBytes());
     }
 
     long getTerm() {
@@ -119,6 +123,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
 
     void stop() {
         isStopped = true;
+        memory.close();
     }
 
     void submit(Consumer<CandidateSource<Subscription>> task) {
@@ -171,6 +176,7 @@ final class Leadership implements CandidateSource.Sink<Subscription> {
             tasks.remove().accept(source);
         }
         source.sealBatches();
+        memory.setUsedBytes(source.countBytes());
         backlog.finishInput();
         hasSealed = true;
         long endNs = runtime.getMonotonicNs();

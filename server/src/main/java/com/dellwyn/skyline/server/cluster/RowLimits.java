@@ -20,16 +20,21 @@ public final class RowLimits {
     private static final int LEADER_LIMIT_FACTOR = 3;
 
     private static final int CANDIDATE_BYTES_PER_ROW_BYTE = 2;
-    private static final int CANDIDATE_BYTES_PER_TRUCK = 800;
+    private static final int CANDIDATE_BYTES_PER_TRUCK = 300;
+
+    /** Left for zones and for the pruners of equipment names. Both adapt to less, so a failover may use it. */
+    private static final int QUERY_BYTES_PER_LED_TRUCK = 500;
 
     private RowLimits() {}
 
-    /**
-     * The engine's copy of the trucks, its index and its certificates take 640 bytes per truck with 1 fix, and 1,560 with 32.
-     * The indexes for queries with equipment take another 500.
-     */
+    /** The engine's copy of the trucks, its index and its certificates take 640 bytes per truck with 1 fix, and 1,560 with 32. */
     public static long estimateCandidateBytes(long rowBytes, int truckCount) {
         return CANDIDATE_BYTES_PER_ROW_BYTE * rowBytes + (long) CANDIDATE_BYTES_PER_TRUCK * truckCount;
+    }
+
+    /** Returns what admission charges a leader in addition to the rows of its partition. */
+    public static long computeLeaderBytes(long rowBytes, int truckCount) {
+        return estimateCandidateBytes(rowBytes, truckCount) + (long) QUERY_BYTES_PER_LED_TRUCK * truckCount;
     }
 
     /** Returns whether no handoff may add trucks to a leader whose rows and candidates take {@code totalBytes}. */

@@ -156,7 +156,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
         return rowByteCount;
     }
 
-    /** Returns what this replica's candidate engine takes once a zone has subscribed, or 0 unless it leads. */
+    /** Returns {@link RowLimits#computeLeaderBytes}, or 0 unless this replica leads. */
     long getCandidateByteCount() {
         return isServing() ? candidateByteCount : 0;
     }
@@ -377,7 +377,7 @@ final class HostedPartition implements StateMachine<Effects>, LedPartition {
     private void publishProgress() {
         ageMeter.onEntryApplied();
         appliedSequence = state.getSequence();
-        candidateByteCount = RowLimits.estimateCandidateBytes(
+        candidateByteCount = RowLimits.computeLeaderBytes(
                 state.getTrucks().getByteCount(), state.getTrucks().getTruckCount());
         rowByteCount = state.getByteCount();
     }

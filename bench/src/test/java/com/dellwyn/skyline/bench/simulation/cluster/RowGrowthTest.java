@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RowGrowthTest {
     private static final int TRUCK_COUNT = 2_000;
@@ -114,7 +113,6 @@ final class RowGrowthTest {
     }
 
     @Test
-    @ExpectedToFail(value = "admission counts only a node's present leaderships", withExceptions = AssertionError.class)
     void admittedFleetFitsTheLeadersThatRemainAfterAFailure() {
         SeedRunner.runSeed(1, simulation -> {
             SimulatedCluster cluster =

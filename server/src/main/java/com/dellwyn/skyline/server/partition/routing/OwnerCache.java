@@ -8,7 +8,11 @@ public final class OwnerCache {
     static final int UNKNOWN = -1;
 
     private static final int WAY_COUNT = 4;
-    private static final int ENTRY_COUNT = 1 << 22;
+
+    /** The table takes 16 MB from a heap of 1 GB on, and a sixty-fourth of a smaller one. */
+    private static final int ENTRY_COUNT =
+            Integer.highestOneBit(Math.clamp(Runtime.getRuntime().maxMemory() >> 8, 1 << 19, 1 << 22));
+
     private static final int OWNER_MASK = 0xffff;
 
     /** The fingerprint above owner + 1, or 0. */
