@@ -19,12 +19,18 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import javax.net.ssl.X509TrustManager;
+import org.bouncycastle.asn1.ASN1Encodable;
+import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
 import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 
 /** Finds the faults in a node's TLS files that would fail every handshake, which gRPC reports as "io exception". */
 public final class TlsValidator {
     private static final List<String> MATCHING_DNS_NAMES =
             List.of(TlsFiles.NODE_NAME, TlsFiles.NODE_NAME.replaceFirst("^[^.]+", "*"));
+
+    private static final Set<ASN1Encodable> SUPPORTED_CURVES =
+            Set.of(SECObjectIdentifiers.secp256r1, SECObjectIdentifiers.secp384r1);
 
     private TlsValidator() {}
 
@@ -86,8 +92,10 @@ public final class TlsValidator {
 
     /** The TLS provider offers no other signature scheme in a handshake, although the JDK signs with more. */
     private static boolean isSupportedKey(PublicKey key) {
-        return key instanceof ECPublicKey curveKey
-                ? Set.of(256, 384).contains(curveKey.getParams().getOrder().bitLength())
+        return key instanceof ECPublicKey
+                ? SUPPORTED_CURVES.contains(SubjectPublicKeyInfo.getInstance(key.getEncoded())
+                        .getAlgorithm()
+                        .getParameters())
                 : key.getAlgorithm().equals("RSA");
     }
 

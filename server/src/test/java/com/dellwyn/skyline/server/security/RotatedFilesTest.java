@@ -8,16 +8,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPairGenerator;
+import java.security.spec.ECGenParameterSpec;
 import java.util.Locale;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.jce.provider.BouncyCastleProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Security files that an operator has made with other tools. */
 class RotatedFilesTest {
@@ -84,6 +87,23 @@ class RotatedFilesTest {
         } else {
             assertThatIOException().isThrownBy(validation).withMessageContainingAll("node-key.pem", "P-256");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"secp256k1", "brainpoolP256r1", "brainpoolP384r1"})
+    void keyOnAnotherCurveOfASupportedSizeIsRefusedForItsCurve(String curveName) throws Exception {
+        var authority = new CertificateAuthority();
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC", new BouncyCastleProvider());
+        generator.initialize(new ECGenParameterSpec(curveName));
+        Credentials.writeIdentity(directory, "ca", authority.getIdentity());
+        Credentials.writeIdentity(
+                directory,
+                "node",
+                authority.issueIdentity(new X500Name("CN=" + TlsFiles.NODE_NAME), generator.generateKeyPair()));
+
+        assertThatIOException()
+                .isThrownBy(() -> TlsValidator.validateNodeFiles(Credentials.getNodeTlsFiles(directory)))
+                .withMessageContainingAll("node-key.pem", "P-256");
     }
 
     private TokenTable loadTokens(String lines) throws IOException {
