@@ -18,6 +18,7 @@ import com.linecorp.armeria.common.grpc.GrpcExceptionHandlerFunction;
 import com.linecorp.armeria.common.stream.ClosedStreamException;
 import com.linecorp.armeria.server.HttpResponseException;
 import com.linecorp.armeria.server.HttpStatusException;
+import com.linecorp.armeria.server.RequestTimeoutException;
 import com.linecorp.armeria.server.ServerErrorHandler;
 import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -74,9 +75,12 @@ final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
                 .build());
     }
 
-    /** Armeria would report an oversized gRPC request as UNKNOWN. */
+    /** Armeria would report an oversized gRPC request as UNKNOWN, and an expired grpc-timeout as CANCELLED. */
     @Override
     public @Nullable Status apply(RequestContext context, Status status, Throwable cause, Metadata metadata) {
+        if (cause instanceof RequestTimeoutException) {
+            return convertToStatus(cause);
+        }
         boolean isOversized =
                 cause instanceof ContentTooLargeException || cause.getCause() instanceof ContentTooLargeException;
         return isOversized ? describeOversizedRequest(Status.RESOURCE_EXHAUSTED) : null;
@@ -87,6 +91,7 @@ final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
         return switch (failure) {
             // Armeria's default handler passes these on to renderStatus.
             case HttpStatusException _, HttpResponseException _, ContentTooLargeException _ -> null;
+            case RequestTimeoutException _ -> createRefusal(context.request(), convertToStatus(failure));
             default -> createResponse(convertToStatus(failure)).toHttpResponse();
         };
     }
