@@ -24,6 +24,10 @@ A heap of 512 MB still survives 3,000 readers, and 400 in 8 rounds.
 
 **Cost.** One more round trip for a page with changes. As the first reads of a cold JVM, a burst of 3,000 got 18 and 57 pages, against 218 before.
 
-**What remains.** A page with changes keeps its slot through its retries: if its replica fails after the probe, is on a slow link, or is the only one reachable and lacks that part of the feed. Enough of those at once still delay other pages with changes.
+**Slow replicas.** A page with changes keeps its slot through its retries, for up to 23 s if its replica is on a slow link or fails after the probe. 16 of those filled the queue.
+A node now starts no page while it has as many unread ones as slots are free, and exports count as one node. Of 16 slots, the first slow node gets at most 8, the second 4, and so on.
+A client's pages from other nodes pass its waiting ones. This was shown on virtual time only.
 
-**Test.** `FeedIsolationTest`, on virtual time.
+It costs a single slow node half of its concurrent reads. Five or more slow nodes can still fill 16 slots.
+
+**Tests.** `FeedIsolationTest` and `PageReadQueueTest`, on virtual time.

@@ -121,7 +121,8 @@ final class GrpcApi extends SkylineGrpc.SkylineImplBase {
         sendResult(
                 responses,
                 () -> fleet.getChanges(
-                        UnknownFields.requireNone(request), read -> pageReads.readFeedPage(context, read)));
+                        UnknownFields.requireNone(request),
+                        (nodeId, read) -> pageReads.readFeedPage(context, nodeId, read)));
     }
 
     @Override

@@ -158,7 +158,8 @@ final class HttpApi {
                 .setPartition(parsePathInteger(context, "partition"))
                 .setAfter(parseInteger("after", context.queryParams().get("after", "0"), Long.MAX_VALUE))
                 .build();
-        return createResponse(fleet.getChanges(message, read -> pageReads.readFeedPage(context, read)));
+        return createResponse(
+                fleet.getChanges(message, (nodeId, read) -> pageReads.readFeedPage(context, nodeId, read)));
     }
 
     /** A failure after the first page aborts the response, so that a truncated export never looks complete. */

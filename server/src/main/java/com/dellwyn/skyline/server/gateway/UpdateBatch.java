@@ -64,8 +64,13 @@ final class UpdateBatch {
 
     CompletableFuture<UpdateResponse> applyTo(
             Fleet fleet, ApiMetrics metrics, RequestAdmission admission, ServiceRequestContext context) {
+        UpdateRequest request = decoded.build();
         return admission
-                .runUpdates(context, decoded.build(), fleet::guessPartition, fleet::applyUpdates)
+                .runUpdates(context, request, fleet::guessPartition, fleet::applyUpdates)
+                .thenApply(response -> response.getResultsList().stream().anyMatch(UpdateBatch::isRefused)
+                        ? replaceRefusals(response, fleet.findInvalidUpdates(request))
+                        : response)
+                .exceptionallyCompose(failure -> splitRefusal(request, failure, fleet))
                 .thenApply(this::insertErrors)
                 .whenComplete((response, failure) -> {
                     if (failure == null) {
@@ -76,6 +81,47 @@ final class UpdateBatch {
                                 decoded.getUpdatesCount() + errorsByIndex.size());
                     }
                 });
+    }
+
+    private static boolean isRefused(UpdateResult result) {
+        return result.getError().getCode().equals(Status.Code.RESOURCE_EXHAUSTED.name());
+    }
+
+    /** Admission precedes validation, but a client must not retry an update that is invalid. */
+    private static UpdateResponse replaceRefusals(UpdateResponse response, Map<Integer, Status> invalidUpdates) {
+        UpdateResponse.Builder corrected = response.toBuilder();
+        invalidUpdates.forEach((index, status) -> {
+            if (isRefused(response.getResults(index))) {
+                corrected.setResults(
+                        index, createErrorResult(response.getResults(index).getTruckId(), status));
+            }
+        });
+        return corrected.build();
+    }
+
+    /** Returns a result per update if {@code failure} refuses a request that has invalid updates, else {@code failure}. */
+    private CompletableFuture<UpdateResponse> splitRefusal(UpdateRequest request, Throwable failure, Fleet fleet) {
+        Status status = Status.fromThrowable(failure);
+        if (status.getCode() != Status.Code.RESOURCE_EXHAUSTED) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        Map<Integer, Status> invalidUpdates = fleet.findInvalidUpdates(request);
+        if (invalidUpdates.isEmpty() && errorsByIndex.isEmpty()) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        UpdateResponse.Builder response = UpdateResponse.newBuilder();
+        for (int index = 0; index < request.getUpdatesCount(); index++) {
+            response.addResults(createErrorResult(
+                    request.getUpdates(index).getTruckId(), invalidUpdates.getOrDefault(index, status)));
+        }
+        return CompletableFuture.completedFuture(response.build());
+    }
+
+    private static UpdateResult createErrorResult(String truckId, Status status) {
+        return UpdateResult.newBuilder()
+                .setTruckId(truckId)
+                .setError(Statuses.toError(status))
+                .build();
     }
 
     private void addJsonUpdate(JsonNode update, ServiceRequestContext context) {
@@ -108,12 +154,7 @@ final class UpdateBatch {
     }
 
     private void addError(int index, String truckId, StatusRuntimeException failure) {
-        errorsByIndex.put(
-                index,
-                UpdateResult.newBuilder()
-                        .setTruckId(truckId)
-                        .setError(Statuses.toError(failure.getStatus()))
-                        .build());
+        errorsByIndex.put(index, createErrorResult(truckId, failure.getStatus()));
     }
 
     private UpdateResponse insertErrors(UpdateResponse response) {

@@ -8,6 +8,8 @@ import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.partition.routing.Confirmation;
+import io.grpc.Status;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -28,10 +30,14 @@ public interface Fleet {
 
     /** Decides when the read of a feed's page starts, or refuses it. */
     interface PageScheduler {
-        CompletableFuture<ChangesResponse> scheduleRead(Supplier<CompletableFuture<ChangesResponse>> read);
+        /** {@code read} asks the replica on {@code nodeId} first. */
+        CompletableFuture<ChangesResponse> scheduleRead(int nodeId, Supplier<CompletableFuture<ChangesResponse>> read);
     }
 
     CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request);
+
+    /** Returns the INVALID_ARGUMENT errors that {@link #applyUpdates} would report, by index. It sends no message. */
+    Map<Integer, Status> findInvalidUpdates(UpdateRequest request);
 
     /** Returns the partition that probably owns the truck of {@code update}, or -1. It sends no message. */
     default int guessPartition(Update update) {
@@ -50,7 +56,7 @@ public interface Fleet {
     CompletableFuture<ChangesResponse> getChanges(ChangesRequest request, PageScheduler scheduler);
 
     default CompletableFuture<ChangesResponse> getChanges(ChangesRequest request) {
-        return getChanges(request, Supplier::get);
+        return getChanges(request, (_, read) -> read.get());
     }
 
     CompletableFuture<Export> openExport();

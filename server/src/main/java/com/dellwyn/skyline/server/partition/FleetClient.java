@@ -25,6 +25,7 @@ import com.dellwyn.skyline.server.transport.PeerChannels;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -71,6 +72,11 @@ public final class FleetClient implements Fleet, AutoCloseable {
     }
 
     @Override
+    public Map<Integer, Status> findInvalidUpdates(UpdateRequest request) {
+        return router.findInvalidUpdates(request);
+    }
+
+    @Override
     public int guessPartition(Update update) {
         int owner = owners.findOwner(TruckIds.computeHash(update.getTruckIdBytes()));
         if (owner >= 0 || update.getFixesCount() == 0) {
@@ -97,6 +103,7 @@ public final class FleetClient implements Fleet, AutoCloseable {
         return startRead(() -> feedReader.findReplicaWithChanges(request))
                 .thenCompose(nodeId -> nodeId.isPresent()
                         ? scheduler.scheduleRead(
+                                nodeId.getAsInt(),
                                 () -> startRead(() -> feedReader.readChanges(request, nodeId.getAsInt())))
                         : CompletableFuture.completedFuture(ChangesResponse.newBuilder()
                                 .setThrough(request.getAfter())

@@ -11,6 +11,7 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.api.UpdateResult;
 import com.dellwyn.skyline.server.partition.Fleet;
+import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
 import io.grpc.Status;
 import java.util.HashMap;
 import java.util.List;
@@ -82,6 +83,11 @@ class FakeFleet implements Fleet {
     }
 
     @Override
+    public Map<Integer, Status> findInvalidUpdates(UpdateRequest request) {
+        return UpdateValidator.findInvalidUpdates(request, System.currentTimeMillis());
+    }
+
+    @Override
     public boolean isLiveLeader(int nodeId) {
         return nodeId == LEADER_NODE_ID;
     }
@@ -109,7 +115,7 @@ class FakeFleet implements Fleet {
 
     @Override
     public CompletableFuture<ChangesResponse> getChanges(ChangesRequest request, PageScheduler scheduler) {
-        return scheduler.scheduleRead(() -> readChanges(request));
+        return scheduler.scheduleRead(LEADER_NODE_ID, () -> readChanges(request));
     }
 
     private CompletableFuture<ChangesResponse> readChanges(ChangesRequest request) {

@@ -1,9 +1,13 @@
 package com.dellwyn.skyline.server.gateway.limit;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -58,16 +62,31 @@ final class FairQueue<E> {
     E removeNext() {
         Flow flow = flows.remove();
         E element = flow.elements.remove();
-        virtualTime = Math.max(virtualTime, flow.startTime);
-        flow.startTime += costs.applyAsInt(element);
-        if (flow.elements.isEmpty()) {
-            // Without this, clients that have one element at a time would starve the others.
-            virtualTime += Math.ceilDiv(costs.applyAsInt(element), flows.size() + 1);
-            flowsByClient.remove(flow.client);
-        } else {
-            flows.add(flow);
-        }
+        chargeFlow(flow, element);
         return element;
+    }
+
+    /** Removes the next element for which {@code isEligible} holds. A client without one forfeits its turns. */
+    Optional<E> removeNextEligible(Predicate<E> isEligible) {
+        // This scan is cheaper than reordering all flows.
+        if (flows.stream().allMatch(flow -> flow.elements.stream().noneMatch(isEligible))) {
+            return Optional.empty();
+        }
+        List<Flow> skippedFlows = new ArrayList<>();
+        while (true) {
+            Flow flow = flows.remove();
+            for (Iterator<E> iterator = flow.elements.iterator(); iterator.hasNext(); ) {
+                E element = iterator.next();
+                if (isEligible.test(element)) {
+                    iterator.remove();
+                    skippedFlows.forEach(skipped -> skipped.startTime = flow.startTime);
+                    flows.addAll(skippedFlows);
+                    chargeFlow(flow, element);
+                    return Optional.of(element);
+                }
+            }
+            skippedFlows.add(flow);
+        }
     }
 
     /** Removes each client's leading elements for which {@code isExpired} holds. {@code consumer} must not use this queue. */
@@ -79,5 +98,18 @@ final class FairQueue<E> {
         }
         flows.removeIf(flow -> flow.elements.isEmpty());
         flowsByClient.values().removeIf(flow -> flow.elements.isEmpty());
+    }
+
+    /** {@code flow} must have been removed from {@link #flows}. */
+    private void chargeFlow(Flow flow, E element) {
+        virtualTime = Math.max(virtualTime, flow.startTime);
+        flow.startTime += costs.applyAsInt(element);
+        if (flow.elements.isEmpty()) {
+            // Without this, clients that have one element at a time would starve the others.
+            virtualTime += Math.ceilDiv(costs.applyAsInt(element), flows.size() + 1);
+            flowsByClient.remove(flow.client);
+        } else {
+            flows.add(flow);
+        }
     }
 }

@@ -9,12 +9,15 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the pages of feeds and exports that a gateway reads and encodes at a time, because they use the threads that also
@@ -29,16 +32,23 @@ public final class PageReadQueue {
     /** All slow reads can end at once, and a page takes several MB once it is decoded and encoded. */
     private static final int HEAP_BYTES_PER_READ = 32 << 20;
 
+    /** An export reads from all partitions, so exports share one source, which is no node's id. */
+    private static final int EXPORT_SOURCE_ID = -1;
+
     private static final class Page {
         final CompletableFuture<Boolean> start = new CompletableFuture<>();
         final long arrivalNs;
-        final boolean isRefusable;
+        final int sourceId;
         long startNs;
         volatile boolean isRead;
 
-        Page(long arrivalNs, boolean isRefusable) {
+        Page(long arrivalNs, int sourceId) {
             this.arrivalNs = arrivalNs;
-            this.isRefusable = isRefusable;
+            this.sourceId = sourceId;
+        }
+
+        boolean isRefusable() {
+            return sourceId != EXPORT_SOURCE_ID;
         }
     }
 
@@ -62,10 +72,14 @@ public final class PageReadQueue {
     /**
      * Returns the result of {@code read}, or a failure with RESOURCE_EXHAUSTED after {@link #MAX_WAIT}. The page counts until the
      * request's response is encoded.
+     *
+     * @param nodeId the node whose replica {@code read} asks first
      */
-    public <T> CompletableFuture<T> readFeedPage(ServiceRequestContext context, Supplier<CompletableFuture<T>> read) {
+    public <T> CompletableFuture<T> readFeedPage(
+            ServiceRequestContext context, int nodeId, Supplier<CompletableFuture<T>> read) {
         return readPage(
                 ClientKey.fromRequest(context),
+                nodeId,
                 () -> context.log().isComplete()
                         ? CompletableFuture.failedFuture(Status.CANCELLED.asRuntimeException())
                         : read.get(),
@@ -73,8 +87,8 @@ public final class PageReadQueue {
     }
 
     <T> CompletableFuture<T> readPage(
-            Object client, Supplier<CompletableFuture<T>> read, CompletableFuture<?> encodingEnd) {
-        Page page = addPage(client, true);
+            Object client, int nodeId, Supplier<CompletableFuture<T>> read, CompletableFuture<?> encodingEnd) {
+        Page page = addPage(client, nodeId);
         CompletableFuture<T> result = startRead(page, read);
         var _ = CompletableFuture.allOf(result, encodingEnd).whenComplete((_, _) -> endPage(page));
         return result;
@@ -82,7 +96,7 @@ public final class PageReadQueue {
 
     /** Blocks until {@code encoder} has returned. Each {@code export} counts as a client. Their number is limited, so no page is refused. */
     public <T, R> R readExportPage(Object export, Supplier<CompletableFuture<T>> read, Function<T, R> encoder) {
-        Page page = addPage(export, false);
+        Page page = addPage(export, EXPORT_SOURCE_ID);
         try {
             return encoder.apply(startRead(page, read).join());
         } finally {
@@ -94,8 +108,8 @@ public final class PageReadQueue {
         return page.start.thenCompose(_ -> read.get()).whenComplete((_, _) -> page.isRead = true);
     }
 
-    private synchronized Page addPage(Object client, boolean isRefusable) {
-        Page page = new Page(runtime.getMonotonicNs(), isRefusable);
+    private synchronized Page addPage(Object client, int sourceId) {
+        Page page = new Page(runtime.getMonotonicNs(), sourceId);
         waitingPages.addElement(client, page);
         startPages();
         return page;
@@ -111,7 +125,10 @@ public final class PageReadQueue {
         while (!waitingPages.isEmpty()
                 && startedPages.size() < maxStartedCount
                 && countActivePages(nowNs) < maxActiveCount) {
-            Page page = waitingPages.removeNext();
+            Page page = removeNextPage();
+            if (page == null) {
+                break;
+            }
             page.startNs = nowNs;
             startedPages.add(page);
             runtime.startVirtualThread(() -> page.start.complete(true));
@@ -120,6 +137,17 @@ public final class PageReadQueue {
             isTimerScheduled = true;
             TaskGuard.scheduleTask(timer, SLOW_READ_NS / 4, this::onTimer);
         }
+    }
+
+    /** A source starts no page while it has as many unread ones as slots are free, so slow replicas leave slots for the others. */
+    private @Nullable Page removeNextPage() {
+        int freeSlotCount = maxStartedCount - startedPages.size();
+        Map<Integer, Long> unreadCountsBySource = startedPages.stream()
+                .filter(page -> !page.isRead)
+                .collect(Collectors.groupingBy(page -> page.sourceId, Collectors.counting()));
+        return waitingPages
+                .removeNextEligible(page -> unreadCountsBySource.getOrDefault(page.sourceId, 0L) < freeSlotCount)
+                .orElse(null);
     }
 
     private long countActivePages(long nowNs) {
@@ -132,7 +160,7 @@ public final class PageReadQueue {
         isTimerScheduled = false;
         long nowNs = runtime.getMonotonicNs();
         waitingPages.removeExpired(
-                page -> page.isRefusable && nowNs - page.arrivalNs >= MAX_WAIT.toNanos(), this::refusePage);
+                page -> page.isRefusable() && nowNs - page.arrivalNs >= MAX_WAIT.toNanos(), this::refusePage);
         startPages();
     }
 

@@ -63,12 +63,7 @@ final class PendingRequest {
             truckIds[index] = update.getTruckId();
             try {
                 ByteString id = UpdateValidator.validateId(update.getTruckId());
-                FieldUpdate stored = UpdateValidator.validateUpdate(update, nowMs);
-                if (update.hasUpdateNumber()) {
-                    stored = stored.toBuilder()
-                            .setId(UpdateValidator.validateUpdateId(request, update))
-                            .build();
-                }
+                FieldUpdate stored = UpdateValidator.validateUpdate(request, index, nowMs);
                 PendingTruck truck = trucksById.get(update.getTruckId());
                 if (truck == null) {
                     truck = new PendingTruck(this, id);

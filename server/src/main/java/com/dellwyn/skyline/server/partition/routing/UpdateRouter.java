@@ -114,6 +114,11 @@ public final class UpdateRouter implements AutoCloseable {
         admission.checkCapacity(MAX_REQUEST_UPDATE_COUNT);
     }
 
+    /** See {@link UpdateValidator#findInvalidUpdates}. */
+    public Map<Integer, Status> findInvalidUpdates(UpdateRequest request) {
+        return UpdateValidator.findInvalidUpdates(request, clock.getTimeMs());
+    }
+
     /** Validates {@code request} on the calling thread. Throws if it is refused as a whole. */
     public CompletableFuture<UpdateResponse> applyUpdates(UpdateRequest request) {
         int updateCount = request.getUpdatesCount();

@@ -20,8 +20,11 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 
@@ -36,6 +39,29 @@ public final class UpdateValidator {
             Maps.toMap(Field.ALL, field -> FieldTimes.getDescriptor().findFieldByName(field.apiName));
 
     private UpdateValidator() {}
+
+    /** Returns the error of each invalid update of {@code request}, by its index. */
+    public static Map<Integer, Status> findInvalidUpdates(UpdateRequest request, long nowMs) {
+        Map<Integer, Status> errorsByIndex = new HashMap<>();
+        for (int index = 0; index < request.getUpdatesCount(); index++) {
+            try {
+                var _ = validateId(request.getUpdates(index).getTruckId());
+                var _ = validateUpdate(request, index, nowMs);
+            } catch (StatusRuntimeException exception) {
+                errorsByIndex.put(index, exception.getStatus());
+            }
+        }
+        return errorsByIndex;
+    }
+
+    /** Returns the update at {@code index}, with its id if it has an {@code update_number}. */
+    static FieldUpdate validateUpdate(UpdateRequest request, int index, long nowMs) {
+        Update update = request.getUpdates(index);
+        FieldUpdate stored = validateUpdate(update, nowMs);
+        return update.hasUpdateNumber()
+                ? stored.toBuilder().setId(validateUpdateId(request, update)).build()
+                : stored;
+    }
 
     static ByteString validateId(String truckId) {
         ByteString id = ByteString.copyFromUtf8(truckId);

@@ -132,6 +132,6 @@ class FeedIsolationTest extends PartitionsGrpc.PartitionsImplBase {
                 .setPartition(partition)
                 .setAfter(after)
                 .build();
-        return fleet.getChanges(request, read -> queue.readPage("client", read, encodingEnd));
+        return fleet.getChanges(request, (nodeId, read) -> queue.readPage("client", nodeId, read, encodingEnd));
     }
 }

@@ -1,0 +1,111 @@
+package com.dellwyn.skyline.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.api.UpdateResponse;
+import com.dellwyn.skyline.server.backlog.ClusterBacklog;
+import com.dellwyn.skyline.server.gateway.limit.RequestAdmission;
+import com.dellwyn.skyline.server.proto.Backlog;
+import com.dellwyn.skyline.server.proto.BacklogReport;
+import com.dellwyn.skyline.server.proto.ClusterLoad.Lag;
+import com.dellwyn.skyline.server.simulation.SimulatedProcess;
+import com.dellwyn.skyline.server.simulation.Simulation;
+import com.google.protobuf.UnknownFieldSet;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The results of updates for a partition whose backlog is 3 s old, on virtual time. */
+class RefusedUpdateTest {
+    private static final Update VALID =
+            Update.newBuilder().setTruckId("T").setRating(4).build();
+    private static final Update INVALID = VALID.toBuilder().setRating(99).build();
+
+    @AutoClose
+    private final Simulation simulation = new Simulation(1);
+
+    private final SimulatedProcess process = new SimulatedProcess(simulation, 1);
+    private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
+    private final ServiceRequestContext context = ServiceRequestContext.builder(
+                    HttpRequest.of(HttpMethod.POST, "/v1/updates"))
+            .serverConfigurator(server -> server.requestTimeoutMillis(0))
+            .build();
+    private final FakeFleet fleet = new FakeFleet() {
+        @Override
+        public int guessPartition(Update update) {
+            return 0;
+        }
+    };
+    private final RequestAdmission admission = new RequestAdmission(
+            () -> Lag.LAG_NONE,
+            Optional::empty,
+            () -> ClusterBacklog.mergeReports(List.of(BacklogReport.newBuilder()
+                    .setZoneCount(40)
+                    .addZoneBacklogs(Backlog.newBuilder().setAgeMs(3_000).addPartitions(0))
+                    .build())),
+            process.createUrgentScheduler("gateway"),
+            process,
+            registry);
+
+    @BeforeEach
+    void activateLimit() {
+        var _ = sendUpdates(List.of(VALID));
+        simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void invalidUpdateOfAPartlyRefusedRequestIsReportedAsInvalid() {
+        CompletableFuture<UpdateResponse> response =
+                sendUpdates(Stream.concat(Collections.nCopies(100, VALID).stream(), Stream.of(INVALID, VALID))
+                        .toList());
+
+        assertThat(readErrorCodes(response))
+                .startsWith("")
+                .endsWith("RESOURCE_EXHAUSTED", "INVALID_ARGUMENT", "RESOURCE_EXHAUSTED");
+    }
+
+    @Test
+    void requestIsRefusedAsAWholeOnlyIfAllItsUpdatesAreValid() {
+        Update undecodable = VALID.toBuilder()
+                .setUnknownFields(UnknownFieldSet.newBuilder()
+                        .addField(
+                                99,
+                                UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+                        .build())
+                .build();
+        var _ = sendUpdates(Collections.nCopies(100, VALID));
+        CompletableFuture<UpdateResponse> valid = sendUpdates(List.of(VALID));
+        CompletableFuture<UpdateResponse> withInvalid = sendUpdates(List.of(VALID, INVALID));
+        CompletableFuture<UpdateResponse> withUndecodable = sendUpdates(List.of(undecodable, VALID));
+
+        assertThat(readErrorCodes(withInvalid)).containsExactly("RESOURCE_EXHAUSTED", "INVALID_ARGUMENT");
+        assertThat(readErrorCodes(withUndecodable)).containsExactly("INVALID_ARGUMENT", "RESOURCE_EXHAUSTED");
+        assertThat(valid.exceptionNow()).hasMessageContaining("RESOURCE_EXHAUSTED");
+    }
+
+    private CompletableFuture<UpdateResponse> sendUpdates(List<Update> updates) {
+        return UpdateBatch.decodeProtobuf(
+                        UpdateRequest.newBuilder().addAllUpdates(updates).build())
+                .applyTo(fleet, new ApiMetrics(registry), admission, context);
+    }
+
+    private List<String> readErrorCodes(CompletableFuture<UpdateResponse> response) {
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(response).isCompleted();
+        return response.join().getResultsList().stream()
+                .map(result -> result.getError().getCode())
+                .toList();
+    }
+}
