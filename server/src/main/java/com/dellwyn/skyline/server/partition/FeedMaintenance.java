@@ -159,6 +159,7 @@ final class FeedMaintenance implements AutoCloseable {
         int gapCount = hosted.getFeed().getGapCount();
         // The group's thread counts a gap and advances the sequence in one task, so limit covers every counted gap.
         long limit = hosted.readState(PartitionState::getSequence);
+        hosted.getFeed().deleteForeignSegments(limit);
         List<Integer> sourceIds = listSourceIds(hosted);
         Set<Integer> unansweredIds = new TreeSet<>();
         boolean isResolved = repair.fillGaps(

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.partition.export.ExportCaptures;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
+import com.dellwyn.skyline.server.partition.feed.FeedFiles;
 import com.dellwyn.skyline.server.partition.handoff.OwnershipRepair;
 import com.dellwyn.skyline.server.partition.routing.ClusterClock;
 import com.dellwyn.skyline.server.partition.routing.Peers;
@@ -95,7 +96,12 @@ public final class PartitionRole implements AutoCloseable {
         if (hosted == null) {
             try {
                 ChangeFeed feed = new ChangeFeed(
-                        feedDirectory.resolve(Integer.toString(partition)), runtime::getMonotonicNs, host.getDisk());
+                        new FeedFiles(
+                                feedDirectory.resolve(Integer.toString(partition)),
+                                environment.views().get().getClusterId(),
+                                partition),
+                        runtime::getMonotonicNs,
+                        host.getDisk());
                 hosted = new HostedPartition(partition, feed, environment);
             } catch (IOException exception) {
                 throw new UncheckedIOException("cannot open the change feed of partition " + partition, exception);

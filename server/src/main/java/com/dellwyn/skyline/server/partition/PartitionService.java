@@ -203,6 +203,9 @@ final class PartitionService extends PartitionsGrpc.PartitionsImplBase {
     public void readFeed(FeedRequest request, StreamObserver<FeedPage> observer) {
         respondBlocking(observer, () -> {
             HostedPartition hosted = getPartition(request.getPartition());
+            if (!request.getProbe()) {
+                hosted.getFeed().deleteForeignSegments(hosted.getAppliedSequence());
+            }
             if (request.getRepair()) {
                 return hosted.getFeed().readPage(request.getAfter(), Long.MAX_VALUE).toBuilder()
                         .setSkippedSequenceCount(hosted.getRestarts().getSkippedCount())

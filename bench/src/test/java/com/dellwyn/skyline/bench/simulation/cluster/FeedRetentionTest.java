@@ -6,6 +6,7 @@ import com.dellwyn.skyline.api.Change;
 import com.dellwyn.skyline.bench.history.Violations;
 import com.dellwyn.skyline.server.partition.feed.ChangeFeed;
 import com.dellwyn.skyline.server.partition.feed.FeedBlocks;
+import com.dellwyn.skyline.server.partition.feed.FeedFiles;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
@@ -82,7 +83,7 @@ final class FeedRetentionTest {
     private static void corruptEveryCopyInTurn(Simulation simulation) {
         ClusterRun run = startOnePartition(simulation, 3);
         for (SimulatedMachine machine : run.cluster.machines) {
-            Path segment = machine.getDisk().getDirectory().resolve("feed/0/0.v2.feed");
+            Path segment = getFeedFiles(run, machine).getPath(0);
             try {
                 byte[] bytes = Files.readAllBytes(segment);
                 bytes[bytes.length / 2] ^= 1;
@@ -128,7 +129,7 @@ final class FeedRetentionTest {
             machine.stop(false);
             machine.emptyDisk();
             machine.start();
-            Path segment = machine.getDisk().getDirectory().resolve("feed/0/0.v2.feed");
+            Path segment = getFeedFiles(run, machine).getPath(0);
             for (int stepCount = 0; !Files.exists(segment.getParent()) && stepCount < 100_000; stepCount++) {
                 simulation.runFor(Duration.ofNanos(100_000));
             }
@@ -178,12 +179,7 @@ final class FeedRetentionTest {
         assertThat(simulation.runUntil(follower::hasInstalledSnapshot, TIMEOUT)).isTrue();
 
         try {
-            Path directory = cluster.machines
-                    .get(followerId - 1)
-                    .getDisk()
-                    .getDirectory()
-                    .resolve("feed/0");
-            var feed = new ChangeFeed(directory, () -> 0, Disk.SYSTEM);
+            var feed = new ChangeFeed(getFeedFiles(run, cluster.machines.get(followerId - 1)), () -> 0, Disk.SYSTEM);
             List<Change> changes = new ArrayList<>();
             FeedPage page = feed.readPage(0, Long.MAX_VALUE);
             for (;
@@ -262,7 +258,7 @@ final class FeedRetentionTest {
         List<Integer> drainedIds = gateway.views.get().getReplicaNodeIds(0);
         List<Path> blockedSegments = cluster.machines.stream()
                 .filter(machine -> !drainedIds.contains(machine.getNodeId()))
-                .map(machine -> machine.getDisk().getDirectory().resolve("feed/0/0.v2.feed"))
+                .map(machine -> getFeedFiles(run, machine).getPath(0))
                 .toList();
         drainedIds.forEach(nodeId -> {
             var unused = gateway.agent.getAdmin().drainNode(nodeId);
@@ -322,5 +318,12 @@ final class FeedRetentionTest {
     private static void checkFeeds(ClusterRun run) {
         run.checkHistory(true);
         assertThat(run.clients.violations.getDescriptions()).isEmpty();
+    }
+
+    private static FeedFiles getFeedFiles(ClusterRun run, SimulatedMachine machine) {
+        return new FeedFiles(
+                machine.getDisk().getDirectory().resolve("feed/0"),
+                run.cluster.getLatestView().getClusterId(),
+                0);
     }
 }

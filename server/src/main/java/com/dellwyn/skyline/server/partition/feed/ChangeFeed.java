@@ -5,8 +5,6 @@ import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.replication.Disk;
 import io.grpc.Status;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,6 +44,7 @@ public final class ChangeFeed {
     private static final long SEGMENT_NANOS = Duration.ofMinutes(1).toNanos();
     private static final int SEGMENT_BYTES = 16 << 20;
 
+    private final FeedFiles files;
     private final Path directory;
     private final LongSupplier nanoClock;
     private final Disk disk;
@@ -58,19 +57,17 @@ public final class ChangeFeed {
     private long activeSinceNanos;
     private long expiredSequence;
     private volatile @Nullable IOException writeFailure;
+    private boolean hasCheckedLog;
     private boolean isClosed;
 
-    public ChangeFeed(Path directory, LongSupplier nanoClock, Disk disk) throws IOException {
-        this.directory = AtomicFiles.createDirectories(directory);
+    public ChangeFeed(FeedFiles files, LongSupplier nanoClock, Disk disk) throws IOException {
+        this.files = files;
+        this.directory = files.directory();
         this.nanoClock = nanoClock;
         this.disk = disk;
-        FeedSegment.migrateFiles(directory);
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]*" + FeedSegment.SUFFIX)) {
-            for (Path file : files) {
-                FeedSegment segment = FeedSegment.openSegment(file, disk, nanoClock.getAsLong());
-                segments.put(segment.getStartSequence(), segment);
-            }
-        }
+        files.openFiles()
+                .forEach((start, file) ->
+                        segments.put(start, FeedSegment.openSegment(file, disk, start, nanoClock.getAsLong())));
     }
 
     /**
@@ -244,7 +241,7 @@ public final class ChangeFeed {
             return;
         }
         if (copiedSegment == null || !canAppend(copiedSegment, after)) {
-            copiedSegment = FeedSegment.createSegment(directory, disk, after, nanoClock.getAsLong());
+            copiedSegment = FeedSegment.createSegment(files.getPath(after), disk, after, nanoClock.getAsLong());
             segments.put(after, copiedSegment);
             if (segments.lastKey() == after) {
                 // The copy would hide later blocks of the active segment.
@@ -267,6 +264,31 @@ public final class ChangeFeed {
         }
     }
 
+    /**
+     * Deletes the segments whose sequences are of another log than the replica's {@code appliedSequence}. The names of files
+     * from before format 3 do not show that. Only the first call with a sequence does anything.
+     */
+    public synchronized void deleteForeignSegments(long appliedSequence) {
+        if (hasCheckedLog || appliedSequence == 0) {
+            return;
+        }
+        hasCheckedLog = true;
+        for (FeedSegment segment : List.copyOf(segments.values())) {
+            long start = segment.getStartSequence();
+            try {
+                if (segment.isOfAnotherLog(appliedSequence)) {
+                    LOG.warn("Deleting {}, whose sequences are of another log", files.getPath(start));
+                    segments.remove(start);
+                    recordGap();
+                    segment.deleteFile();
+                }
+            } catch (IOException exception) {
+                LOG.debug("Cannot check or delete {}", files.getPath(start), exception);
+                hasCheckedLog = false;
+            }
+        }
+    }
+
     public synchronized void closeFeed() {
         flushEntries();
         isClosed = true;
@@ -275,7 +297,7 @@ public final class ChangeFeed {
     public synchronized void deleteFeed() throws IOException {
         isClosed = true;
         deleteSegments(segments);
-        Files.deleteIfExists(directory);
+        files.deleteDirectory();
     }
 
     /** Returns a page of the consecutive queued entries in (after, limit], or none if the first is not queued. */
@@ -354,7 +376,8 @@ public final class ChangeFeed {
         if (activeSegment == null
                 || !canAppend(activeSegment, previousSequence)
                 || nowNanos - activeSinceNanos >= SEGMENT_NANOS) {
-            activeSegment = FeedSegment.createSegment(directory, disk, previousSequence, nowNanos);
+            activeSegment =
+                    FeedSegment.createSegment(files.getPath(previousSequence), disk, previousSequence, nowNanos);
             activeSinceNanos = nowNanos;
             segments.put(previousSequence, activeSegment);
         }

@@ -1,5 +1,6 @@
 package com.dellwyn.skyline.server.partition.feed;
 
+import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.replication.Disk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -9,11 +10,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -21,8 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file with the blocks of consecutive log entries. Its name holds the sequence before its first block and the format
- * version. It covers the entries up to its first invalid block. Only {@link #syncFile} is thread-safe.
+ * A file with the blocks of consecutive log entries, which {@link FeedFiles} names. It covers the entries up to its first invalid block. Only {@link #syncFile} is thread-safe.
  */
 final class FeedSegment {
     /** The file has lost blocks that it held. */
@@ -32,10 +30,7 @@ final class FeedSegment {
         }
     }
 
-    static final String SUFFIX = ".v2.feed";
     static final int PAGE_BYTES = 512 << 10;
-
-    private static final String FORMAT_ONE_SUFFIX = ".v1.feed";
 
     private final Path file;
     private final Disk disk;
@@ -62,25 +57,13 @@ final class FeedSegment {
         this.lastWriteNanos = nowNanos;
     }
 
-    static FeedSegment createSegment(Path directory, Disk disk, long startSequence, long nowNanos) throws IOException {
-        Path file = directory.resolve(startSequence + SUFFIX);
+    static FeedSegment createSegment(Path file, Disk disk, long startSequence, long nowNanos) throws IOException {
         Files.write(file, new byte[0]);
         return new FeedSegment(file, disk, startSequence, true, nowNanos);
     }
 
-    /** Renames the files of format 1, whose blocks need no change. A crash leaves each file under one of its names. */
-    static void migrateFiles(Path directory) throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]*" + FORMAT_ONE_SUFFIX)) {
-            for (Path file : files) {
-                String name = file.getFileName().toString().replace(FORMAT_ONE_SUFFIX, SUFFIX);
-                Files.move(file, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-            }
-        }
-    }
-
     /** Defers reading the file to {@link #buildIndex}, so that a restart does not wait for it. */
-    static FeedSegment openSegment(Path file, Disk disk, long nowNanos) {
-        long startSequence = Long.parseLong(file.getFileName().toString().replace(SUFFIX, ""));
+    static FeedSegment openSegment(Path file, Disk disk, long startSequence, long nowNanos) {
         return new FeedSegment(file, disk, startSequence, false, nowNanos);
     }
 
@@ -91,6 +74,16 @@ final class FeedSegment {
     /** Returns the sequence of the last indexed block, or the start sequence if there is none. */
     long getLastKnownSequence() {
         return sequences.isEmpty() ? startSequence : sequences.getLong(sequences.size() - 1);
+    }
+
+    /** Reads the file only if it starts at 0, which is in every log. */
+    boolean isOfAnotherLog(long knownSequence) throws IOException {
+        if (startSequence == 0) {
+            buildIndex();
+        }
+        long sequence = startSequence == 0 ? getLastKnownSequence() : startSequence;
+        // The file may be ahead of a replaying log, and from after its forced recovery.
+        return Sequences.isForeign(sequence, knownSequence) && Sequences.isForeign(knownSequence, sequence);
     }
 
     boolean hasIndexedBlockBetween(long after, long before) {

@@ -30,6 +30,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ChangeFeedTest {
     private static final class FailingDisk implements Disk {
@@ -203,7 +205,7 @@ class ChangeFeedTest {
         ChangeFeed second = openFeed("second");
         addEntries(second, 0, 20);
         addEntries(feed, 0, 10);
-        Path file = directory.resolve("first").resolve("0" + FeedSegment.SUFFIX);
+        Path file = createFiles("first").getPath(0);
         Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 1_000));
 
         assertThat(feed.readPage(0, 10).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
@@ -219,7 +221,7 @@ class ChangeFeedTest {
         addEntries(feed, 0, 10);
         clockNanos.addAndGet(Duration.ofMinutes(10).toNanos());
         addEntries(feed, 10, 20);
-        Path file = directory.resolve("first").resolve("0" + FeedSegment.SUFFIX);
+        Path file = createFiles("first").getPath(0);
         Files.delete(file);
         Files.createDirectories(file.resolve("child"));
         clockNanos.addAndGet(Duration.ofMinutes(2).toNanos());
@@ -232,7 +234,7 @@ class ChangeFeedTest {
     @Test
     void unreadableFileIsUnavailableAndNotMissing() throws IOException {
         addEntries(feed, 0, 10);
-        Path file = directory.resolve("first").resolve("0" + FeedSegment.SUFFIX);
+        Path file = createFiles("first").getPath(0);
         Path movedFile = Files.move(file, directory.resolve("moved"));
         Files.createDirectory(file);
 
@@ -245,7 +247,7 @@ class ChangeFeedTest {
     @Test
     void corruptBlockIsNeverServed() throws IOException {
         addEntries(feed, 0, 10);
-        Path file = directory.resolve("first").resolve("0" + FeedSegment.SUFFIX);
+        Path file = createFiles("first").getPath(0);
         byte[] bytes = Files.readAllBytes(file);
         bytes[bytes.length / 2] ^= 1;
         Files.write(file, bytes);
@@ -267,7 +269,7 @@ class ChangeFeedTest {
             }
             List<Change> expected =
                     new ArrayList<>(FeedBlocks.decodePage(feed.readPage(0, 10)).getChangesList());
-            Path file = directory.resolve("fuzz").resolve("0" + FeedSegment.SUFFIX);
+            Path file = createFiles("fuzz").getPath(0);
             Files.write(file, Fuzz.corruptBytes(Files.readAllBytes(file), random));
             if (random.nextBoolean()) {
                 feed = openFeed("fuzz");
@@ -344,8 +346,60 @@ class ChangeFeedTest {
         assertThat(feed.readPage(0, 5_000).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
     }
 
+    /** The logs have the same sequences, as after forced recoveries of both. */
+    @ParameterizedTest
+    @CsvSource({"other, 0", "cluster, 1"})
+    void fileOfAnotherClusterOrPartitionIsNotServed(String clusterId, int partition) throws IOException {
+        var foreignFiles = new FeedFiles(directory.resolve("foreign"), clusterId, partition);
+        addEntries(new ChangeFeed(foreignFiles, clockNanos::get, disk), 0, 10);
+        addEntries(feed, 10, 20);
+        Path foreignFile = foreignFiles.getPath(0);
+        Files.copy(foreignFile, directory.resolve("first").resolve(foreignFile.getFileName()));
+        Files.copy(foreignFile, directory.resolve("first/0.v2.feed"));
+
+        feed = openFeed("first");
+
+        assertThat(feed.readPage(0, 20).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+        assertThat(readSequences(feed, 10, 20)).isEqualTo(listSequences(10, 20));
+        feed.deleteFeed();
+        assertThat(directory.resolve("first")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000000000, true", "100000000000, false", "300000000000, true", "300000000000, false"})
+    void fileOfAnEarlierFormatIsKeptOnlyIfItHasTheBaseOfTheLog(long foreignBase, boolean startsAtZero)
+            throws IOException {
+        long base = 200_000_000_000L;
+        addEntries(feed, foreignBase, foreignBase + 10);
+        addEntries(feed, base, base + 10);
+        Path upgraded = Files.createDirectory(directory.resolve("upgraded"));
+        long foreignStart = startsAtZero ? 0 : foreignBase;
+        Files.copy(createFiles("first").getPath(foreignBase), upgraded.resolve(foreignStart + ".v2.feed"));
+        Files.copy(createFiles("first").getPath(base), upgraded.resolve(base + ".v2.feed"));
+        feed = openFeed("upgraded");
+
+        feed.deleteForeignSegments(base + 10);
+
+        assertThat(feed.readPage(foreignStart, Long.MAX_VALUE).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+        assertThat(readSequences(openFeed("upgraded"), base, base + 10)).isEqualTo(listSequences(base, base + 10));
+    }
+
+    @Test
+    void fileFromAfterAForcedRecoveryIsKeptWhileTheLogReplaysEarlierEntries() {
+        long start = Sequences.computeRecoverySequence(1_800_000_000_000L);
+        addEntries(feed, start, start + 10);
+
+        feed.deleteForeignSegments(200_000_000_010L);
+
+        assertThat(readSequences(feed, start, start + 10)).isEqualTo(listSequences(start, start + 10));
+    }
+
     private ChangeFeed openFeed(String name) throws IOException {
-        return new ChangeFeed(directory.resolve(name), clockNanos::get, disk);
+        return new ChangeFeed(createFiles(name), clockNanos::get, disk);
+    }
+
+    private FeedFiles createFiles(String name) {
+        return new FeedFiles(directory.resolve(name), "cluster", 0);
     }
 
     /** Adds an entry with one change at each even sequence in (after, through]. */
