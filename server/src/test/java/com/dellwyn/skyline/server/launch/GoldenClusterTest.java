@@ -158,7 +158,8 @@ final class GoldenClusterTest {
                 createUpdate(prefix + "0", 10).setRemove(true).build(),
                 createUpdate(prefix + "1", 10).setRating(1).build(),
                 createUpdate(prefix + "2", 9).setEquipment("reefer").build(),
-                // Older than the return. It drops only the time that 0.1.0 gave the empty equipment, so it is not applied.
+                // Older than the return. It drops only the time that 0.1.0 gave the empty equipment, so it is not
+                // applied.
                 createUpdate(prefix + "2", 19).setRemove(true).build(),
                 createUpdate(prefix + "3", 29).setRating(1).build(),
                 createUpdate(prefix + "3", 1).setPricePerMile(1).build(),

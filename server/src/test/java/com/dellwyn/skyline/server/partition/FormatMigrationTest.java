@@ -36,7 +36,12 @@ class FormatMigrationTest {
 
     /** Snapshots include the results of batches, so the outcomes must be the recorded ones too. */
     @ParameterizedTest
-    @CsvSource({"0.1.0, EXPIRE_TOMBSTONES", "0.2.0, EXPIRE_POSITIONS", "0.3.0, EXPIRE_POSITIONS", "0.4.0, EXPIRE_POSITIONS"})
+    @CsvSource({
+        "0.1.0, EXPIRE_TOMBSTONES",
+        "0.2.0, EXPIRE_POSITIONS",
+        "0.3.0, EXPIRE_POSITIONS",
+        "0.4.0, EXPIRE_POSITIONS"
+    })
     void replayFromAnySnapshotGivesTheStateThatTheEntriesGaveThen(String release, StepCase lastStep)
             throws IOException {
         List<Step> steps = readSteps(release);

@@ -50,13 +50,27 @@ class RestartsTest {
         }
     }
 
+    /** The log moves to the range of forced recoveries, where no sequence is foreign. So this checks the rest of that range. */
     @Test
     void wrongClocksDoNotExhaustTheBase() {
-        long firstSequence = appendUpdate();
+        List<Long> sequences = new ArrayList<>(List.of(appendUpdate()));
         for (int count = 0; count < 100; count++) {
             restartAfter(Duration.ofDays(count % 2 == 0 ? 10_000 : -10_000), 0);
+            sequences.add(appendUpdate());
         }
-        assertThat(Sequences.isForeign(firstSequence, appendUpdate())).isFalse();
+        long lastSequence = sequences.getLast();
+
+        assertThat(sequences).isSorted().doesNotHaveDuplicates();
+        assertThat(sequences)
+                .noneMatch(cursor -> Sequences.isForeign(cursor, lastSequence))
+                .allMatch(cursor -> state.getRestarts().findGap(cursor).isEmpty());
+        assertThat(state.getRestarts().findGap(2 * BASE))
+                .as("a cursor of another log")
+                .isPresent();
+        assertThat(state.getRestarts().isRepairing()).isFalse();
+        assertThat((1L << 53) - lastSequence)
+                .as("remaining sequences, for a year of 200 entries a second")
+                .isGreaterThan(200 * Duration.ofDays(365).toSeconds());
     }
 
     @Test
