@@ -46,6 +46,11 @@ final class StatusBuilder {
                                                 ? " and updates that enlarge a truck"
                                                 : "",
                                         report.getMember().getNodeId())));
+        observation.getLiveReports().stream()
+                .filter(report -> report.getZoneLoadsList().stream().anyMatch(ZoneLoad::getLacksMemory))
+                .forEachOrdered(report -> status.addProblems(
+                        "Some queries wait or are refused, because node %d has no memory for their zones. Raise its heap_mb or add nodes."
+                                .formatted(report.getMember().getNodeId())));
         List<Integer> blockedPartitions = ReplicaCapacity.findBlockedPartitions(state, observation);
         if (!blockedPartitions.isEmpty()) {
             status.addProblems(

@@ -72,6 +72,11 @@ public final class CoordinatorRole implements AutoCloseable {
         return zones.getLoads();
     }
 
+    /** Returns the heap usage of the zones. Does not block. */
+    public long getUsedBytes() {
+        return zones.getUsedBytes();
+    }
+
     /** See {@link ZoneRegistry#tryLoadZones}. */
     public boolean tryLoadZones(List<ZoneKey> keys) {
         return zones.tryLoadZones(keys);
@@ -132,6 +137,8 @@ public final class CoordinatorRole implements AutoCloseable {
                 if (error == null) {
                     observer.onNext(response);
                     observer.onCompleted();
+                } else if (!result.isCancelled()) {
+                    observer.onError(error);
                 }
             });
             zone.explainRecord(request, result);

@@ -131,6 +131,19 @@ final class GatewayQueries {
         }
     }
 
+    /** Refuses the waiting openings that {@code isRefused} selects. The zone must have no open query. */
+    void refuseOpenings(Predicate<OpenQuery> isRefused, String reason) {
+        for (OpenQuery command :
+                waitingCommands.values().stream().filter(isRefused).toList()) {
+            waitingCommands.remove(command.getQueryKey());
+            addRefusal(command, reason);
+        }
+    }
+
+    List<OpenQuery> listWaitingCommands() {
+        return List.copyOf(waitingCommands.values());
+    }
+
     boolean hasUnsentDeltas() {
         return !frame.isEmpty();
     }
@@ -182,14 +195,18 @@ final class GatewayQueries {
                 ? budget.findMemoryRefusal()
                 : budget.findRefusal(toParameters(command.getSpec()), replaced);
         if (refusal != null) {
-            frame.addDelta(
-                    QueryDelta.newBuilder()
-                            .setQueryKey(command.getQueryKey())
-                            .setRevision(command.getRevision())
-                            .setRefusal(refusal),
-                    List.of());
+            addRefusal(command, refusal);
         }
         return refusal == null;
+    }
+
+    private void addRefusal(OpenQuery command, String reason) {
+        frame.addDelta(
+                QueryDelta.newBuilder()
+                        .setQueryKey(command.getQueryKey())
+                        .setRevision(command.getRevision())
+                        .setRefusal(reason),
+                List.of());
     }
 
     private QueryMove startMove(ServedQuery served, OpenQuery command) {

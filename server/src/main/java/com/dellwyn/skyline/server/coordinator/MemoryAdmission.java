@@ -9,11 +9,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which zones and standbys fit in a coordinator's heap. A zone that does not fit waits, and its queries stay stale.
+ * Decides which zones and standbys fit in a coordinator's heap. A zone that does not fit waits, and soon refuses its queries.
  * Running out of memory would end the node's replicas too. Thread-safe.
  */
 final class MemoryAdmission implements StandbyRegistry.Admission {
@@ -25,8 +26,22 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
     /** A zone that failed for lack of memory waits this long at most. Only a new attempt shows whether it has shrunk. */
     private static final long RESTART_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
 
+    /** A zone keeps the slots of the trucks that its filters hide later, at about 1 KB each. */
+    private static final long HEAP_BYTES_PER_FIRST_WAVE_TRUCK = 10 << 10;
+
     private static final double MAX_STANDBY_HEAP_SHARE = 0.2;
     private static final Logger LOG = LoggerFactory.getLogger(MemoryAdmission.class);
+
+    private static final long MIN_ZONE_BYTES = 4 << 20;
+
+    /** Long enough for idle zones to be evicted. */
+    private static final long SHORTAGE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
+
+    /** A zone needs more while it loads than afterwards, so a shortage may end with the load of another. */
+    private static final long CONTENDED_SHORTAGE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
+
+    /** Why a zone does not fit, and how long its new clients wait before they are refused. */
+    record Shortage(String reason, long timeoutNs) {}
 
     private record Restart(long byteCount, long deadlineNs) {}
 
@@ -49,6 +64,25 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
         return !memory.hasCapacity(0);
     }
 
+    /** Returns whether the zones have grown past what they could load. */
+    boolean isOverfull() {
+        return memory.computeLoadableBytes() < 0;
+    }
+
+    /** Returns whether a zone may load although no client waits for it. */
+    boolean admitsIdleZone(ZoneKey zone) {
+        return !isFull() && getNeededBytes(zone) == MIN_ZONE_BYTES;
+    }
+
+    long getUsedBytes() {
+        return memory.getUsedBytes();
+    }
+
+    /** Returns the size of the partitions that a zone may load without filters. */
+    long computeMaxFirstWave() {
+        return heapBytes / HEAP_BYTES_PER_FIRST_WAVE_TRUCK;
+    }
+
     ZoneMemory.Account openAccount() {
         return memory.openAccount();
     }
@@ -61,16 +95,36 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
         account.close();
     }
 
-    /** Returns whether {@code zone} may start. If it {@code isCold}, {@link #endLoading} must follow. */
-    boolean tryAdmitZone(ZoneKey zone, boolean isCold) {
-        long nowNs = services.runtime().getMonotonicNs();
-        restarts.values().removeIf(restart -> nowNs - restart.deadlineNs() > 0);
-        Restart restart = restarts.get(zone);
-        if (!memory.hasCapacity(restart == null ? 0 : restart.byteCount())) {
-            logRefusal("Zone " + ZoneKeys.formatName(zone) + " waits for memory");
+    /** Returns why {@code zone} does not fit, or null if it does. */
+    @Nullable
+    Shortage findShortage(ZoneKey zone) {
+        long neededBytes = getNeededBytes(zone);
+        long loadableBytes = memory.computeLoadableBytes();
+        if (neededBytes <= loadableBytes) {
+            return null;
+        }
+        logRefusal("Zone " + ZoneKeys.formatName(zone) + " waits for memory");
+        return new Shortage(
+                "the trucks in the area of this pickup need at least %d MB of memory, but node %d has %d MB of its heap of %d MB left for them; retry later, raise heap_mb or add nodes"
+                        .formatted(
+                                neededBytes >> 20,
+                                services.nodeId(),
+                                Math.max(0, loadableBytes) >> 20,
+                                heapBytes >> 20),
+                memory.hasLoadingZone() ? CONTENDED_SHORTAGE_TIMEOUT_NS : SHORTAGE_TIMEOUT_NS);
+    }
+
+    /**
+     * Returns whether {@code zone} may start, and if so charges {@code account} with what it is known to need. If it {@code isCold},
+     * {@link #endLoading} must follow.
+     */
+    synchronized boolean tryAdmitZone(ZoneKey zone, boolean isCold, ZoneMemory.Account account) {
+        long neededBytes = getNeededBytes(zone);
+        if (neededBytes > memory.computeLoadableBytes() || (isCold && !tryStartLoading(zone))) {
             return false;
         }
-        return !isCold || tryStartLoading(zone);
+        account.startLoading(neededBytes);
+        return true;
     }
 
     synchronized void endLoading(ZoneKey zone) {
@@ -93,7 +147,14 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
         return isAdmitted;
     }
 
-    private synchronized boolean tryStartLoading(ZoneKey zone) {
+    private long getNeededBytes(ZoneKey zone) {
+        long nowNs = services.runtime().getMonotonicNs();
+        restarts.values().removeIf(restart -> nowNs - restart.deadlineNs() > 0);
+        Restart restart = restarts.get(zone);
+        return Math.max(MIN_ZONE_BYTES, restart == null ? 0 : restart.byteCount());
+    }
+
+    private boolean tryStartLoading(ZoneKey zone) {
         long bytesPerZone = Math.max(
                 MIN_HEAP_BYTES_PER_LOADING_ZONE,
                 HEAP_BYTES_PER_LOADING_SNAPSHOT * services.views().get().getPartitionCount());

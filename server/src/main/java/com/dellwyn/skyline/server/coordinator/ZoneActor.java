@@ -18,7 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,12 +34,17 @@ final class ZoneActor {
     private final ZoneKey key;
     private final ZoneServices services;
     private final ZoneMeter meter;
-    private final ZoneLifecycle lifecycle;
+    private final ZoneLifecycle.Shared shared;
     private final Executor executor = new SerialExecutor(this::executeSerialStep);
     private final Executor sideExecutor = new SerialExecutor(this::executeOnPool);
     private final Timer tickTimer;
     private final Timer commandTimer;
     private final AtomicBoolean isTickQueued = new AtomicBoolean();
+
+    private volatile ZoneLifecycle lifecycle;
+
+    /** The number of lifecycles that have been replaced. */
+    private final AtomicInteger restartCount = new AtomicInteger();
 
     private volatile boolean hasFailed;
     private volatile boolean isTickUrgent = true;
@@ -49,14 +56,8 @@ final class ZoneActor {
         meter = new ZoneMeter(key, services.runtime());
         tickTimer = services.meters().timer("skyline.zone.ticks");
         commandTimer = services.meters().timer("skyline.zone.commands");
-        lifecycle = new ZoneLifecycle(
-                key,
-                shared,
-                new ZoneLifecycle.Threads(
-                        task -> submit(executor, commandTimer, task),
-                        task -> submit(sideExecutor, tickTimer, task),
-                        new ZoneParallelism(),
-                        this::queueTick));
+        this.shared = shared;
+        lifecycle = createLifecycle();
     }
 
     ZoneKey getKey() {
@@ -81,6 +82,11 @@ final class ZoneActor {
     /** See {@link ZoneLifecycle#isTooSlowToFollow}. */
     boolean isTooSlowToFollow() {
         return lifecycle.isTooSlowToFollow();
+    }
+
+    /** See {@link ZoneLifecycle#lacksMemory}. */
+    boolean lacksMemory() {
+        return lifecycle.lacksMemory();
     }
 
     /** Returns whether a task threw. The zone's state is then unknown, so it publishes nothing more. */
@@ -121,6 +127,42 @@ final class ZoneActor {
         executor.execute(() -> lifecycle.stop(hasFailed));
     }
 
+    /** The queued tasks of a lifecycle end with it. */
+    private ZoneLifecycle createLifecycle() {
+        int ownRestartCount = restartCount.get();
+        UnaryOperator<Runnable> guard = task -> () -> {
+            if (restartCount.get() == ownRestartCount) {
+                task.run();
+            }
+        };
+        return new ZoneLifecycle(
+                key,
+                shared,
+                new ZoneLifecycle.Threads(
+                        task -> submit(executor, commandTimer, guard.apply(task)),
+                        task -> submit(sideExecutor, tickTimer, guard.apply(task)),
+                        new ZoneParallelism(),
+                        this::queueTick));
+    }
+
+    /** A zone that exceeds the memory before its first cut waits again, because a failure would end its gateways' streams. */
+    private boolean runLifecycleTick() {
+        try {
+            return lifecycle.runTick();
+        } catch (ZoneMemory.LimitExceededException e) {
+            if (lifecycle.queries.hasPublishedCut()) {
+                throw e;
+            }
+            LOG.warn("Zone {} stops loading, because {}", ZoneKeys.formatName(key), e.getMessage());
+            restartCount.incrementAndGet();
+            ZoneLifecycle stopped = lifecycle;
+            lifecycle = createLifecycle();
+            stopped.stop(false);
+            stopped.queries.transferClients(lifecycle.queries);
+            return false;
+        }
+    }
+
     private void queueTick() {
         if (isTickQueued.compareAndSet(false, true)) {
             isTickUrgent = false;
@@ -134,7 +176,7 @@ final class ZoneActor {
         long startNs = services.runtime().getMonotonicNs();
         boolean wasLive = getState() == ZoneState.LIVE;
         isTickQueued.set(false);
-        isTickUrgent = !lifecycle.runTick() || !wasLive;
+        isTickUrgent = !runLifecycleTick() || !wasLive;
         meter.updateLoad(lifecycle, wasLive ? services.runtime().getMonotonicNs() - requestNs : 0);
         if (wasLive) {
             EngineTicks.logIfSlow(

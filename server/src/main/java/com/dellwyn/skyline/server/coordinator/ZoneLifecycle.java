@@ -91,6 +91,7 @@ final class ZoneLifecycle {
     private volatile boolean isColdStart;
     private volatile long stateStartNs;
     private volatile boolean isTooSlowToFollow;
+    private volatile boolean lacksMemory;
     private boolean hasCaughtUp;
     private boolean isLoadingCold;
     private boolean hasTakenOver;
@@ -112,7 +113,13 @@ final class ZoneLifecycle {
         feed = new ZoneFeed(key, shared.links(), backlog, services.meters());
         int partitionCount = services.views().get().getPartitionCount();
         memory = shared.admission().openAccount();
-        zone = new Zone(ZoneKeys.getTile(key), partitionCount, SETTINGS, feed, threads.parallelism(), memory);
+        zone = new Zone(
+                ZoneKeys.getTile(key),
+                partitionCount,
+                SETTINGS.withMaxFirstWave(shared.admission().computeMaxFirstWave()),
+                feed,
+                threads.parallelism(),
+                memory);
         log = new LogWriter(key, services.nodeId(), zone.getAssembler(), services.channels(), shared.pacer());
         queries = new ZoneQueries(zone, memory, threads.main(), services.runtime(), log::onSpecChanged);
         eventCounter = services.meters().counter("skyline.zone.events");
@@ -148,6 +155,11 @@ final class ZoneLifecycle {
     /** Returns whether the zone has left a log that it could not keep up with, and has not been live with a client since. Thread-safe. */
     boolean isTooSlowToFollow() {
         return isTooSlowToFollow;
+    }
+
+    /** Returns whether the zone waits because it does not fit in memory. Thread-safe. */
+    boolean lacksMemory() {
+        return lacksMemory;
     }
 
     /** Returns whether queries that move here get current answers. */
@@ -205,6 +217,12 @@ final class ZoneLifecycle {
     }
 
     private void tryStart() {
+        MemoryAdmission.Shortage shortage = shared.admission().findShortage(key);
+        lacksMemory = shortage != null;
+        if (shortage != null) {
+            queries.onMemoryShortage(shortage);
+            return;
+        }
         long nowNs = services.runtime().getMonotonicNs();
         Placement placement = getPlacement();
         if (placement == Placement.FALLBACK && !queries.hasClients()) {
@@ -218,7 +236,7 @@ final class ZoneLifecycle {
                 && shared.links().checkIsolation(services.nodeId())) {
             return;
         }
-        if (next == ZoneState.WAITING || !shared.admission().tryAdmitZone(key, next == ZoneState.SUBSCRIBING)) {
+        if (next == ZoneState.WAITING || !shared.admission().tryAdmitZone(key, next == ZoneState.SUBSCRIBING, memory)) {
             return;
         }
         isLoadingCold = next == ZoneState.SUBSCRIBING;

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.zone.MemoryBudget;
+import com.dellwyn.skyline.server.runtime.HeapLimits;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -8,20 +9,24 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The heap usage that the zones of one coordinator report, and its limits. As it grows, the zones with the most query state
- * refuse queries, then new zones wait, and then the largest zone fails. See journal/memory-admission.md. Thread-safe.
+ * The heap usage that the zones of one coordinator report or reserve, within the {@link HeapLimits}. As it grows, the zones with
+ * the most query state refuse queries, then loading zones stop, and then the largest zone fails. See
+ * journal/k02-uncounted-memory.md. Thread-safe.
  */
 final class ZoneMemory {
-    private static final double FULL_HEAP_SHARE = 0.55;
-    private static final double MAX_HEAP_SHARE = 0.7;
+    /** Thrown on the thread of a zone that must be discarded. */
+    static final class LimitExceededException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
 
-    /** The share that the two limits leave to the node's partitions. What those need beyond it lowers both. */
-    private static final double PARTITION_HEAP_SHARE = 0.2;
+        LimitExceededException(String message) {
+            super(message);
+        }
+    }
 
-    /** Keeps some memory for zones, so that a node whose rows are at their limit still answers queries. */
-    private static final double MAX_EXCESS_HEAP_SHARE = 0.5;
+    /** The rest of the node counts with at least this share. */
+    private static final double MIN_OTHER_HEAP_SHARE = 0.2;
 
-    /** Of one zone's query state, before and after the zones reach FULL_HEAP_SHARE. */
+    /** Of one zone's query state, before and after the node is full. */
     private static final double MAX_QUERY_HEAP_SHARE = 0.3;
 
     private static final double MAX_QUERY_HEAP_SHARE_IF_FULL = 0.02;
@@ -46,14 +51,22 @@ final class ZoneMemory {
         return usedBytes.get();
     }
 
-    /** Returns whether a zone or standbys of {@code byteCount} bytes may be added. */
+    /** Returns whether the node is not full with {@code byteCount} more bytes. */
     boolean hasCapacity(long byteCount) {
-        return getUsedBytes() + byteCount < computeLimitBytes(FULL_HEAP_SHARE);
+        return getUsedBytes() + byteCount < computeLimitBytes(HeapLimits.FULL_SHARE);
+    }
+
+    /** Returns the bytes that loading zones may add, which is negative past their limit. */
+    long computeLoadableBytes() {
+        return (long) computeLimitBytes(HeapLimits.LOADING_SHARE) - getUsedBytes();
+    }
+
+    boolean hasLoadingZone() {
+        return accounts.stream().anyMatch(account -> account.isLoading);
     }
 
     private double computeLimitBytes(double heapShare) {
-        double excessBytes = partitionBytes.getAsLong() - PARTITION_HEAP_SHARE * heapBytes;
-        return heapShare * heapBytes - Math.clamp(excessBytes, 0, MAX_EXCESS_HEAP_SHARE * heapBytes);
+        return heapShare * heapBytes - Math.max((double) partitionBytes.getAsLong(), MIN_OTHER_HEAP_SHARE * heapBytes);
     }
 
     Account openAccount() {
@@ -67,21 +80,54 @@ final class ZoneMemory {
         final DetailBudget details = new DetailBudget(heapBytes, detailBytes);
 
         private volatile Usage usage = Usage.NONE;
-        private boolean hasExceededLimit;
+        private volatile boolean isLoading;
+
+        /** This account's part of {@code usedBytes}: the usage with its reservation, and at least {@code expectedBytes}. */
+        private long chargedBytes;
+
+        private long expectedBytes;
+        private long restartBytes;
+
+        /** Charges at least {@code byteCount} bytes, under the limit for loading zones, until {@link #finishLoading}. */
+        void startLoading(long byteCount) {
+            isLoading = true;
+            expectedBytes = byteCount;
+            chargeBytes(0);
+        }
+
+        void finishLoading() {
+            isLoading = false;
+            expectedBytes = 0;
+        }
 
         @Override
         public void checkUsage(Usage newUsage) {
-            long ownBytes = newUsage.getTotalBytes();
-            long totalBytes = usedBytes.addAndGet(ownBytes - usage.getTotalBytes());
+            boolean hasGrown = newUsage.getTotalBytes() > usage.getTotalBytes();
             usage = newUsage;
-            if (totalBytes > computeLimitBytes(MAX_HEAP_SHARE)
-                    && accounts.stream().allMatch(other -> other.usage.getTotalBytes() <= ownBytes)) {
-                hasExceededLimit = true;
-                throw new IllegalStateException(
-                        "the zones need %d MB and the partitions %d MB of a heap of %d MB, and this zone is the largest: %s"
-                                .formatted(
-                                        totalBytes >> 20, partitionBytes.getAsLong() >> 20, heapBytes >> 20, newUsage));
+            long totalBytes = chargeBytes(newUsage.getTotalBytes());
+            if (isLoading) {
+                requireWithinLimit(totalBytes, HeapLimits.LOADING_SHARE, "loads");
+            } else if (totalBytes > computeLimitBytes(HeapLimits.MAX_SHARE)) {
+                failIfLargest();
+                if (hasGrown) {
+                    requireWithinTransientLimit(totalBytes);
+                }
             }
+        }
+
+        @Override
+        public void reserveBytes(long byteCount) {
+            long totalBytes = chargeBytes(Math.max(chargedBytes, usage.getTotalBytes() + byteCount));
+            if (isLoading) {
+                requireWithinLimit(totalBytes, HeapLimits.MAX_SHARE, "loads");
+            } else {
+                requireWithinTransientLimit(totalBytes);
+            }
+        }
+
+        /** Releases the reservation, and applies the limits even if only the rest of the node has grown. */
+        void finishTick() {
+            checkUsage(usage);
         }
 
         /** Returns why the zone opens no further query, or null if it does. */
@@ -94,16 +140,59 @@ final class ZoneMemory {
                             .formatted(usage.queryBytes() >> 20, (long) maxBytes >> 20);
         }
 
-        /** Returns the bytes that the zone needs without its queries if it has exceeded the limit, and otherwise 0. */
+        /** Returns the bytes that the zone needs without its queries if it has exceeded a limit, and otherwise 0. */
         long getRestartBytes() {
-            return hasExceededLimit ? usage.truckBytes() : 0;
+            return restartBytes;
         }
 
         void close() {
             accounts.remove(this);
             details.releaseCharges();
-            usedBytes.addAndGet(-usage.getTotalBytes());
+            finishLoading();
             usage = Usage.NONE;
+            chargeBytes(0);
+        }
+
+        /** Returns the new sum of all zones. */
+        private long chargeBytes(long byteCount) {
+            long previousBytes = chargedBytes;
+            chargedBytes = Math.max(byteCount, expectedBytes);
+            return usedBytes.addAndGet(chargedBytes - previousBytes);
+        }
+
+        /** Loading zones and reservations do not count, because no zone with a cut may fail for their sake. */
+        private void failIfLargest() {
+            var sizes = accounts.stream()
+                    .filter(account -> !account.isLoading)
+                    .mapToLong(account -> account.usage.getTotalBytes())
+                    .summaryStatistics();
+            if (usage.getTotalBytes() >= Math.max(1, sizes.getMax())) {
+                requireWithinLimit(sizes.getSum(), HeapLimits.MAX_SHARE, "is the largest");
+            }
+        }
+
+        private void requireWithinTransientLimit(long totalBytes) {
+            if (totalBytes + partitionBytes.getAsLong() > HeapLimits.MAX_TRANSIENT_SHARE * heapBytes) {
+                throw createFailure(totalBytes, "grows");
+            }
+        }
+
+        private void requireWithinLimit(long totalBytes, double heapShare, String predicate) {
+            if (totalBytes > computeLimitBytes(heapShare)) {
+                throw createFailure(totalBytes, predicate);
+            }
+        }
+
+        private LimitExceededException createFailure(long totalBytes, String predicate) {
+            restartBytes = isLoading ? chargedBytes : usage.truckBytes();
+            return new LimitExceededException(
+                    "the zones need %d MB and the partitions %d MB of a heap of %d MB, and this zone %s: %s"
+                            .formatted(
+                                    totalBytes >> 20,
+                                    partitionBytes.getAsLong() >> 20,
+                                    heapBytes >> 20,
+                                    predicate,
+                                    usage));
         }
     }
 }

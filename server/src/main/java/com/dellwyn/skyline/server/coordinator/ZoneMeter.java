@@ -67,6 +67,7 @@ final class ZoneMeter {
             windowStartNs += elapsedNs;
         }
         load = newLoad.setReady(lifecycle.isReady())
+                .setLacksMemory(lifecycle.lacksMemory() && lifecycle.queries.hasWaitedForMemory())
                 .setDense(lifecycle.zone.getDenseTruckCount() >= MIN_DENSE_TRUCK_COUNT)
                 .setQueryCount(lifecycle.queries.getQueryCount())
                 .setCandidateCount(lifecycle.getCandidateCount())

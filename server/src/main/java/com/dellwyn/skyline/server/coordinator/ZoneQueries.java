@@ -10,11 +10,13 @@ import com.dellwyn.skyline.server.proto.ZoneFrame;
 import com.dellwyn.skyline.server.proto.ZoneFrames;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.BoundedSender;
+import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +37,11 @@ final class ZoneQueries {
     private static final int MAX_EXPLANATION_GROUP_SIZE = 16;
     private static final long EXPLANATION_GROUP_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** A query that another zone has served outlasts the restart of that zone's node. Its client knows that it is stale. */
+    private static final long ADMITTED_MEMORY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
+
     private final Zone zone;
+    private final ZoneMemory.Account memory;
     private final Executor executor;
     private final NodeRuntime runtime;
     private final AnswerHistory history;
@@ -47,6 +53,9 @@ final class ZoneQueries {
     private final Map<CompletableFuture<ExplainResponse>, ExplainRecordRequest> explanations = new LinkedHashMap<>();
     /** The zone instance and the published cut, which is empty before the first. */
     private ZoneFrame header;
+
+    /** When a client first had to wait for memory. */
+    private OptionalLong shortageStartNs = OptionalLong.empty();
 
     private boolean isGroupQueued;
     private boolean areExplanationsQueued;
@@ -61,6 +70,7 @@ final class ZoneQueries {
         this.zone = zone;
         this.executor = executor;
         this.runtime = runtime;
+        this.memory = memory;
         details = memory.details;
         history = new AnswerHistory(zone::closeQuery, runtime::getMonotonicNs, specListener, details);
         budget = new QueryBudget(zone::estimateExtraCores, memory);
@@ -119,8 +129,55 @@ final class ZoneQueries {
         queueExplanations();
     }
 
+    boolean hasPublishedCut() {
+        return header.getCutCount() > 0;
+    }
+
+    /** Returns whether the zone has no cut, and a client has had to wait for memory. */
+    boolean hasWaitedForMemory() {
+        return !hasPublishedCut() && shortageStartNs.isPresent();
+    }
+
+    /**
+     * Call it at each tick of a zone without a cut that does not fit in memory. Refuses its clients once the shortage has lasted
+     * for the timeout, except for the queries that another zone still serves.
+     */
+    void onMemoryShortage(MemoryAdmission.Shortage shortage) {
+        if (!hasClients()) {
+            return;
+        }
+        long nowNs = runtime.getMonotonicNs();
+        shortageStartNs = OptionalLong.of(shortageStartNs.orElse(nowNs));
+        long durationNs = nowNs - shortageStartNs.getAsLong();
+        if (durationNs < shortage.timeoutNs()) {
+            return;
+        }
+        for (GatewayQueries queries : gateways.values()) {
+            queries.refuseOpenings(
+                    command -> !command.getRequiresResume()
+                            && (!command.getWasAdmitted() || durationNs >= ADMITTED_MEMORY_TIMEOUT_NS),
+                    shortage.reason());
+            queries.publishCut(header);
+        }
+        gateways.values().removeIf(GatewayQueries::isEmpty);
+        explanations
+                .keySet()
+                .forEach(result -> result.completeExceptionally(Status.RESOURCE_EXHAUSTED
+                        .withDescription(shortage.reason())
+                        .asRuntimeException()));
+    }
+
+    /** Passes the clients of a zone that has published no cut to the zone that replaces it. */
+    void transferClients(ZoneQueries successor) {
+        successor.shortageStartNs = shortageStartNs;
+        gateways.forEach((sender, queries) ->
+                queries.listWaitingCommands().forEach(command -> successor.addCommand(sender, command)));
+        explanations.forEach((result, request) -> successor.addExplanation(request, result));
+    }
+
     /** Sends the changes that led to {@code cut}. */
     void publishCut(long[] cut) {
+        memory.finishLoading();
         finishEncoding();
         history.addCut(cut);
         header = header.toBuilder()
@@ -147,6 +204,7 @@ final class ZoneQueries {
     /** Ends a tick of the zone, with or without a new cut. */
     void finishTick() {
         history.discardExpired();
+        memory.finishTick();
         runExplanations();
     }
 

@@ -23,6 +23,12 @@ final class ZoneRegistry {
     /** Nor can any number of them: each name also costs memory in every partition, which no coordinator counts. */
     private static final int MAX_WARM_EQUIPMENT_COUNT = 64;
 
+    /** A gateway that has lost its stream reopens its queries within this time. */
+    private static final long MIN_EVICTION_IDLE_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Each round evicts one idle zone in this many, because the next shows how much memory that has freed. */
+    private static final int EVICTION_DIVISOR = 4;
+
     private final ZoneServices services;
     private final ZoneLifecycle.Shared shared;
     private final Map<ZoneKey, Entry> entries = new LinkedHashMap<>();
@@ -47,6 +53,10 @@ final class ZoneRegistry {
 
     StandbyRegistry getStandbys() {
         return shared.standbys();
+    }
+
+    long getUsedBytes() {
+        return shared.admission().getUsedBytes();
     }
 
     /** Returns the zone, which stays until it is released. */
@@ -79,7 +89,7 @@ final class ZoneRegistry {
     synchronized boolean tryLoadZones(List<ZoneKey> keys) {
         boolean areLoaded = true;
         for (ZoneKey key : keys) {
-            if (!shared.standbys().isServedElsewhere(key) && !shared.admission().isFull()) {
+            if (!shared.standbys().isServedElsewhere(key) && shared.admission().admitsIdleZone(key)) {
                 ZoneActor actor = acquireZone(key);
                 releaseZone(actor);
                 ZoneLoad load = actor.getLoad();
@@ -92,17 +102,50 @@ final class ZoneRegistry {
     /** Starts the zones that control is warming, and stops those that failed or are no longer needed. */
     synchronized void reconcile(ClusterView view) {
         view.getWarmingZones(services.nodeId()).forEach(key -> releaseZone(acquireZone(key)));
-        boolean isShortOfMemory = shared.admission().isFull()
-                && entries.values().stream().anyMatch(entry -> entry.actor.getState() == ZoneState.WAITING);
+        if (isShortOfMemory(view)) {
+            evictIdleZones();
+        }
         Set<String> warmEquipment = listRecentEquipment();
         for (Entry entry : List.copyOf(entries.values())) {
             String equipment = entry.actor.getKey().getEquipment();
-            boolean isEvictable = isShortOfMemory || !(equipment.isEmpty() || warmEquipment.contains(equipment));
+            boolean isEvictable =
+                    entry.actor.lacksMemory() || !(equipment.isEmpty() || warmEquipment.contains(equipment));
             if (entry.actor.hasFailed() || isSuperseded(entry, view) || isExpired(entry, view, isEvictable)) {
-                entries.remove(entry.actor.getKey());
-                entry.actor.stop();
+                stopZone(entry);
             }
         }
+    }
+
+    private void stopZone(Entry entry) {
+        entries.remove(entry.actor.getKey());
+        entry.actor.stop();
+    }
+
+    /** Returns whether a zone that is in use needs the memory of the idle ones. */
+    private boolean isShortOfMemory(ClusterView view) {
+        boolean isFull = shared.admission().isFull();
+        return shared.admission().isOverfull()
+                || entries.values().stream().anyMatch(entry -> {
+                    boolean isAwaited = entry.actor.getState() != ZoneState.LIVE
+                            && (entry.userCount > 0
+                                    || view.getWarmingZones(services.nodeId()).contains(entry.actor.getKey()));
+                    return entry.actor.getLoad().getLacksMemory()
+                            || (isAwaited && (isFull || entry.actor.lacksMemory()));
+                });
+    }
+
+    /** Stops the zones that have been idle for longest. */
+    private void evictIdleZones() {
+        long nowNs = services.runtime().getMonotonicNs();
+        List<Entry> idleEntries = entries.values().stream()
+                .filter(entry -> entry.userCount == 0
+                        && entry.actor.getState() != ZoneState.WAITING
+                        && nowNs - entry.lastUseNs > MIN_EVICTION_IDLE_NS)
+                .sorted((left, right) -> Long.signum(left.lastUseNs - right.lastUseNs))
+                .toList();
+        idleEntries
+                .subList(0, Math.ceilDiv(idleEntries.size(), EVICTION_DIVISOR))
+                .forEach(this::stopZone);
     }
 
     /**

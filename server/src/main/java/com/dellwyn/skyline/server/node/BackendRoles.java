@@ -19,6 +19,7 @@ import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.StateMachine;
 import com.dellwyn.skyline.server.replication.raft.RaftHost;
+import com.dellwyn.skyline.server.runtime.HeapLimits;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.transport.LivenessService;
 import com.dellwyn.skyline.server.transport.PeerChannels;
@@ -58,7 +59,8 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         int nodeId = config.getNodeId();
         int poolThreadCount = config.hasEngineRole() ? Math.min(runtime.getCoreCount(), MAX_POOL_THREAD_COUNT) : 1;
         EnginePools pools = resources.addResource(new EnginePools(runtime, poolThreadCount));
-        candidateRole = resources.addResource(new CandidateRole(runtime, pools.getPartitionPool(), registry));
+        candidateRole = resources.addResource(new CandidateRole(
+                runtime, pools.getPartitionPool(), () -> countReplicaBytes() + countZoneBytes(), registry));
         raftHost = new RaftHost(
                 nodeId,
                 config.getDataDirectory(),
@@ -97,7 +99,7 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
                             pools.getZonePool(),
                             pools.getLoadingPool(),
                             pools.getColdStartPool(),
-                            partitionRole::getReservedByteCount,
+                            () -> countReplicaBytes() + candidateRole.getUsedBytes(),
                             registry),
                     settings.getStandbyZones() ? (long) settings.getStandbyLimitMb() << 20 : 0));
             services.addAll(coordinatorRole.getServices());
@@ -193,5 +195,15 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
     @Override
     public void close() {
         resources.close();
+    }
+
+    /** Includes the base of the node. */
+    private long countReplicaBytes() {
+        return HeapLimits.computeBaseBytes(environment.runtime().getMaxHeapBytes())
+                + partitionRole.getReservedByteCount();
+    }
+
+    private long countZoneBytes() {
+        return coordinatorRole == null ? 0 : coordinatorRole.getUsedBytes();
     }
 }

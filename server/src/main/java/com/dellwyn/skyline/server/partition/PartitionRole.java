@@ -147,7 +147,7 @@ public final class PartitionRole implements AutoCloseable {
                 .build();
     }
 
-    /** Returns a recent estimate of the heap that the local replicas need, and that zones therefore cannot use. */
+    /** Returns a recent estimate of the heap that the rows of the local replicas need, and that zones therefore cannot use. */
     public long getReservedByteCount() {
         return reservedByteCount;
     }
@@ -163,7 +163,7 @@ public final class PartitionRole implements AutoCloseable {
         long byteCount = 0;
         long snapshotByteCount = 0;
         for (HostedPartition hosted : partitions.values()) {
-            byteCount += hosted.getRowByteCount() + hosted.getCandidateByteCount();
+            byteCount += hosted.getRowByteCount();
             snapshotByteCount = Math.max(snapshotByteCount, hosted.getRowByteCount());
         }
         return byteCount + snapshotByteCount;

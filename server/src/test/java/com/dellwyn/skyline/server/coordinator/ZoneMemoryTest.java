@@ -66,4 +66,41 @@ class ZoneMemoryTest {
         large.close();
         assertThat(memory.getUsedBytes()).isEqualTo(100 * MB);
     }
+
+    @Test
+    void loadingZoneStopsBeforeAServingZoneFails() {
+        large.checkUsage(new Usage(600 * MB, 0, 0));
+        small.startLoading(4 * MB);
+        small.checkUsage(new Usage(40 * MB, 0, 0));
+        assertThatThrownBy(() -> small.reserveBytes(100 * MB)).hasMessageContaining("this zone loads");
+
+        large.finishTick();
+        assertThat(large.getRestartBytes()).isZero();
+        assertThat(small.getRestartBytes()).isEqualTo(140 * MB);
+    }
+
+    @Test
+    void zonesGetNoMemoryThatThePartitionsUse() {
+        ZoneMemory.Account zone = new ZoneMemory(1_000 * MB, () -> 840 * MB).openAccount();
+        zone.startLoading(4 * MB);
+        assertThatThrownBy(() -> zone.checkUsage(new Usage(11 * MB, 0, 0))).hasMessageContaining("this zone loads");
+    }
+
+    @Test
+    void largestZoneFailsWithoutABatchIfThePartitionsGrow() {
+        AtomicLong partitionBytes = new AtomicLong(400 * MB);
+        ZoneMemory.Account zone = new ZoneMemory(1_000 * MB, partitionBytes::get).openAccount();
+        zone.checkUsage(new Usage(400 * MB, 0, 0));
+        partitionBytes.set(510 * MB);
+        assertThatThrownBy(zone::finishTick).hasMessageContaining("this zone is the largest");
+    }
+
+    @Test
+    void servingZoneMayCopyAnArrayOnlyWithinTheHeap() {
+        large.checkUsage(new Usage(600 * MB, 0, 0));
+        large.reserveBytes(300 * MB);
+        large.finishTick();
+        assertThat(memory.getUsedBytes()).isEqualTo(600 * MB);
+        assertThatThrownBy(() -> large.reserveBytes(400 * MB)).hasMessageContaining("this zone grows");
+    }
 }

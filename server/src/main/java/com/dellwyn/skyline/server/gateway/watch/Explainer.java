@@ -101,6 +101,9 @@ final class Explainer {
                                 services.runtime().createDeadline(Duration.ofSeconds(COORDINATOR_TIMEOUT_SECONDS)))
                         .explainRecord(request);
             } catch (StatusRuntimeException e) {
+                if (e.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+                    throw e;
+                }
                 lastFailure = e.getStatus();
             }
         }

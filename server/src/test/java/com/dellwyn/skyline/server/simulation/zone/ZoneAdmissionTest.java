@@ -1,0 +1,179 @@
+package com.dellwyn.skyline.server.simulation.zone;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.engine.geometry.FacePoint;
+import com.dellwyn.skyline.engine.model.Criteria;
+import com.dellwyn.skyline.engine.model.TruckRecord;
+import com.dellwyn.skyline.server.cluster.KdTree;
+import com.dellwyn.skyline.server.cluster.KdTree.Leaf;
+import com.dellwyn.skyline.server.cluster.Roles;
+import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
+import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.OpenQuery;
+import com.dellwyn.skyline.server.proto.QueryCommand;
+import com.dellwyn.skyline.server.proto.QueryCommands;
+import com.dellwyn.skyline.server.proto.QueryDelta;
+import com.dellwyn.skyline.server.proto.QuerySpec;
+import com.dellwyn.skyline.server.proto.ZoneFrame;
+import com.dellwyn.skyline.server.proto.ZoneFrames;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
+import com.dellwyn.skyline.server.simulation.SimulatedProcess;
+import com.dellwyn.skyline.server.simulation.Simulation;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One node whose heap has room for the zones of two of three equipment names. A query's key is the index of its name. */
+final class ZoneAdmissionTest {
+    private static final long HEAP_BYTES = 28 << 20;
+    private static final int NAME_COUNT = 3;
+    private static final int TRUCKS_PER_NAME = 5_000;
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedNetwork network = new SimulatedNetwork(simulation);
+    private final StateView view = createView();
+    private final ZoneNode node = startNode();
+    private final Recorder recorder = new Recorder();
+    private final ClientCall<QueryCommands, ZoneFrames> call =
+            GatewayModel.startCall(network.createChannels(new SimulatedProcess(simulation, 0)), 1, recorder);
+
+    @BeforeEach
+    void serveTwoNames() {
+        SplittableRandom random = new SplittableRandom(1);
+        byte[][] records = IntStream.range(0, NAME_COUNT * TRUCKS_PER_NAME)
+                .mapToObj(slot -> createRecord(slot, random))
+                .toArray(byte[][]::new);
+        node.candidates.onLeadershipAcquired(0, 1, 0, records, Map.of(), () -> {});
+        sendCommand(QueryCommand.newBuilder().setOpen(createOpening(0)));
+        sendCommand(QueryCommand.newBuilder().setOpen(createOpening(1)));
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(recorder.lastDeltas.values()).hasSize(2).allMatch(QueryDelta::getReset);
+    }
+
+    @AfterEach
+    void closeSimulation() {
+        simulation.close();
+    }
+
+    @Test
+    void queryThatDoesNotFitIsRefusedAndTheOthersStayServed() {
+        sendCommand(QueryCommand.newBuilder().setOpen(createOpening(2)));
+        simulation.runFor(Duration.ofSeconds(6));
+        assertThat(recorder.lastDeltas)
+                .hasEntrySatisfying(2L, delta -> assertThat(delta.getRefusal()).contains("heap of 28 MB"));
+        assertThat(node.coordinator.getLoads())
+                .filteredOn(ZoneLoad::getLacksMemory)
+                .hasSize(1);
+
+        node.candidates.onEntryApplied(0, 1, new int[] {0}, new byte[1][], Map.of());
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(recorder.lastCuts.values()).filteredOn(List.of(1L)::equals).hasSize(2);
+        assertThat(recorder.isClosed).isFalse();
+    }
+
+    @Test
+    void idleZoneMakesRoomForANewQuery() {
+        sendCommand(QueryCommand.newBuilder().setCloseQueryKey(0));
+        sendCommand(QueryCommand.newBuilder().setOpen(createOpening(2)));
+        simulation.runFor(Duration.ofSeconds(4));
+
+        assertThat(recorder.lastDeltas)
+                .hasEntrySatisfying(2L, delta -> assertThat(delta.getReset()).isTrue());
+        assertThat(node.coordinator.getLoads())
+                .extracting(load -> load.getZone().getEquipment())
+                .containsExactly("name1", "name2");
+    }
+
+    @Test
+    void queryThatWasServedElsewhereIsRefusedOnlyAfterAMinute() {
+        sendCommand(QueryCommand.newBuilder().setOpen(createOpening(2).setWasAdmitted(true)));
+        simulation.runFor(Duration.ofSeconds(55));
+        assertThat(recorder.lastDeltas).doesNotContainKey(2L);
+
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(recorder.lastDeltas)
+                .hasEntrySatisfying(2L, delta -> assertThat(delta.getRefusal()).isNotEmpty());
+    }
+
+    @Test
+    void queryThatAnotherZoneStillServesIsNotRefused() {
+        sendCommand(QueryCommand.newBuilder()
+                .setOpen(createOpening(2).setWasAdmitted(true).setRequiresResume(true)));
+        simulation.runFor(Duration.ofSeconds(65));
+
+        assertThat(recorder.lastDeltas).doesNotContainKey(2L);
+    }
+
+    private void sendCommand(QueryCommand.Builder command) {
+        call.sendMessage(QueryCommands.newBuilder().addCommands(command).build());
+    }
+
+    private OpenQuery.Builder createOpening(int nameIndex) {
+        return OpenQuery.newBuilder()
+                .setQueryKey(nameIndex)
+                .setZone(view.findZone(new FacePoint(0, 0, 0), "name" + nameIndex, 0)
+                        .zone())
+                .setSpec(QuerySpec.newBuilder()
+                        .setLatE7(390_000_000)
+                        .setLonE7(-960_000_000)
+                        .setThreshold(0.5));
+    }
+
+    private ZoneNode startNode() {
+        SimulatedProcess process = new SimulatedProcess(simulation, 1);
+        process.setMaxHeapBytes(HEAP_BYTES);
+        return new ZoneNode(process, network, () -> view);
+    }
+
+    private static StateView createView() {
+        KdTree map = KdTree.create(tile -> new Leaf(tile, List.of(1)));
+        return new StateView(ClusterState.newBuilder()
+                .addPartitions(GroupPlacement.newBuilder().addTargetNodeIds(1))
+                .addAllRegions(map.encode())
+                .addAllZones(map.encode())
+                .addMembers(Member.newBuilder().setNodeId(1).addRoles(Roles.COORDINATOR))
+                .build());
+    }
+
+    private static byte[] createRecord(int slot, SplittableRandom random) {
+        long criteria = Criteria.pack(random.nextInt(4_000), random.nextInt(500), random.nextInt(1_100));
+        byte[] record = TruckRecord.allocate(
+                ("T" + slot).getBytes(UTF_8), ("name" + slot % NAME_COUNT).getBytes(UTF_8), criteria, 0, 1);
+        TruckRecord.setFix(
+                record, 0, random.nextInt(360_000_000, 420_000_000), random.nextInt(-990_000_000, -930_000_000), 1);
+        return record;
+    }
+
+    private static final class Recorder extends ClientCall.Listener<ZoneFrames> {
+        final Map<Long, QueryDelta> lastDeltas = new HashMap<>();
+        final Map<Long, List<Long>> lastCuts = new HashMap<>();
+        boolean isClosed;
+
+        @Override
+        public void onMessage(ZoneFrames message) {
+            for (ZoneFrame frame : message.getFramesList()) {
+                lastCuts.put(frame.getZoneInstance(), frame.getCutList());
+                frame.getDeltasList().forEach(delta -> lastDeltas.put(delta.getQueryKey(), delta));
+            }
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            isClosed = true;
+        }
+    }
+}
