@@ -15,4 +15,6 @@ rely on both. 4,096 decimal numbers with commas take at least 8,191 bytes, and a
 | Decide by `User-Agent` | Rejected: both libraries can be configured for larger headers, and such programs would lose the cut. |
 | `?cut=body` moves the cut to a first line | Built. A client that fails today must add the parameter. |
 
+**Cost.** One query parameter. With it, the first line is no update, so a program must skip it, and `import` of versions before 0.4.0 reports it as a bad row. The default request is unchanged.
+
 **Tests.** `HttpApiTest.exportsJsonLinesAndNeverTruncatesSilently`, `BackupIT.backupWithTheCutInTheBodyRestores` and `ExportHeaderTest`, whose case of the default request is still expected to fail.

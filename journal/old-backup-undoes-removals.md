@@ -16,6 +16,24 @@
 
 **Cost.** At most 512 KiB of heap and 340 KB of snapshot per partition, by the layout. An update that is older than a removal now loses however late it is.
 
-**Limits.** Tombstones that an earlier version deleted left no time. An export has no ids for the hashes, so a cluster that was restored from it does not know the expired removals of absent trucks, and an even older backup restores those.
+## A restored cluster had forgotten them
 
-**Tests.** `OldBackupTest`. The model of `FleetSimulationTest` now remembers an expired removal, where it forgot it before.
+The author of the fix, a model, listed this limit. An export had no ids for the hashes, so an even older backup restored those trucks in a cluster that was restored from it.
+
+**Fix.** In format 5 a directory also keeps the id (`RemovalRecords`). The export lists it as a removal with `field_times_ms.expired_removal`, which any reader takes for an absent truck. Three details make that safe:
+
+- A returning truck starts in its directory. The directory then knows by itself whether the truck has a row, so each id is in the export once and the counts are exact.
+- The row that an import creates is already past its retention, so the next scan moves it into the table.
+- These lines come last. In a cluster with fewer partitions, they could otherwise cause an eviction, whose bound would refuse the idle trucks of the same backup.
+
+| considered, not built | why not |
+| --- | --- |
+| Lines with the hashes | They are no updates, so programs that read an export would break. |
+| A plain removal line | It would remove a truck that live partial updates have created. |
+| Keep the tombstone's row | About 130 bytes each, up to 125 MB for 40 partitions. |
+
+**Cost.** Per expired removal, 1.5 times (id + 12 bytes) of heap, and a line in every backup. That is at most 0.7 MB per partition for ids of 8 bytes, and 2.8 MB for 64, by the layout. A returning truck takes one handoff. Version 0.4.0 refuses the new lines and imports the others.
+
+**Limits.** No fix is possible for tombstones that earlier versions deleted: 0.3.0 kept nothing, and 0.4.0 only a hash. An export also lacks the bound of the evicted removals, beyond 24,000 per partition. An import could not use it: it would refuse the idle trucks of a second run of the same backup.
+
+**Tests.** `OldBackupTest`, `FleetClientTest.exportListsEachExpiredRemovalOnce`, and `FleetSimulationTest`, which requires each removed truck once in every export. The model of `FleetSimulationTest` now remembers an expired removal, where it forgot it before.

@@ -86,8 +86,11 @@ final class ImportCommand implements Callable<Integer> {
 
     @Option(
             names = "--old-export",
-            description = "The file is an export of version 0.1.0, or a CSV export of 0.2.0. Restore it as a backup.")
-    boolean isOldExport;
+            negatable = true,
+            description =
+                    "Whether the file is an export of version 0.1.0, or a CSV export of 0.2.0, which is restored as a backup.")
+    @Nullable
+    Boolean isOldExport;
 
     @Option(names = "--json", description = "Print the summary as JSON.")
     boolean json;

@@ -32,7 +32,11 @@ final class CsvReader {
 
     /** The rows below one header. Concatenated files have several. */
     private record Section(
-            CsvHeader header, CsvRowParser parser, CsvAmbiguities ambiguities, TruncationDetector truncation) {}
+            CsvHeader header,
+            CsvRowParser parser,
+            CsvAmbiguities ambiguities,
+            TruncationDetector truncation,
+            boolean isPossibleExport) {}
 
     CsvReader(CsvHeader header, ColumnMapping mapping, RowParser rowParser, UpdateSink sink) {
         this.mapping = mapping;
@@ -68,7 +72,12 @@ final class CsvReader {
                     + ".");
         }
         var parser = new CsvRowParser(header, rowParser);
-        return new Section(header, parser, new CsvAmbiguities(header, parser), new TruncationDetector(header));
+        return new Section(
+                header,
+                parser,
+                new CsvAmbiguities(header, parser),
+                new TruncationDetector(header),
+                LegacyExports.matchesCsvHeader(header));
     }
 
     private void readRow(List<String> cells, String source, long lineNumber, boolean hasLineEnding) {
@@ -116,6 +125,7 @@ final class CsvReader {
                 throw failure;
             }
             group.addRow(row.values());
+            group.isPossibleExport &= section.isPossibleExport && LegacyExports.matchesCsvRow(section.header, cells);
             section.truncation.addCompleteRow(cells);
         } catch (BadValueException e) {
             group.rejected = true;
@@ -166,7 +176,12 @@ final class CsvReader {
         for (int index = 0; index < groups.size(); index++) {
             RowGroup group = groups.get(index);
             sink.onBufferedProgress(index, groups.size());
-            if (!group.rejected && !rejectedTruckIds.contains(group.key.truckId())) {
+            if (group.rejected || rejectedTruckIds.contains(group.key.truckId())) {
+                continue;
+            }
+            if (group.isPossibleExport) {
+                sink.onPossibleExport(group.lineNumber, group.rowCount, group.toUpdate());
+            } else {
                 sink.onUpdate(group.lineNumber, group.rowCount, group.toUpdate());
             }
         }

@@ -20,7 +20,7 @@ public final class Importer {
 
     private final UpdateWriter writer;
     private final ProgressBar progress;
-    private final boolean isOldExport;
+    private final @Nullable Boolean isOldExport;
     private final ImportSummary summary = new ImportSummary();
 
     /** The removals with a time that the cluster refused. */
@@ -32,8 +32,8 @@ public final class Importer {
     private volatile @Nullable Error clusterError;
     private long submittedCount;
 
-    /** {@code isOldExport} states that the updates without {@code field_times_ms} are also exported ones. */
-    public Importer(UpdateWriter writer, ProgressBar progress, boolean isOldExport) {
+    /** {@code isOldExport} states whether the updates without {@code field_times_ms} are exported ones, or is null if unknown. */
+    public Importer(UpdateWriter writer, ProgressBar progress, @Nullable Boolean isOldExport) {
         this.isOldExport = isOldExport;
         this.writer = writer;
         this.progress = progress;
@@ -140,8 +140,11 @@ public final class Importer {
             } else if (isInvalid) {
                 reportError(
                         lineNumber,
-                        error.getMessage() + " (this update of truck "
-                                + BadValueException.quoteValue(update.getTruckId()) + " is skipped)");
+                        (update.getMustBeNewest()
+                                        ? LegacyExports.explainRefusal(error.getMessage())
+                                        : error.getMessage())
+                                + " (this update of truck " + BadValueException.quoteValue(update.getTruckId())
+                                + " is skipped)");
             } else if (clusterError == null) {
                 clusterError = error;
             }
@@ -154,8 +157,22 @@ public final class Importer {
             throwClusterError();
             submittedCount++;
             isBackup |= update.hasFieldTimesMs();
-            new Submission(lineNumber, rowCount, isOldExport ? LegacyExports.addFieldTimes(update) : update)
+            new Submission(
+                            lineNumber,
+                            rowCount,
+                            Boolean.TRUE.equals(isOldExport) ? LegacyExports.addFieldTimes(update) : update)
                     .submitUpdate();
+        }
+
+        /** Such rows have the same effect under both readings, unless their truck has reached their time. */
+        @Override
+        public void onPossibleExport(long lineNumber, int rowCount, Update update) {
+            onUpdate(
+                    lineNumber,
+                    rowCount,
+                    isOldExport == null
+                            ? update.toBuilder().setMustBeNewest(true).build()
+                            : update);
         }
 
         @Override

@@ -59,6 +59,10 @@ final class JsonLinesReader {
                 // Before version 0.4.0, a backup's bare tombstone had no field_times_ms.
                 boolean isExportedRemoval =
                         update.getRemove() && !update.hasFieldTimesMs() && (verifier.hasMarkers() || hasFieldTimes);
+                if (!update.hasFieldTimesMs() && LegacyExports.matchesTruckLine(text)) {
+                    sink.onPossibleExport(lineNumber, 1, update);
+                    continue;
+                }
                 sink.onUpdate(
                         lineNumber,
                         1,

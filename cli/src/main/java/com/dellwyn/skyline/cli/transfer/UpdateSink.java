@@ -7,6 +7,11 @@ interface UpdateSink {
     /** Receives an update of {@code rowCount} rows, the first of which is at {@code lineNumber}. */
     void onUpdate(long lineNumber, int rowCount, Update update);
 
+    /** Like {@link #onUpdate}, for rows that have the exact text of an export without {@code field_times_ms}. */
+    default void onPossibleExport(long lineNumber, int rowCount, Update update) {
+        onUpdate(lineNumber, rowCount, update);
+    }
+
     void onError(long lineNumber, String message);
 
     /** Receives a remark that is not an error. */

@@ -2,6 +2,8 @@ package com.dellwyn.skyline.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.api.Fix;
+import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.cli.output.ProgressBar;
 import com.dellwyn.skyline.cli.transfer.Exporter;
 import com.dellwyn.skyline.cli.transfer.FileFormat;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
@@ -20,10 +23,20 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup restores whole, or the import fails. */
 @ExtendWith(SharedResources.class)
 final class BackupIT {
+    private static final String CSV_OF_SECOND_RELEASE = """
+            truck_id,price_per_mile,rating,hours_left,equipment,observed_at,lat,lon,weight,available,expired
+            %s,2.0,4.0,8.0,,2023-11-14T22:13:20Z,41.0,-87.0,1.0,,
+            """;
+    private static final String JSON_OF_FIRST_RELEASE = """
+            {"truck_id":"%s","price_per_mile":2.0,"rating":4.0,"hours_left":8.0,"observed_at_ms":1700000000000,\
+            "fixes":[{"lat":41.0,"lon":-87.0,"weight":1.0}]}""";
+
     private final TestCluster cluster;
 
     @TempDir
@@ -72,6 +85,49 @@ final class BackupIT {
 
         assertThat(startImport(List.of(line)).awaitExit().stderr()).contains("0,0, which a tracker");
         assertThat(startOldExportImport(line).awaitSuccess()).startsWith("1 applied");
+    }
+
+    /** The truck's tracker was a minute ahead at the export, and its price has changed since. */
+    @ParameterizedTest
+    @ValueSource(strings = {CSV_OF_SECOND_RELEASE, JSON_OF_FIRST_RELEASE})
+    void oldExportUndoesAnUpdateOnlyIfItIsStatedToBeNone(String template) throws IOException {
+        String truckId = cluster.createIdPrefix();
+        Path file = Files.writeString(directory.resolve("old"), template.formatted(truckId));
+        Update.Builder update = Update.newBuilder().setTruckId(truckId).setObservedAtMs(1_700_000_000_000L);
+        cluster.client.applyUpdates(List.of(
+                update.clone().addFixes(Fix.newBuilder().setLat(41).setLon(-87)).build(),
+                update.setPricePerMile(9)
+                        .setRating(4)
+                        .setHoursLeft(8)
+                        .setObservedAtMs(1_699_999_940_000L)
+                        .build()));
+
+        Program.Result unstated = cluster.startCommand("import", file).awaitExit();
+        assertThat(unstated.exitCode()).isOne();
+        assertThat(unstated.stderr()).contains("may undo later updates; pass --old-export");
+        cluster.startCommand("import", "--old-export", file).awaitSuccess();
+        assertThat(getPrice(truckId)).isEqualTo(9);
+
+        cluster.startCommand("import", "--no-old-export", file).awaitSuccess();
+        assertThat(getPrice(truckId)).isEqualTo(2);
+    }
+
+    @Test
+    void secondReleasesCsvWithATimeInSecondsAndAFixAtTheOriginRestores() throws IOException {
+        String truckId = cluster.createIdPrefix();
+        Path file = Files.writeString(
+                directory.resolve("old.csv"),
+                CSV_OF_SECOND_RELEASE.formatted(truckId)
+                        + truckId + "-seconds,3.0,4.0,8.0,,1970-01-20T16:13:20Z,41.0,-87.0,1.0,,\n"
+                        + truckId + "-origin,4.0,4.0,8.0,,2023-11-14T22:13:20Z,0.0,0.0,1.0,,\n");
+
+        Program.Result unstated = cluster.startCommand("import", file).awaitExit();
+        assertThat(unstated.stdout()).startsWith("1 applied");
+        assertThat(unstated.stderr().lines()).hasSize(2).allMatch(line -> line.contains("pass --old-export"));
+
+        cluster.startCommand("import", "--old-export", file).awaitSuccess();
+        assertThat(Stream.of("", "-seconds", "-origin").map(suffix -> getPrice(truckId + suffix)))
+                .containsExactly(2.0, 3.0, 4.0);
     }
 
     @Test
@@ -132,6 +188,10 @@ final class BackupIT {
         assertThat(truncated.exitCode()).isOne();
         assertThat(truncated.stderr()).contains("lacks its last line");
         startImport(lines.reversed()).awaitSuccess();
+    }
+
+    private double getPrice(String truckId) {
+        return cluster.client.getTruck(truckId).orElseThrow().getTruck().getPricePerMile();
     }
 
     private Program startOldExportImport(String line) throws IOException {

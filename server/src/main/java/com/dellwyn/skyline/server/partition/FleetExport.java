@@ -57,6 +57,10 @@ final class FleetExport implements Fleet.Export {
     private final Queue<CompletableFuture<PartitionPage>> pendingPages = new ArrayDeque<>();
     private ExportCut cut = new ExportCut(List.of());
     private int nextPartition;
+
+    /** Expired removals come last. Otherwise an import could evict some, and then refuse the trucks that are older. */
+    private boolean isReadingRemovals;
+
     private volatile boolean isClosed;
 
     FleetExport(Peers peers, Leaders leaders) {
@@ -135,8 +139,15 @@ final class FleetExport implements Fleet.Export {
 
     /** Takes pages from up to {@link #READ_AHEAD_COUNT} partitions in rotation. */
     private synchronized Optional<ExportPage> readNextPage() {
-        while (pendingPages.size() < READ_AHEAD_COUNT && nextPartition < captures.size()) {
-            startRead(nextPartition++, 0);
+        if (!isReadingRemovals && pendingPages.isEmpty() && nextPartition == captures.size()) {
+            isReadingRemovals = true;
+            nextPartition = 0;
+        }
+        for (; pendingPages.size() < READ_AHEAD_COUNT && nextPartition < captures.size(); nextPartition++) {
+            if (!isReadingRemovals
+                    || requireNonNull(captures.get(nextPartition)).response().getExpiredRemovalCount() > 0) {
+                startRead(nextPartition, 0);
+            }
         }
         if (pendingPages.isEmpty()) {
             return Optional.empty();
@@ -149,10 +160,11 @@ final class FleetExport implements Fleet.Export {
     }
 
     private void startRead(int partition, int firstSlot) {
-        pendingPages.add(Tasks.startBlocking(runtime, () -> readPartitionPage(partition, firstSlot)));
+        boolean readsRemovals = isReadingRemovals;
+        pendingPages.add(Tasks.startBlocking(runtime, () -> readPartitionPage(partition, firstSlot, readsRemovals)));
     }
 
-    private PartitionPage readPartitionPage(int partition, int firstSlot) {
+    private PartitionPage readPartitionPage(int partition, int firstSlot, boolean readsRemovals) {
         Leaders.Answer<Capture> capture = requireNonNull(captures.get(partition));
         ExportRows rows;
         try {
@@ -162,6 +174,7 @@ final class FleetExport implements Fleet.Export {
                             .setPartition(partition)
                             .setSequence(capture.response().getSequence())
                             .setFirstSlot(firstSlot)
+                            .setExpiredRemovals(readsRemovals)
                             .addAllExcludedTargets(cut.listExcludedTargets(partition))
                             .build());
         } catch (StatusRuntimeException exception) {

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** One truck has a random history of updates, clock steps and expiries. Its backups are then imported in random order. */
 class BackupOrderTest {
-    private static final int SEED_COUNT = 1_500;
+    private static final int SEED_COUNT = Integer.getInteger("skyline.seeds", 1_500);
     private static final long START_MS = 1_700_000_000_000L;
     private static final List<Duration> CLOCK_LEADS =
             List.of(Duration.ofMinutes(2), Duration.ofHours(1), Duration.ofDays(30));
@@ -112,6 +112,7 @@ class BackupOrderTest {
             advanceTime(Duration.ofHours(50), Duration.ZERO);
             new RowCollector(source, new SimulatedFleet(1)).expireTombstones(1);
             source.restartFromSnapshot();
+            source.state.captureExpiredRemovals().forEach(removal -> backups.add(RowMessages.toUpdate(removal)));
         }
 
         private void applyRandomUpdate(boolean hasTime, Duration clockLead) {

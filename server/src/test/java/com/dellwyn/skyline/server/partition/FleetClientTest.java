@@ -221,6 +221,32 @@ class FleetClientTest {
     }
 
     @Test
+    void exportListsEachExpiredRemovalOnce() {
+        startCluster(REPLICATED);
+        assertAllApplied(applyUpdates(
+                gateway,
+                listIds(60)
+                        .map(id -> createRemoval(id)
+                                .setObservedAtMs(5)
+                                .setFieldTimesMs(FieldTimes.newBuilder().setExpiredRemoval(5)))));
+        // A new leader deletes the tombstones at once.
+        cluster.close();
+        startCluster(REPLICATED);
+        await().until(() -> exportFleet().getAbsentTrucksCount() == 60);
+
+        assertThat(applyUpdates(
+                        gateway, listIds(40).map(id -> createTruck(id, 1).setObservedAtMs(id.length() == 2 ? 6 : 4))))
+                .filteredOn(UpdateResult::getApplied)
+                .hasSize(10);
+
+        ExportPage export = exportFleet();
+        assertThat(Stream.concat(export.getTrucksList().stream(), export.getAbsentTrucksList().stream()))
+                .extracting(Update::getTruckId)
+                .containsExactlyInAnyOrderElementsOf(listIds(60).toList());
+        assertThat(export.getTotalAbsentTruckCount()).isEqualTo(50);
+    }
+
+    @Test
     void concurrentCreationsMakeOneTruckThatFollowsARedrawnMap() {
         startCluster(REPLICATED);
         List<FleetClient> gateways = List.of(gateway, cluster.createGateway(), cluster.createGateway());

@@ -86,11 +86,17 @@ class FleetSimulationTest {
             case 5 -> fleet.redeliverCommand(random);
             case 6 -> fleet.partitions.get(partition).restartFromSnapshot();
             case 7 -> runWithCrash(() -> collectRows(partition));
-            case 8 ->
+            case 8 -> {
+                assertThat(SimulatedFleet.exportRows(fleet.capturePartitions()).orElseThrow())
+                        .extracting(Rows::getId)
+                        .containsAll(models.keySet().stream()
+                                .filter(id -> getModel(id).wasRemoved())
+                                .toList());
                 assertThat(SimulatedFleet.exportIds(fleet.capturePartitions()).orElseThrow())
                         .containsExactlyInAnyOrderElementsOf(models.keySet().stream()
                                 .filter(id -> getModel(id).exists())
                                 .toList());
+            }
             case 9 -> {
                 if (!grantedMessages.isEmpty()) {
                     Message old = grantedMessages.get(random.nextInt(grantedMessages.size()));

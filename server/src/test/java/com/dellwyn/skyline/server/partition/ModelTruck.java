@@ -53,6 +53,10 @@ final class ModelTruck {
                                 && listFields(update).keySet().containsAll(REQUIRED_FIELDS));
     }
 
+    boolean wasRemoved() {
+        return findRemovalTimeMs() >= 0 || expiredRemovalMs >= 0;
+    }
+
     void forgetTombstone() {
         assertThat(exists()).isFalse();
         if (findRemovalTimeMs() >= 0) {

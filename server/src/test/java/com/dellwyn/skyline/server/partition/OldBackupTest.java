@@ -3,9 +3,11 @@ package com.dellwyn.skyline.server.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.api.Update;
+import com.dellwyn.skyline.server.partition.export.CapturedPartition;
 import com.dellwyn.skyline.server.partition.handoff.RowCollector;
 import com.dellwyn.skyline.server.partition.routing.UpdateValidator;
 import com.dellwyn.skyline.server.partition.state.RowMessages;
+import com.dellwyn.skyline.server.partition.state.Rows;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
@@ -16,7 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup is imported some time after its truck was removed. */
 class OldBackupTest {
@@ -98,6 +101,10 @@ class OldBackupTest {
         partition.executeBatch(removals);
         expireTombstones();
 
+        assertThat(partition.state.captureExpiredRemovals())
+                .extracting(Rows::getRemovalTimeMs)
+                .hasSize(truckCount - 2_000)
+                .allMatch(timeMs -> timeMs >= 2_010);
         assertThat(importRow(createExportedTruck("T0", 5))).isEqualTo(Outcome.BACKUP_TOO_OLD);
         assertThat(importRow(createExportedTruck("T25000", 5))).isEqualTo(Outcome.SUPERSEDED);
         applyUpdate("T1", FieldUpdate.newBuilder().setPrice(1).setTimeMs(50_000).build());
@@ -107,20 +114,72 @@ class OldBackupTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an export lacks the expired removals of absent trucks",
-            withExceptions = AssertionError.class)
     void expiredRemovalHoldsInAClusterThatWasRestoredSince() {
         applyUpdate(TRUCK);
         Update truck = exportRow();
         applyUpdate(REMOVAL);
         expireTombstones();
-        List<Update> newBackup =
-                partition.listRows().stream().map(_ -> exportRow()).toList();
-        partition = new SimulatedPartition(0);
-        newBackup.forEach(this::importRow);
+        List<Update> newBackup = exportFleet();
 
-        assertThat(importRow(truck)).isEqualTo(Outcome.SUPERSEDED);
+        // Each cluster is restored from the backup of the previous one.
+        for (int round = 0; round < 3; round++) {
+            partition = new SimulatedPartition(0);
+            newBackup.forEach(this::importRow);
+            assertThat(importRow(truck)).isEqualTo(Outcome.SUPERSEDED);
+            assertThat(exportFleet()).isEqualTo(newBackup);
+
+            expireTombstonesAfter(Duration.ofMillis(1));
+
+            assertThat(importRow(truck)).isEqualTo(Outcome.SUPERSEDED);
+            assertThat(exportFleet()).isEqualTo(newBackup);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void exportedExpiredRemovalKeepsNoPartialUpdatesFromCreatingTheTruck(int earlierUpdateCount) {
+        applyUpdate(REMOVAL);
+        expireTombstones();
+        Update removal = exportFleet().getFirst();
+        partition = new SimulatedPartition(0);
+        partition.nowMs = 1_000;
+
+        PARTIAL_UPDATES.subList(0, earlierUpdateCount).forEach(this::applyUpdate);
+        importRow(removal);
+        PARTIAL_UPDATES.subList(earlierUpdateCount, 2).forEach(this::applyUpdate);
+
+        assertThat(exportFleet()).singleElement().returns(false, Update::getRemove);
+        assertThat(partition.state.getTrucks().getTruckCount()).isOne();
+    }
+
+    @Test
+    void ownExpiredRemovalChangesNothingAndLeavesNoRegistration() {
+        applyUpdate(REMOVAL);
+        expireTombstones();
+        long byteCount = partition.state.getByteCount();
+        List<Update> backup = exportFleet();
+
+        for (int round = 0; round < 1_000; round++) {
+            assertThat(importRow(backup.getFirst())).isEqualTo(Outcome.SUPERSEDED);
+            expireTombstonesAfter(Duration.ofMillis(1));
+        }
+
+        assertThat(partition.state.getByteCount()).isEqualTo(byteCount);
+        assertThat(exportFleet()).isEqualTo(backup);
+    }
+
+    /** The first row then has a negative stored age. */
+    @Test
+    void wrongTimeOfAnExpiredRemovalIsLoweredByTheRetentionInANewPartition() {
+        long hourMs = Duration.ofHours(1).toMillis();
+        partition.nowMs = 60 * hourMs;
+        partition.executeOperation(Operation.newBuilder()
+                .setTruckId(ByteString.copyFromUtf8("T"))
+                .setGrant(Grant.newBuilder().setEpoch(1).setExpiredRemovalMs(1_000 * hourMs))
+                .addUpdates(FieldUpdate.newBuilder().setPrice(1).setTimeMs(60 * hourMs)));
+        partition.restartFromSnapshot();
+
+        assertThat(exportRow().getFieldTimesMs().getExpiredRemoval()).isEqualTo(36 * hourMs);
     }
 
     @Test
@@ -169,18 +228,21 @@ class OldBackupTest {
         }
     }
 
-    /** Without {@code import --old-export}, the line is the same as a client's full update, which must apply. */
+    /** Without {@code --old-export}, {@code import} sets {@code must_be_newest} in a line that may be of version 0.1.0. */
     @Test
-    @ExpectedToFail(
-            value = "a line of version 0.1.0 gives its truck's newest time to every field",
-            withExceptions = AssertionError.class)
     void lineWithoutFieldTimesUndoesNoUpdate() {
+        Update.Builder line = createExportedTruck("T", 120_000).toBuilder()
+                .clearFieldTimesMs()
+                .setMustBeNewest(true);
         applyUpdatesBelowATrackersTime();
+        Update expected = exportRow();
 
-        assertThat(importRow(createExportedTruck("T", 120_000).toBuilder()
-                        .clearFieldTimesMs()
-                        .build()))
-                .isEqualTo(Outcome.SUPERSEDED);
+        assertThat(importRow(line.build())).isEqualTo(Outcome.NOT_NEWEST);
+        assertThat(exportRow()).isEqualTo(expected);
+
+        line.setObservedAtMs(120_001);
+        assertThat(importRow(line.build())).isEqualTo(Outcome.APPLIED);
+        assertThat(importRow(line.build())).isEqualTo(Outcome.SUPERSEDED);
     }
 
     private void applyUpdatesBelowATrackersTime() {
@@ -198,8 +260,18 @@ class OldBackupTest {
         return truck.build();
     }
 
+    private List<Update> exportFleet() {
+        return SimulatedFleet.exportRows(List.of(new CapturedPartition(partition.state))).orElseThrow().stream()
+                .map(RowMessages::toUpdate)
+                .toList();
+    }
+
     private void expireTombstones() {
-        partition.advanceAge(Duration.ofHours(50));
+        expireTombstonesAfter(Duration.ofHours(50));
+    }
+
+    private void expireTombstonesAfter(Duration delay) {
+        partition.advanceAge(delay);
         new RowCollector(partition, new SimulatedFleet(1)).expireTombstones(1);
         assertThat(partition.state.getTrucks().getRowCount()).isZero();
         partition.restartFromSnapshot();

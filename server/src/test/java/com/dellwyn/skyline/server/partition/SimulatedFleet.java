@@ -108,6 +108,13 @@ final class SimulatedFleet implements RemotePartitions {
 
     /** Returns the ids of the trucks that an export of {@code captures} lists, or empty if they are not causally closed. */
     static Optional<List<ByteString>> exportIds(List<CapturedPartition> captures) {
+        return exportRows(captures)
+                .map(rows ->
+                        rows.stream().filter(Rows::isTruck).map(Rows::getId).toList());
+    }
+
+    /** Like {@link #exportIds}, but returns all rows, also those of absent trucks. */
+    static Optional<List<byte[]>> exportRows(List<CapturedPartition> captures) {
         ExportCut cut = new ExportCut(
                 captures.stream().map(CapturedPartition::getSummary).toList());
         if (!cut.findLaggingPartitions().isEmpty()) {
@@ -115,19 +122,22 @@ final class SimulatedFleet implements RemotePartitions {
         }
         List<byte[]> rows = new ArrayList<>();
         for (int partition = 0; partition < captures.size(); partition++) {
-            captures.get(partition)
-                    .readRows(ExportRowsRequest.newBuilder()
-                            .addAllExcludedTargets(cut.listExcludedTargets(partition))
-                            .build())
-                    .getRowsList()
-                    .forEach(row -> rows.add(row.toByteArray()));
+            for (boolean readsRemovals : List.of(false, true)) {
+                captures.get(partition)
+                        .readRows(ExportRowsRequest.newBuilder()
+                                .addAllExcludedTargets(cut.listExcludedTargets(partition))
+                                .setExpiredRemovals(readsRemovals)
+                                .build())
+                        .getRowsList()
+                        .forEach(row -> rows.add(row.toByteArray()));
+            }
         }
         List<ByteString> ids =
                 rows.stream().filter(Rows::isTruck).map(Rows::getId).toList();
         assertThat(rows).extracting(Rows::getId).doesNotHaveDuplicates();
         assertThat(cut.countTrucks()).isEqualTo(ids.size());
         assertThat(cut.countAbsentTrucks()).isEqualTo(rows.size() - ids.size());
-        return Optional.of(ids);
+        return Optional.of(rows);
     }
 
     List<CapturedPartition> capturePartitions() {

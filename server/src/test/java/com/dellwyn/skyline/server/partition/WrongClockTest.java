@@ -215,10 +215,10 @@ class WrongClockTest {
         assertThat(exportRow(restored).getAvailable()).isFalse();
     }
 
-    /** The copy is of the disks. Its row is the same if a correct clock assigned the time after the backup. */
+    /** The copy of the disks first runs after its wrong time. Its row is the same if a correct clock assigned that time. */
     @Test
     @ExpectedToFail(
-            value = "a backup from after a correction loses to wrong times that were not imported",
+            value = "a backup from after a correction loses to wrong times that the clock passed before the copy ran",
             withExceptions = AssertionError.class)
     void backupFromAfterACorrectionRestoresLostUpdatesInACopyFromBeforeIt() {
         SimulatedPartition copy = new SimulatedPartition(0);

@@ -43,7 +43,9 @@ public final class ExportCut {
     }
 
     public long countAbsentTrucks() {
-        return countRows(Capture::getAbsentTruckCount, Capture.FrozenTrucks::getAbsentTruckCount);
+        return countRows(
+                capture -> capture.getAbsentTruckCount() + (long) capture.getExpiredRemovalCount(),
+                Capture.FrozenTrucks::getAbsentTruckCount);
     }
 
     private long countRows(ToLongFunction<Capture> storedCount, ToLongFunction<Capture.FrozenTrucks> frozenCount) {

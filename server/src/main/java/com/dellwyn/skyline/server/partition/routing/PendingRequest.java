@@ -37,6 +37,9 @@ final class PendingRequest {
                     "observed_at_ms is older than the removals that this cluster remembers, so the truck may have been removed"
                             + " since its export; restore into an empty cluster, or send it without field_times_ms")
             .getStatus();
+    private static final Status NOT_NEWEST = Statuses.createInvalidArgument(
+                    "must_be_newest is true, but the update would change a truck whose newest time is at least observed_at_ms")
+            .getStatus();
 
     /** Callers encode a larger response off the router's thread. */
     private static final int MAX_INLINE_RESULT_COUNT = 256;
@@ -90,6 +93,7 @@ final class PendingRequest {
             case NO_MEMORY -> setError(index, NO_MEMORY);
             case FORGOTTEN -> setError(index, FORGOTTEN);
             case BACKUP_TOO_OLD -> setError(index, BACKUP_TOO_OLD);
+            case NOT_NEWEST -> setError(index, NOT_NEWEST);
             case SEND_TIME_REFUSED ->
                 setResult(
                         index,

@@ -317,6 +317,7 @@ public final class UpdateRouter implements AutoCloseable {
                     || outcome == Outcome.FORGOTTEN
                     || outcome == Outcome.SEND_TIME_REFUSED
                     || outcome == Outcome.BACKUP_TOO_OLD
+                    || outcome == Outcome.NOT_NEWEST
                     || (outcome == Outcome.NO_MEMORY && !truck.isLookup)) {
                 int endIndex = outcomeIndex + batch.message.getOperations(index).getUpdatesCount();
                 for (; outcomeIndex < endIndex; outcomeIndex++) {

@@ -95,11 +95,15 @@ public final class UpdateValidator {
         if (update.hasFirstSentAtMs() && !update.hasUpdateNumber()) {
             throw Statuses.createInvalidArgument("update_number is missing, but first_sent_at_ms requires it");
         }
+        if (update.getMustBeNewest() && !update.hasObservedAtMs()) {
+            throw Statuses.createInvalidArgument("observed_at_ms is missing, but must_be_newest requires it");
+        }
         if (update.getExpired() && update.getFixesCount() == 0) {
             throw Statuses.createInvalidArgument("expired is true, so the update must have the fixes that are expired");
         }
 
-        FieldUpdate.Builder stored = FieldUpdate.newBuilder().setRemove(update.getRemove());
+        FieldUpdate.Builder stored =
+                FieldUpdate.newBuilder().setRemove(update.getRemove()).setMustBeNewest(update.getMustBeNewest());
         if (update.hasObservedAtMs()) {
             // An export restores whatever the clocks say. FutureTimes keeps its times from blocking the truck.
             stored.setTimeMs(
@@ -191,9 +195,14 @@ public final class UpdateValidator {
         if (times.hasRemoval() && update.getRemove()) {
             throw Statuses.createInvalidArgument("remove is true, so field_times_ms.removal must be absent");
         }
-        if (times.hasExpiredRemoval() && (times.hasRemoval() || update.getRemove())) {
+        if (times.hasExpiredRemoval() && times.hasRemoval()) {
             throw Statuses.createInvalidArgument(
-                    "field_times_ms.expired_removal is set, so remove and field_times_ms.removal must be absent");
+                    "field_times_ms.expired_removal is set, so field_times_ms.removal must be absent");
+        }
+        if (times.hasExpiredRemoval() && update.getRemove() && times.getExpiredRemoval() != update.getObservedAtMs()) {
+            throw Statuses.createInvalidArgument(
+                    "field_times_ms.expired_removal is %d, but with remove it must equal observed_at_ms, which is %d"
+                            .formatted(times.getExpiredRemoval(), update.getObservedAtMs()));
         }
         long fullUpdateMs = times.hasFullUpdate()
                 ? validateExportedTime("field_times_ms.full_update", times.getFullUpdate())

@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.proto.partition.Relocate;
 import com.dellwyn.skyline.server.proto.partition.SnapshotHeader;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,9 @@ public final class Directory {
                 : createGrant(id, Rows.getOwner(pointers.getRow(slot)), pointers.getEpoch(slot), sequence);
     }
 
-    Redirect registerOwner(ByteString id, int owner, Effects effects) {
+    /** A truck with an expired removal starts in its directory, so that {@link #captureExpiredRemovals} sees its creation. */
+    Redirect registerOwner(ByteString id, int firstOwner, int formatVersion, Effects effects) {
+        int owner = formatVersion > FormatFour.VERSION && expiredRemovals.hasRemoval(id) ? partition : firstOwner;
         pointers.putRow(id, Rows.createPointer(id, owner, REGISTRATION_AGE_MS), epochFloor + 1);
         return createGrant(id, owner, epochFloor + 1, effects.sequence);
     }
@@ -146,10 +149,19 @@ public final class Directory {
             expirySequence = effects.sequence;
             grantFences.put(partition, effects.sequence);
             if (formatVersion > FormatThree.VERSION) {
-                expiredRemovals.recordTombstone(row);
+                expiredRemovals.recordTombstone(row, formatVersion);
             }
             trucks.removeRow(Rows.getId(row));
         }
+    }
+
+    /** Returns a row for each remembered removal whose truck has none in any partition. The list is thread-safe. */
+    List<byte[]> captureExpiredRemovals() {
+        return expiredRemovals.captureRows(id -> {
+            int slot = pointers.findSlot(id);
+            return trucks.findSlot(id) == RowTable.NO_SLOT
+                    && (slot == RowTable.NO_SLOT || Rows.getOwner(pointers.getRow(slot)) == partition);
+        });
     }
 
     /** Returns an estimate of the heap usage, without the pointers. */

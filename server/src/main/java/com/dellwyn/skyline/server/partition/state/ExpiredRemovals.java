@@ -3,11 +3,16 @@ package com.dellwyn.skyline.server.partition.state;
 import static com.dellwyn.skyline.server.partition.state.Rows.NEVER_MS;
 
 import com.dellwyn.skyline.server.proto.partition.DirectoryState;
+import com.dellwyn.skyline.server.proto.partition.ExpiredRemoval;
+import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.dellwyn.skyline.server.proto.partition.Grant;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The newest time and the backup fence of each truck whose tombstone this directory has deleted. Grants carry them to the truck's next
@@ -26,9 +31,10 @@ final class ExpiredRemovals {
     /** Has only trucks of {@link #timesMsByHash} in which a wrong time was lowered. */
     private final Long2LongOpenHashMap fencesMsByHash = new Long2LongOpenHashMap();
 
+    private RemovalRecords records = new RemovalRecords();
     private long evictedMs = NEVER_MS;
 
-    void recordTombstone(byte[] row) {
+    void recordTombstone(byte[] row, int formatVersion) {
         boolean hasFence = Rows.getBackupFenceMs(row) != NEVER_MS && !Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG);
         if (Rows.getRemovalTimeMs(row) == NEVER_MS && !hasFence) {
             return;
@@ -51,11 +57,48 @@ final class ExpiredRemovals {
             timesMsByHash.keySet().removeIf((long otherHash) -> getBoundMs(otherHash) <= evictedMs);
             fencesMsByHash.keySet().retainAll(timesMsByHash.keySet());
         }
+        if (formatVersion > FormatFour.VERSION && hasRemoval(Rows.getId(row))) {
+            appendRecord(Rows.getId(row), hash);
+        }
+    }
+
+    private void appendRecord(ByteString id, long hash) {
+        ExpiredRemoval.Builder removal =
+                ExpiredRemoval.newBuilder().setTruckId(id).setTimeMs(timesMsByHash.get(hash));
+        if (fencesMsByHash.containsKey(hash)) {
+            removal.setBackupFenceMs(fencesMsByHash.get(hash));
+        }
+        records.appendRecord(removal.build());
+        if (records.getRecordCount() >= timesMsByHash.size() + EVICTION_COUNT) {
+            List<ExpiredRemoval> current = records.selectRecords(this::hasRemoval);
+            records = new RemovalRecords();
+            current.forEach(records::appendRecord);
+        }
+    }
+
+    boolean hasRemoval(ByteString id) {
+        return timesMsByHash.getOrDefault(TruckIds.computeHash(id), NEVER_MS) != NEVER_MS;
+    }
+
+    /** Returns a row with only the removal for each id that passes {@code filter}. The list is immutable and thread-safe. */
+    List<byte[]> captureRows(Predicate<ByteString> filter) {
+        return Lists.transform(records.selectRecords(filter.and(this::hasRemoval)), removal -> {
+            Grant.Builder grant = Grant.newBuilder().setExpiredRemovalMs(removal.getTimeMs());
+            if (removal.hasBackupFenceMs()) {
+                grant.setBackupFenceMs(removal.getBackupFenceMs());
+            }
+            return createFirstRow(removal.getTruckId(), grant.build(), 0);
+        });
+    }
+
+    /** Returns whether {@code update} is the export of one of {@link #captureRows}. */
+    static boolean isExpiredRemoval(FieldUpdate update) {
+        return update.getRemove() && update.getTimes().getRemovalExpired() && UpdateRules.getFieldMask(update) == 0;
     }
 
     void addToGrant(ByteString id, Grant.Builder grant) {
         long hash = TruckIds.computeHash(id);
-        if (timesMsByHash.getOrDefault(hash, NEVER_MS) != NEVER_MS) {
+        if (hasRemoval(id)) {
             grant.setExpiredRemovalMs(timesMsByHash.get(hash));
         }
         if (evictedMs > getBoundMs(hash)) {
@@ -76,7 +119,8 @@ final class ExpiredRemovals {
         if (grant.hasExpiredRemovalMs()) {
             Rows.setRemovalTimeMs(row, grant.getExpiredRemovalMs());
             Rows.setFlag(row, Rows.REMOVAL_EXPIRED_FLAG, true);
-            // FutureTimes lowers a wrong time to this age, which must not precede the removal.
+            // FutureTimes lowers a wrong time to this age, which must not precede the removal. It is negative in a
+            // partition that is younger than the retention, and only differences of ages are used.
             Rows.setStoredAgeMs(row, ageMs - Directory.TOMBSTONE_RETENTION_MS);
         }
         if (grant.hasBackupFenceMs()) {
@@ -90,7 +134,7 @@ final class ExpiredRemovals {
     }
 
     long getByteCount() {
-        return (long) (timesMsByHash.size() + fencesMsByHash.size()) * ENTRY_BYTES;
+        return (long) (timesMsByHash.size() + fencesMsByHash.size()) * ENTRY_BYTES + records.getByteCount();
     }
 
     void saveTo(DirectoryState.Builder state) {
@@ -99,7 +143,7 @@ final class ExpiredRemovals {
         for (long hash : hashes) {
             state.addRemovedTruckHashes(hash).addRemovalTimesMs(timesMsByHash.get(hash));
         }
-        state.putAllBackupFencesMs(new TreeMap<>(fencesMsByHash));
+        state.putAllBackupFencesMs(new TreeMap<>(fencesMsByHash)).setRemovalRecords(records.copyBytes());
         if (evictedMs != NEVER_MS) {
             state.setEvictedRemovalMs(evictedMs);
         }
@@ -112,6 +156,7 @@ final class ExpiredRemovals {
             timesMsByHash.put(state.getRemovedTruckHashes(index), state.getRemovalTimesMs(index));
         }
         fencesMsByHash.putAll(state.getBackupFencesMsMap());
+        records = RemovalRecords.parseRecords(state.getRemovalRecords());
         evictedMs = state.hasEvictedRemovalMs() ? state.getEvictedRemovalMs() : NEVER_MS;
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses and checks log entries and rows. Every method throws IllegalArgumentException for malformed input. */
 public final class Formats {
     /** The version in which log entries and snapshots are written. All earlier ones are read. */
-    public static final int VERSION = 4;
+    public static final int VERSION = 5;
 
     private Formats() {}
 
@@ -111,7 +111,8 @@ public final class Formats {
             case FormatOne.VERSION -> FormatOne.applyUpdate(row, update, command.getTimeMs(), ageMs);
             case FormatTwo.VERSION -> FormatTwo.applyUpdate(row, update, command.getTimeMs(), ageMs);
             case FormatThree.VERSION -> UpdateRules.correctAndMerge(row, update, command.getTimeMs(), ageMs);
-            default -> UpdateRules.applyUpdate(row, update, command.getTimeMs(), ageMs);
+            case FormatFour.VERSION -> UpdateRules.applyUpdate(row, update, command.getTimeMs(), ageMs);
+            default -> WrongTimeMarks.applyUpdate(row, update, command.getTimeMs(), ageMs);
         };
     }
 

@@ -62,6 +62,18 @@ public final class FutureTimes {
         return lowerRow(row, Math.max(nowMs, Rows.getVerifiedTimeMs(row)), lastUpdateMs);
     }
 
+    /** Returns whether {@link #correctAndFence} may find a time of {@code row} wrong, or might have until the clock passed it. */
+    static boolean hasWrongTime(byte[] row, long nowMs, long ageMs) {
+        long newestMs = Rows.getNewestTimeMs(row);
+        return isWrong(newestMs, row, nowMs)
+                || (Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG) && newestMs > computeCorrectBoundMs(row, nowMs, ageMs));
+    }
+
+    /** Returns the newest time that a client or a correct clock can have given {@code row}. */
+    static long computeCorrectBoundMs(byte[] row, long nowMs, long ageMs) {
+        return Math.max(computeLastUpdateMs(row, nowMs, ageMs), Rows.getVerifiedTimeMs(row)) + MAX_IGNORED_STEP_MS;
+    }
+
     /** The age never runs faster than real time, so the result is not too early. */
     private static long computeLastUpdateMs(byte[] row, long nowMs, long ageMs) {
         return nowMs - Math.max(0, ageMs - Rows.getStoredAgeMs(row));

@@ -167,6 +167,11 @@ public final class PartitionState {
         return trucks;
     }
 
+    /** See {@link Directory#captureExpiredRemovals}. */
+    public List<byte[]> captureExpiredRemovals() {
+        return directory.captureExpiredRemovals();
+    }
+
     public RowTable getPointers() {
         return pointers;
     }
@@ -273,7 +278,11 @@ public final class PartitionState {
                 addRedirect(
                         result,
                         operation.hasFirstOwner()
-                                ? directory.registerOwner(operation.getTruckId(), operation.getFirstOwner(), effects)
+                                ? directory.registerOwner(
+                                        operation.getTruckId(),
+                                        operation.getFirstOwner(),
+                                        command.getFormatVersion(),
+                                        effects)
                                 : null,
                         Outcome.NOT_REGISTERED);
             }
@@ -333,7 +342,17 @@ public final class PartitionState {
                 result.addOutcomes(Outcome.NOT_FOUND);
                 continue;
             }
-            if (next != row && UpdateRules.precedesEvictionFence(row, update)) {
+            if (UpdateRules.violatesMustBeNewest(row, next, update)) {
+                result.addOutcomes(Outcome.NOT_NEWEST);
+                continue;
+            }
+            if (ExpiredRemovals.isExpiredRemoval(update) && command.getFormatVersion() > FormatFour.VERSION) {
+                if (slot == RowTable.NO_SLOT) {
+                    // The next scan deletes this row. Without one, the truck's registration would never be deleted.
+                    next = next.clone();
+                    Rows.setStoredAgeMs(next, ageMs - Directory.TOMBSTONE_RETENTION_MS);
+                }
+            } else if (next != row && UpdateRules.precedesEvictionFence(row, update)) {
                 result.addOutcomes(Outcome.BACKUP_TOO_OLD);
                 continue;
             }

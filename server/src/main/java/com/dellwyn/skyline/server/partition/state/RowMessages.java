@@ -48,10 +48,10 @@ public final class RowMessages {
         if (Rows.getFullUpdateTimeMs(row) != NEVER_MS) {
             times.setFullUpdate(Rows.getFullUpdateTimeMs(row));
         }
-        if (!isRemoved && Rows.getRemovalTimeMs(row) != NEVER_MS) {
-            LongConsumer timeSetter =
-                    Rows.hasFlag(row, Rows.REMOVAL_EXPIRED_FLAG) ? times::setExpiredRemoval : times::setRemoval;
-            timeSetter.accept(Rows.getRemovalTimeMs(row));
+        if (Rows.hasFlag(row, Rows.REMOVAL_EXPIRED_FLAG)) {
+            times.setExpiredRemoval(Rows.getRemovalTimeMs(row));
+        } else if (!isRemoved && Rows.getRemovalTimeMs(row) != NEVER_MS) {
+            times.setRemoval(Rows.getRemovalTimeMs(row));
         }
         if (Rows.getBackupFenceMs(row) != NEVER_MS && !Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG)) {
             times.setLowered(Rows.getBackupFenceMs(row));

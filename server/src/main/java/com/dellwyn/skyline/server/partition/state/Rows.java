@@ -52,6 +52,9 @@ public final class Rows {
     /** Some time of the row was read from a server's clock. */
     static final int CLOCK_TIME_FLAG = 64;
 
+    /** {@link WrongTimeMarks} has added wrong times to the import mask, and no export has replaced them yet. */
+    static final int WRONG_TIMES_MARKED_FLAG = 128;
+
     static final int MAX_EQUIPMENT_BYTES = 32;
     static final int TRAILER_BYTES = 76;
     static final byte[] NO_EQUIPMENT = {};
@@ -246,7 +249,7 @@ public final class Rows {
         writeTime(row, BACKUP_FENCE_INDEX, timeMs);
     }
 
-    /** Returns which times came from an export, with one bit for each index of {@link #getAllTimesMs}. */
+    /** Returns which times came from an export or were found wrong, with one bit for each index of {@link #getAllTimesMs}. */
     static int getImportMask(byte[] row) {
         return Byte.toUnsignedInt(row[row.length - 2]);
     }

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.engine.model.TruckRecord;
 import com.dellwyn.skyline.server.proto.partition.Absence;
 import com.dellwyn.skyline.server.proto.partition.FieldUpdate;
 import com.google.common.primitives.Longs;
+import java.util.Arrays;
 
 /**
  * The update rules for one truck. A row holds only maxima: the newest value of each field, the newest full update and
@@ -16,7 +17,7 @@ import com.google.common.primitives.Longs;
  */
 public final class UpdateRules {
     /** The bits that follow those of the fields in {@link Rows#getImportMask}. */
-    private static final int FULL_UPDATE_BIT = 1 << Field.ALL.size();
+    static final int FULL_UPDATE_BIT = 1 << Field.ALL.size();
 
     private static final int REMOVAL_BIT = FULL_UPDATE_BIT << 1;
 
@@ -123,6 +124,13 @@ public final class UpdateRules {
         return update.hasTimes()
                 && Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG)
                 && Longs.max(getAllTimesMs(update)) <= Rows.getBackupFenceMs(row);
+    }
+
+    /** {@code next} is the row after {@code update}. */
+    static boolean violatesMustBeNewest(byte[] row, byte[] next, FieldUpdate update) {
+        return update.getMustBeNewest()
+                && Rows.getNewestTimeMs(row) >= update.getTimeMs()
+                && !Arrays.equals(Rows.getAllTimesMs(row), Rows.getAllTimesMs(next));
     }
 
     /** The part of {@link #applyUpdate} that format 3 had: it corrects only times that are over 5 minutes ahead. */
