@@ -22,6 +22,7 @@ public final class GroupLog {
     private final Queue<DeferredAction> deferredActions = new ArrayDeque<>();
     private long writeEndAddress;
     private long termEndAddress;
+    private long damageEndAddress;
 
     GroupLog(int groupId, GroupState state, WriteAheadLog log, Counter entryCounter) {
         this.groupId = groupId;
@@ -84,10 +85,19 @@ public final class GroupLog {
     public void markRepaired() {
         if (state.damaged || state.joining) {
             state.damaged = false;
+            state.isDamageRecorded = false;
             state.joining = false;
             state.blank = false;
             LogRecords.appendRepaired(log, groupId);
         }
+    }
+
+    /**
+     * Returns whether the group is damaged and has not yet continued without what it lacks. Its records that do not link
+     * may then be the only copy of entries, and they are the only evidence of the damage.
+     */
+    boolean needsAllSegments() {
+        return state.damaged && !(state.isDamageRecorded && log.isSynced(damageEndAddress));
     }
 
     /** Returns whether recovery needs a record before {@code address}. */
@@ -118,6 +128,11 @@ public final class GroupLog {
 
     /** Replaces any conflicting entries. */
     public void appendEntry(GroupState.Entry entry) throws IOException {
+        if (state.damaged && !state.isDamageRecorded) {
+            state.isDamageRecorded = true;
+            LogRecords.appendTerm(log, groupId, state);
+            damageEndAddress = log.getEndAddress();
+        }
         int previousTerm = state.getTerm(entry.index() - 1);
         state.addEntry(entry, previousTerm);
         LogRecords.appendEntry(log, groupId, entry, previousTerm, log.readPayload(entry.payload()));

@@ -24,6 +24,8 @@ public final class GroupState {
     public int votedNodeId = NO_VOTE;
     /** Stored data was found missing or corrupt, and the replica has not caught up since. */
     public boolean damaged;
+    /** The log says that it is {@link #damaged}. Until then, the damage ends when the missing files are back. */
+    boolean isDamageRecorded;
     /** The log was empty at a start, and the replica has not caught up since. */
     public boolean joining;
 

@@ -48,7 +48,7 @@ final class LogRecords implements SegmentScanner.Visitor {
         beginRecord(log, TERM, groupId)
                 .putInt(state.term)
                 .putInt(state.votedNodeId)
-                .put((byte) ((state.damaged ? DAMAGED_FLAG : 0)
+                .put((byte) ((state.isDamageRecorded ? DAMAGED_FLAG : 0)
                         | (state.joining ? JOINING_FLAG : 0)
                         | (state.blank ? BLANK_FLAG : 0)));
     }
@@ -93,12 +93,14 @@ final class LogRecords implements SegmentScanner.Visitor {
                     group.term = records.getInt();
                     group.votedNodeId = records.getInt();
                     byte flags = records.get();
-                    group.damaged |= (flags & DAMAGED_FLAG) != 0;
+                    group.isDamageRecorded |= (flags & DAMAGED_FLAG) != 0;
+                    group.damaged |= group.isDamageRecorded;
                     group.joining |= (flags & JOINING_FLAG) != 0;
                     group.blank |= (flags & BLANK_FLAG) != 0;
                 }
                 case REPAIRED -> {
                     group.damaged = false;
+                    group.isDamageRecorded = false;
                     group.joining = false;
                     group.blank = false;
                     unlinkedPositions.remove(groupId);

@@ -109,7 +109,9 @@ public final class LogStore {
     public Optional<Path> compactLog() {
         long closedBytes = log.getClosedBytes();
         long retainedBytes = (long) RETAINED_SEGMENT_COUNT * options.segmentBytes();
-        if (closedBytes <= retainedBytes || !log.isSynced(replacementEndAddress)) {
+        if (closedBytes <= retainedBytes
+                || !log.isSynced(replacementEndAddress)
+                || groups.values().stream().anyMatch(GroupLog::needsAllSegments)) {
             return Optional.empty();
         }
         long endAddress = log.getOldestSegmentEndAddress();

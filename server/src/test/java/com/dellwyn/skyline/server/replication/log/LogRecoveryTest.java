@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.server.fuzz.Fuzz;
+import com.dellwyn.skyline.server.proto.RaftPosition;
 import com.dellwyn.skyline.server.replication.Disk;
+import com.dellwyn.skyline.server.replication.EventLoop;
+import com.dellwyn.skyline.server.replication.Positions;
 import com.dellwyn.skyline.server.replication.ReplicationMetrics;
 import com.dellwyn.skyline.server.replication.StorageOptions;
 import com.dellwyn.skyline.server.replication.TestFiles;
@@ -12,6 +15,7 @@ import com.dellwyn.skyline.server.runtime.SystemRuntime;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,9 +25,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes logs of one group with conflicting terms, damages the files, and checks what a restart makes of them. */
 class LogRecoveryTest {
@@ -81,6 +90,69 @@ class LogRecoveryTest {
             }
             TestFiles.deleteDirectory(dataDirectory);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4})
+    void segmentThatIsBackEndsTheDamage(int segmentIndex) throws IOException {
+        List<List<String>> history = writeHistory(directory, new Random(1));
+        Path segment = TestFiles.listSegments(directory).get(segmentIndex);
+        Path movedFile = Files.move(segment, directory.resolve("moved"));
+        assertThat(recoverLog(directory, 1).damaged()).isTrue();
+        assertThat(recoverLog(directory, 1).damaged()).isTrue();
+
+        Files.move(movedFile, segment);
+
+        assertThat(recoverLog(directory, 1)).isEqualTo(new RecoveredLog(history.getLast(), false));
+    }
+
+    @Test
+    void entriesBehindAMissingSnapshotAreKeptUntilTheGroupContinuesWithoutThem() throws IOException {
+        Map<Integer, RaftPosition> snapshots = Map.of(GROUP_ID, Positions.of(1, 100));
+        for (int start = 0; start < 9; start++) {
+            LogStore store = openStore(directory, 1, snapshots);
+            appendCommand(store.openGroup(GROUP_ID));
+            store.getWriteAheadLog().close();
+        }
+
+        assertThat(startAndCompact(Map.of(), _ -> {})).isZero();
+        assertThat(startAndCompact(snapshots, group -> group.getState().discardSnapshot()))
+                .isZero();
+        LogStore store = openStore(directory, 1, snapshots);
+        assertThat(store.openGroup(GROUP_ID).getState())
+                .matches(state -> !state.damaged && state.getLastIndex() == 109);
+        store.getWriteAheadLog().close();
+
+        assertThat(startAndCompact(Map.of(), LogRecoveryTest::appendCommand)).isPositive();
+        assertThat(recoverLog(directory, 1).damaged()).isTrue();
+    }
+
+    /** Returns the number of segments that compaction deletes after {@code action}. */
+    private int startAndCompact(Map<Integer, RaftPosition> snapshots, Consumer<GroupLog> action) throws IOException {
+        LogStore store = openStore(directory, 1, snapshots);
+        action.accept(store.openGroup(GROUP_ID));
+        EventLoop loop = new EventLoop(SystemRuntime.INSTANCE, "test-loop");
+        CompletableFuture<Boolean> synced = new CompletableFuture<>();
+        loop.start(() -> {});
+        loop.execute(() -> store.submitWrites(loop, () -> synced.complete(true)));
+        synced.join();
+        loop.stop();
+        store.getWriteAheadLog().close();
+        int deletedCount = 0;
+        for (Optional<Path> file = store.compactLog(); file.isPresent(); file = store.compactLog()) {
+            Files.delete(file.get());
+            deletedCount++;
+        }
+        return deletedCount;
+    }
+
+    private static void appendCommand(GroupLog group) {
+        long index = group.getState().getLastIndex() + 1;
+        try {
+            group.appendEntry(new GroupState.Entry(index, 1, new Payload(Payload.Kind.COMMAND, new byte[600])));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Test
@@ -144,10 +216,15 @@ class LogRecoveryTest {
     }
 
     private static LogStore openStore(Path dataDirectory, int nodeId) throws IOException {
+        return openStore(dataDirectory, nodeId, Map.of());
+    }
+
+    private static LogStore openStore(Path dataDirectory, int nodeId, Map<Integer, RaftPosition> snapshotPositions)
+            throws IOException {
         return new LogStore(
                 dataDirectory.resolve("raft/log"),
                 nodeId,
-                Map.of(),
+                snapshotPositions,
                 OPTIONS,
                 ReplicationMetrics.register(new SimpleMeterRegistry()),
                 SystemRuntime.INSTANCE);
