@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +76,33 @@ final class SnapshotFaultTest {
         });
     }
 
+    @Test
+    void leaderThatCannotStoreItsSnapshotYieldsWhenAFollowerNeedsIt() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedNetwork network = startNodes(simulation);
+            TestNode leader = awaitLeader(simulation, nodes);
+            TestNode follower = nodes.get((nodes.indexOf(leader) + 1) % nodes.size());
+            proposeValues(leader, SNAPSHOT_INTERVAL_ENTRIES);
+            simulation.runFor(Duration.ofSeconds(1));
+            leader.failsSnapshots = true;
+            nodes.forEach(node -> network.blockLink(node.process.getNodeId(), follower.process.getNodeId()));
+            for (int round = 0; round < 8; round++) {
+                proposeValues(leader, SNAPSHOT_INTERVAL_ENTRIES / 2);
+                simulation.runFor(Duration.ofSeconds(1));
+            }
+            assertThat(leader.replica.getFailure()).isNull();
+
+            network.healLinks();
+            simulation.runFor(TIMEOUT);
+
+            assertThat(follower.stateMachine.getValues()).isEqualTo(leader.stateMachine.getValues());
+            assertThat(leader.replica.getFailure()).contains("snapshot", "No space left on device");
+            leader.failsSnapshots = false;
+            simulation.runFor(Duration.ofSeconds(3));
+            assertThat(leader.replica.getFailure()).isNull();
+        });
+    }
+
     private SimulatedNetwork startNodes(Simulation simulation) {
         SimulatedNetwork network = new SimulatedNetwork(simulation);
         Consumer<SimulatedMachine> program = machine -> nodes.add(new TestNode(machine, network));
@@ -110,12 +138,16 @@ final class SnapshotFaultTest {
         final RaftHost host;
         final Replica<Long> replica;
         boolean blocksSnapshots;
+        boolean failsSnapshots;
 
         TestNode(SimulatedMachine machine, SimulatedNetwork network) {
             process = machine.getProcess();
             Disk disk = new Disk() {
                 @Override
-                public void sync(FileChannel file) {
+                public void sync(FileChannel file) throws IOException {
+                    if (failsSnapshots && Thread.currentThread().getName().contains("raft-snapshot")) {
+                        throw new IOException("No space left on device");
+                    }
                     while (blocksSnapshots && Thread.currentThread().getName().contains("raft-snapshot")) {
                         process.parkThread(Duration.ofSeconds(1).toNanos());
                     }

@@ -48,6 +48,9 @@ final class Snapshotter {
     private int downloadNodeId;
     private volatile @Nullable String failure;
 
+    /** Why the last of this replica's own snapshots was not stored, or null. */
+    private @Nullable Throwable writeError;
+
     Snapshotter(RaftGroup group, HostContext host, StateMachine<?> stateMachine, @Nullable Snapshot restoredSnapshot) {
         this.group = group;
         this.host = host;
@@ -86,11 +89,15 @@ final class Snapshotter {
     }
 
     CompletableFuture<Snapshot> readSnapshot() {
+        if (group.getLog().getState().getSnapshotPosition().getIndex() < truncatedIndex) {
+            failIfNotReplaceable();
+        }
         return host.snapshots()
                 .readSnapshot(group.getId())
                 .thenApply(Optional::orElseThrow)
                 .whenComplete((snapshot, error) -> {
                     if (error != null) {
+                        failIfNotReplaceable();
                         requestSnapshot();
                     }
                 });
@@ -130,7 +137,7 @@ final class Snapshotter {
                 });
     }
 
-    /** Returns why the leader's snapshot cannot be stored, or null. Thread-safe. */
+    /** Returns why a snapshot that this replica or its follower needs cannot be stored, or null. Thread-safe. */
     @Nullable
     String getFailure() {
         return failure;
@@ -148,6 +155,13 @@ final class Snapshotter {
         snapshotBytes = snapshot.getSizeBytes();
         truncatedIndex = snapshot.header().getPosition().getIndex();
         stateMachine.installSnapshot(snapshot.chunks());
+    }
+
+    /** The stored snapshot is of no use to a follower. Without a new one, only another leader can serve it. */
+    private void failIfNotReplaceable() {
+        if (writeError != null) {
+            failure = "the snapshot that a follower needs cannot be stored: " + writeError;
+        }
     }
 
     /** This log may be one of only two copies of an entry that it has acknowledged but not applied. */
@@ -239,7 +253,9 @@ final class Snapshotter {
                             header.toBuilder().setChunkCount(chunks.size()).build(), chunks);
                 })
                 .whenComplete((snapshot, error) -> {
+                    writeError = error;
                     if (error == null) {
+                        failure = download == null ? null : failure;
                         snapshotBytes = snapshot.getSizeBytes();
                         group.getLog().getState().advanceSnapshot(header.getPosition());
                     } else {
