@@ -1,5 +1,7 @@
 package com.dellwyn.skyline.cli.transfer;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Doubles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * of its fixes would give wrong probabilities.
  */
 final class CsvReader {
+    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+
     private final ColumnMapping mapping;
     private final UpdateSink sink;
     private final RowParser rowParser;
@@ -103,7 +108,9 @@ final class CsvReader {
         BadValueException truncation = hasLineEnding ? null : section.truncation.findTruncation(cells);
         BadValueException ambiguity = truncation != null ? truncation : section.ambiguities.findSplitValue(cells);
         CsvRowParser.Result row = section.parser.parseCells(cells);
-        if ((row.failure() != null || cells.size() == 1) && section.header.mayHoldHeader(cells, mapping)) {
+        if ((row.failure() != null || cells.size() == 1)
+                && section.header.mayHoldHeader(cells, mapping)
+                && !resemblesData(cells, row.values().getTruckId())) {
             throw new IllegalArgumentException("line " + lineNumber + ": the row holds column names, but is no valid"
                     + " header; correct it, or import concatenated files separately; nothing was imported");
         }
@@ -134,6 +141,28 @@ final class CsvReader {
             }
             sink.onError(lineNumber, e.getMessage() + describeSkip(truckId, row.isTimeUnknown()));
         }
+    }
+
+    /** Returns whether a row is numbered like the preceding one, or has a digit in its id and a number in another column. */
+    private boolean resemblesData(List<String> cells, String truckId) {
+        if (cells.size() != section.header.names().size() || !DIGITS.matchesAnyOf(truckId)) {
+            return false;
+        }
+        int idIndex = section.header.columns().indexOf(Column.TRUCK_ID);
+        if (idIndex < 0
+                || cells.stream()
+                        .anyMatch(cell -> cell.endsWith(section.header.names().get(idIndex)))) {
+            // A short row without a line ending may be joined to the next header.
+            return false;
+        }
+        String idLetters = DIGITS.removeFrom(truckId);
+        return (!idLetters.isEmpty()
+                        && previousGroup != null
+                        && idLetters.equals(DIGITS.removeFrom(previousGroup.key.truckId())))
+                || IntStream.range(0, cells.size()).anyMatch(index -> {
+                    Column column = section.header.getColumn(index);
+                    return column != null && !column.isText() && Doubles.tryParse(cells.get(index)) != null;
+                });
     }
 
     /** A row without a time is stamped now, so it would silently replace the truck's rows that have one. */
