@@ -60,6 +60,10 @@ final class BatchQueues {
         return !isMissing.get(partition);
     }
 
+    boolean hasBatchOfEveryPartition() {
+        return queues.stream().noneMatch(List::isEmpty);
+    }
+
     long[] copyCut() {
         return cut.clone();
     }

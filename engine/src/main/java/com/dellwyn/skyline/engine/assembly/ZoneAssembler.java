@@ -140,6 +140,11 @@ public final class ZoneAssembler {
         }
     }
 
+    /** Returns whether a batch of every partition is queued. */
+    public boolean hasBatchOfEveryPartition() {
+        return queues.hasBatchOfEveryPartition();
+    }
+
     /** Applies the queued batches that form a closed cut, sends feedback, and returns the next entry if there is one. */
     public @Nullable ZoneLogEntry assembleCut() {
         if (isRestoring && Arrays.stream(streams).anyMatch(Objects::nonNull)) {

@@ -27,6 +27,11 @@ public interface ClusterView {
         return false;
     }
 
+    /** Returns whether control has marked {@code nodeId} as slow. */
+    default boolean isNodeSlow(int nodeId) {
+        return false;
+    }
+
     /** Returns the nodes that host a partition or own a zone, and are not down. */
     default List<Integer> listEngineNodeIds() {
         return List.of();

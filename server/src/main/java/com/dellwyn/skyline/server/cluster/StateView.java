@@ -140,6 +140,11 @@ public final class StateView implements ClusterView {
     }
 
     @Override
+    public boolean isNodeSlow(int nodeId) {
+        return findMember(nodeId).map(Member::getSlow).orElse(false);
+    }
+
+    @Override
     public List<Integer> listEngineNodeIds() {
         return Stream.concat(
                         state.getPartitionsList().stream().flatMap(group -> getHostNodeIds(group).stream()),

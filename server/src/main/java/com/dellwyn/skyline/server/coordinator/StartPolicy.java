@@ -1,11 +1,12 @@
 package com.dellwyn.skyline.server.coordinator;
 
+import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.coordinator.log.Standby;
 import com.dellwyn.skyline.server.proto.ZoneKey;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Decides where a zone gets its cuts from. The progress of its standby's log is the only sign of the owner's health. */
+/** Decides where a zone gets its cuts from. The signs of the owner's health are its log's progress and control's marks. */
 final class StartPolicy {
     /** What placement says of the zone on this node. */
     enum Placement {
@@ -36,7 +37,8 @@ final class StartPolicy {
     private StartPolicy() {}
 
     /** Returns the next state of a zone that has waited for {@code waitNs}, which may be {@code WAITING} again. */
-    static ZoneState selectFirstState(Placement placement, @Nullable Standby standby, long waitNs, long nowNs) {
+    static ZoneState selectFirstState(
+            Placement placement, @Nullable Standby standby, ClusterView view, long waitNs, long nowNs) {
         if (standby != null && standby.hasCheckpoint()) {
             if (!standby.isAdvancing(
                     nowNs, placement == Placement.FALLBACK ? OWNER_TIMEOUT_NS : FOLLOWING_TIMEOUT_NS)) {
@@ -51,7 +53,10 @@ final class StartPolicy {
             case WARMING -> STREAM_START_TIMEOUT_NS;
             case ASSIGNED -> 0;
         };
-        boolean isCheckpointExpected = standby != null && standby.isAdvancing(nowNs, FOLLOWING_TIMEOUT_NS);
+        // An owner sends one part of a checkpoint per tick, so a starved one takes longer than a load from the
+        // partitions.
+        boolean isCheckpointExpected =
+                standby != null && isLogAdvancing(standby, nowNs) && !isOwnerImpaired(standby, view);
         return isCheckpointExpected || waitNs < timeoutNs ? ZoneState.WAITING : ZoneState.SUBSCRIBING;
     }
 
@@ -69,8 +74,21 @@ final class StartPolicy {
      * @param servingNs the time for which {@code zone} has followed without being warmed
      */
     static boolean shouldKeepFollowing(ZoneKey zone, Placement placement, Standby standby, long servingNs, long nowNs) {
-        boolean expectsQueries =
-                standby.hasClients() && (standby.getKey().equals(zone) || servingNs < RELOCATION_DURATION_NS);
-        return standby.isAdvancing(nowNs, FOLLOWING_TIMEOUT_NS) && (placement == Placement.WARMING || expectsQueries);
+        return isLogAdvancing(standby, nowNs) && expectsQueries(zone, placement, standby, servingNs);
+    }
+
+    /** Returns whether queries may still move to {@code zone} from the owner of {@code standby}. */
+    static boolean expectsQueries(ZoneKey zone, Placement placement, Standby standby, long servingNs) {
+        return placement == Placement.WARMING
+                || (standby.hasClients() && (standby.getKey().equals(zone) || servingNs < RELOCATION_DURATION_NS));
+    }
+
+    /** The log of such an owner can advance and still be late by seconds. */
+    static boolean isOwnerImpaired(Standby standby, ClusterView view) {
+        return view.isNodeDown(standby.getOwnerNodeId()) || view.isNodeSlow(standby.getOwnerNodeId());
+    }
+
+    static boolean isLogAdvancing(Standby standby, long nowNs) {
+        return standby.isAdvancing(nowNs, FOLLOWING_TIMEOUT_NS);
     }
 }

@@ -8,6 +8,8 @@ import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No process ends here, and each outage is shorter than the 10 s for which a zone keeps its cuts. */
@@ -43,6 +45,13 @@ final class IsolatedGatewayResumeTest {
         }
     }
 
+    /** In these seeds, one partition's stream returns to the isolated node well before the other's. */
+    @ParameterizedTest
+    @ValueSource(longs = {14, 27})
+    void zoneOfAReconnectedNodePublishesNoCutThatLacksAPartition(long seed) {
+        runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
+    }
+
     /** About half of the seeds have a reset. */
     @Test
     @ExpectedToFail(
@@ -62,6 +71,8 @@ final class IsolatedGatewayResumeTest {
     private static void runScenario(long seed, BiConsumer<Simulation, ClusterRun> faults) {
         try (Simulation simulation = new Simulation(seed)) {
             ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(NODE_COUNT), new Violations());
+            // With a TTL, a new leader commits an empty entry each second, so an idle fleet would still have new cuts.
+            run.cluster.editSettings(settings -> settings.getPolicyBuilder().setPositionTtlSeconds(0));
             run.startLoad(Duration.ofMillis(40));
             run.cluster.machines.forEach(
                     machine -> run.watchers.add(new WatchClient(run.clients, machine.getNodeId(), 20, true)));

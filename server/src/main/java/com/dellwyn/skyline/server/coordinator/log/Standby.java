@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -129,7 +130,7 @@ public final class Standby {
         return key;
     }
 
-    int getOwnerNodeId() {
+    public int getOwnerNodeId() {
         return ownerNodeId;
     }
 
@@ -141,7 +142,7 @@ public final class Standby {
         return lastCutNs;
     }
 
-    boolean hasEnded() {
+    public boolean hasEnded() {
         return hasEnded;
     }
 
@@ -236,17 +237,26 @@ public final class Standby {
 
         /** Returns the entries that have not been read. */
         public List<ZoneLogEntry> readEntries() {
+            return readRecords(Standby.this::decodeBoundedEntry);
+        }
+
+        /** Reads those entries, and returns only their cuts. */
+        public List<List<Long>> readCuts() {
+            return readRecords(ZoneLogRecord::getCutList);
+        }
+
+        private <T> List<T> readRecords(Function<ZoneLogRecord, T> decoder) {
             synchronized (Standby.this) {
-                List<ZoneLogEntry> entries = new ArrayList<>();
+                List<T> values = new ArrayList<>();
                 for (TailRecord record : tail) {
                     if (record.number() == nextNumber) {
                         nextNumber++;
                         if (record.content().getCutCount() > 0) {
-                            entries.add(decodeBoundedEntry(record.content()));
+                            values.add(decoder.apply(record.content()));
                         }
                     }
                 }
-                return entries;
+                return values;
             }
         }
 

@@ -187,6 +187,11 @@ final class RelocatingGateway {
         }
 
         void verifyAnswer(ResumePoint point) {
+            simulation.check(
+                    held == null || GatewayModel.covers(point.getCutList(), held.getCutList()),
+                    "query %d goes back to %s",
+                    index,
+                    point.getCutList());
             held = point;
             double threshold = point.getSpec().getThreshold();
             Map<String, Double> probabilities = fleet.computeProbabilities(point.getSpec(), point.getCutList());

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** A {@link RelocatingGateway} among dense trucks, while zones move, split, merge and get shards, and then under random faults. */
 final class RelocationScenario {
-    private static final List<Position> YARDS =
+    static final List<Position> YARDS =
             List.of(new Position(400_000_000, -900_000_000), new Position(405_000_000, -905_000_000));
 
     private RelocationScenario() {}
@@ -39,7 +39,7 @@ final class RelocationScenario {
         simulation.check(gateway.getResumeCount() > 0, "no query has resumed");
     }
 
-    private static KdTree.Node drawZones(Simulation simulation, Tile face) {
+    static KdTree.Node drawZones(Simulation simulation, Tile face) {
         if (face.face() != 0) {
             return new Leaf(face, List.of(1));
         }

@@ -2,19 +2,24 @@ package com.dellwyn.skyline.server.simulation.zone;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.server.backlog.BacklogMonitor;
 import com.dellwyn.skyline.server.backlog.ClusterBacklog;
+import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.KdTree;
-import com.dellwyn.skyline.server.proto.SealedBatches;
-import com.dellwyn.skyline.server.proto.ZoneBatch;
+import com.dellwyn.skyline.server.proto.KdEntry;
+import com.dellwyn.skyline.server.proto.QueryCommands;
+import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
+import io.grpc.ClientCall;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A zone on node 1, on nodes whose evaluation of a cut takes a given virtual time. */
 final class SlowZoneTest {
@@ -64,18 +69,68 @@ final class SlowZoneTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a successor subscribes to the partitions only after its queries have moved to it",
-            withExceptions = AssertionError.class)
     void queriesAdvanceWhileASuccessorWaitsForItsFirstOwnCut() {
-        cluster.network.setResponseDelay(response -> response instanceof SealedBatches sealed
-                        && sealed.getBatchesList().stream()
-                                .anyMatch(batch -> batch.getKind() == ZoneBatch.Kind.KIND_SNAPSHOT)
-                ? Duration.ofSeconds(3)
-                : Duration.ZERO);
+        cluster.delaySnapshots(Duration.ofSeconds(3));
 
         cluster.changeMap(
                 KdTree.create(tile -> new KdTree.Leaf(tile, List.of(tile.face() == 0 ? 2 : 1))), 10, 11, READY_TIMEOUT);
+
+        assertQueriesStayFresh();
+    }
+
+    @Test
+    void divisionWithSlowSnapshotsNeitherDelaysNorResetsQueries() {
+        cluster.delaySnapshots(Duration.ofSeconds(3));
+
+        cluster.changeMap(
+                KdTree.create(tile -> tile.face() == 0
+                        ? new KdTree.Divider(KdEntry.Axis.AXIS_U, 0)
+                                .splitTile(
+                                        tile,
+                                        low -> new KdTree.Leaf(low, List.of(2)),
+                                        high -> new KdTree.Leaf(high, List.of(3)))
+                        : new KdTree.Leaf(tile, List.of(1))),
+                10,
+                11,
+                READY_TIMEOUT);
+
+        assertQueriesStayFresh();
+        assertThat(gateway.getResetCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void successorDoesNotWaitForTheLateLogOfAnOwnerThatKeepsAClient(boolean isOwnerDown) {
+        // Node 1 loses its leaderships, so that only its zone is late.
+        getNode(1).process.setPaused(true);
+        simulation.runFor(Duration.ofSeconds(1));
+        getNode(1).process.setPaused(false);
+        simulation.runFor(Duration.ofSeconds(13));
+        ClusterView.ZoneRoute route = cluster.getView().findZone(new FacePoint(0, 0, 0), "", 0);
+        // The gateway of a starved node does not learn of the new map.
+        QueryCommands.Builder commands = QueryCommands.newBuilder();
+        commands.addCommandsBuilder()
+                .getOpenBuilder()
+                .setZone(route.zone())
+                .setSpec(QuerySpec.newBuilder()
+                        .setLatE7(400_000_000)
+                        .setLonE7(-900_000_000)
+                        .setThreshold(0.5));
+        GatewayModel.startCall(cluster.network.createChannels(writer), 1, new ClientCall.Listener<>() {})
+                .sendMessage(commands.build());
+        KdTree nextMap = KdTree.create(tile ->
+                new KdTree.Leaf(tile, List.of(tile.face() == 0 ? route.nodeIds().get(1) : 1)));
+        if (isOwnerDown) {
+            cluster.markNodeDown(1);
+            cluster.activateMap(nextMap);
+        } else {
+            cluster.changeMap(nextMap, 10, 11, READY_TIMEOUT);
+        }
+
+        for (int delayMs = 100; delayMs <= 1_500; delayMs += 100) {
+            simulation.runFor(Duration.ofMillis(300));
+            cluster.network.setNodeDelay(1, Duration.ofMillis(delayMs));
+        }
 
         assertQueriesStayFresh();
     }

@@ -7,7 +7,9 @@ import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.Member;
+import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
+import com.dellwyn.skyline.server.proto.ZoneBatch;
 import com.dellwyn.skyline.server.simulation.FaultInjector;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedNetwork;
@@ -58,19 +60,44 @@ final class ZoneCluster {
 
     /** The map changes {@code minDelayMs} to {@code maxDelayMs} after the successors are ready. */
     void changeMap(KdTree nextMap, int minDelayMs, int maxDelayMs, Duration readyTimeout) {
+        startWarming(nextMap);
+        simulation.check(simulation.runUntil(this::areSuccessorsReady, readyTimeout), "the successors are not ready");
+        simulation.runFor(simulation.drawDuration(minDelayMs, maxDelayMs));
+        activateMap(nextMap);
+    }
+
+    void startWarming(KdTree nextMap) {
         List<ZoneAssignment> warmingZones = new ArrayList<>(StateView.listAssignments(nextMap));
         warmingZones.removeAll(StateView.listAssignments(view.getZoneMap()));
         view = new StateView(
                 view.getState().toBuilder().addAllWarmingZones(warmingZones).build());
-        simulation.check(
-                simulation.runUntil(() -> warmingZones.stream().allMatch(this::isReady), readyTimeout),
-                "the successors are not ready");
-        simulation.runFor(simulation.drawDuration(minDelayMs, maxDelayMs));
+    }
+
+    boolean areSuccessorsReady() {
+        return view.getState().getWarmingZonesList().stream().allMatch(this::isReady);
+    }
+
+    void activateMap(KdTree nextMap) {
         view = new StateView(view.getState().toBuilder()
                 .clearWarmingZones()
                 .clearZones()
                 .addAllZones(nextMap.encode())
                 .build());
+    }
+
+    void markNodeDown(int nodeId) {
+        ClusterState.Builder state = view.getState().toBuilder();
+        state.getMembersBuilder(NODE_IDS.indexOf(nodeId)).setDown(true);
+        view = new StateView(state.build());
+    }
+
+    /** Delays each message of a partition that carries a snapshot. */
+    void delaySnapshots(Duration delay) {
+        network.setResponseDelay(response -> response instanceof SealedBatches sealed
+                        && sealed.getBatchesList().stream()
+                                .anyMatch(batch -> batch.getKind() == ZoneBatch.Kind.KIND_SNAPSHOT)
+                ? delay
+                : Duration.ZERO);
     }
 
     private boolean isReady(ZoneAssignment assignment) {

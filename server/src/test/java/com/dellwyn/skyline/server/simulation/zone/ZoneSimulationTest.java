@@ -18,6 +18,12 @@ final class ZoneSimulationTest {
     }
 
     @Test
+    void faultsDuringADivisionKeepAnswersExact() {
+        assertThat(SeedRunner.findViolations(4, 4, DivisionScenario::runScenario))
+                .isEmpty();
+    }
+
+    @Test
     void seedReplaysExactly() {
         assertThat(SeedRunner.runSeed(1, ZoneScenario::runScenario))
                 .isEqualTo(SeedRunner.runSeed(1, ZoneScenario::runScenario));
