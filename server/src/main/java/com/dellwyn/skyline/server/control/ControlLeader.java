@@ -32,7 +32,7 @@ final class ControlLeader {
     private final Planner planner;
     private final SoleMemberFence fence;
     private final ClusterBootstrap bootstrap;
-    private volatile ReportTable reports;
+    private final ReportTable reports;
 
     private final ViewOffers offers = new ViewOffers();
 
@@ -143,8 +143,8 @@ final class ControlLeader {
         }
         lastRoundMs = nowMs;
         if (elapsedMs > Observation.computeFailureTimeoutMs(state.getMembersCount()) / 2) {
-            // This process was paused, so the other nodes' silence proves nothing.
-            reports = new ReportTable(nowMs, runtime);
+            // This process was paused or starved, so the other nodes' silence proves nothing.
+            reports.restartSilence(nowMs);
         }
         Observation observation = reports.createObservation(nowMs, state.getMembersCount());
         if (state.getVersion() == 0) {

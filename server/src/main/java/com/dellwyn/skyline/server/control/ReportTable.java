@@ -29,7 +29,7 @@ final class ReportTable {
     private final Map<Integer, ReceivedReport> reports = new HashMap<>();
     private final Map<Integer, List<LeaderTransfer>> pendingTransfers = new HashMap<>();
     private final List<Integer> stateHolderIds = new ArrayList<>();
-    private final long startMs;
+    private long startMs;
     private long distributedVersion;
 
     ReportTable(long startMs, NodeRuntime runtime) {
@@ -66,6 +66,11 @@ final class ReportTable {
         pendingTransfers.remove(member.getNodeId());
         offerState(report, state, response);
         return response.build();
+    }
+
+    /** Counts every node's silence from {@code nowMs} at the earliest. A node whose reports have had no gap stays live. */
+    synchronized void restartSilence(long nowMs) {
+        startMs = nowMs;
     }
 
     synchronized void queueTransfers(List<LeaderTransfer> transfers) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bounds the age of answers while one node is short of CPU time, or its links are delayed. */
 final class SlowNodeFreshnessTest {
@@ -44,6 +45,30 @@ final class SlowNodeFreshnessTest {
         simulation.runFor(Duration.ofMinutes(1));
 
         assertThat(measureMaxAnswerAge(Duration.ofSeconds(20))).isLessThan(PROMISED_AGE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "every cut waits for a slow node until it has lagged for 10 s and its work has moved",
+            withExceptions = AssertionError.class)
+    void answersStayFreshWhileOneNodeBecomesSlow() {
+        run.watchers.forEach(watcher -> watcher.avoidGateways(Set.of(2)));
+        simulation.runFor(Duration.ofSeconds(1));
+        run.cluster.getNode(2).process.getCpu().setSlowdownFactor(500);
+
+        assertThat(measureMaxAnswerAge(Duration.ofSeconds(8))).isLessThan(PROMISED_AGE);
+    }
+
+    @Test
+    void answersAreFreshSoonAfterTheControlLeaderHasBecomeSlow() {
+        var status = run.cluster.getNode(1).agent.getAdmin().getStatus();
+        simulation.runFor(Duration.ofSeconds(1));
+        int leaderId = status.join().getControlLeader();
+        run.watchers.forEach(watcher -> watcher.avoidGateways(Set.of(leaderId)));
+        run.cluster.getNode(leaderId).process.getCpu().setSlowdownFactor(1_500);
+        simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(measureMaxAnswerAge(Duration.ofSeconds(5))).isLessThan(PROMISED_AGE);
     }
 
     @ParameterizedTest

@@ -94,7 +94,8 @@ public final class Planner {
 
     public Decision planNextState(ClusterState current, Observation observation) {
         history.advanceTo(observation.getNowMs());
-        List<Member> members = slowNodes.markSlowNodes(planMembers(current, observation), observation);
+        List<Member> members =
+                slowNodes.markSlowNodes(current.getMembersList(), planMembers(current, observation), observation);
         ClusterState next = current.toBuilder()
                 .clearMembers()
                 .addAllMembers(members)

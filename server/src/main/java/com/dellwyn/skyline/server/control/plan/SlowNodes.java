@@ -5,9 +5,11 @@ import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.PartitionLoad;
 import com.dellwyn.skyline.server.proto.ZoneLoad;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -24,6 +26,12 @@ final class SlowNodes {
 
     private static final String OVERLOAD_KEY = "too many nodes lag";
     private static final long MIN_LAG_DURATION_MS = 10_000;
+
+    /** The most lag that one round counts, so that a few late rounds mark no node. */
+    private static final long MAX_ROUND_LAG_MS = 2_500;
+
+    /** By then, a node that has reported to a new control leader without a gap may take work. */
+    private static final long INHERITANCE_DURATION_MS = 15_000;
 
     /** Exceeds the lag of the nodes that load the work of a slow one. */
     private static final long MIN_OVERLOAD_DURATION_MS = 30_000;
@@ -49,15 +57,25 @@ final class SlowNodes {
     /** No node is marked before this time, because the last exclusion only moved the lag to other nodes. */
     private long suspensionEndMs = Long.MIN_VALUE;
 
+    /** The processes that were up when this control leader began. They are not new, although it has only just heard them. */
+    private Set<Long> inheritedProcessIds = Set.of();
+
+    private OptionalLong firstRoundMs = OptionalLong.empty();
+    private long lastRoundMs;
+
     SlowNodes(History history) {
         this.history = history;
     }
 
-    List<Member> markSlowNodes(List<Member> members, Observation observation) {
+    /** {@code committedMembers} are those of the current state, and {@code members} those of the next. */
+    List<Member> markSlowNodes(List<Member> committedMembers, List<Member> members, Observation observation) {
         long nowMs = observation.getNowMs();
+        long roundMs = startRound(committedMembers, observation);
         exclusions.values().removeIf(exclusion -> nowMs - exclusion.endMs() > BACKOFF_RESET_MS);
+        boolean isLeaderSlow = isControlLeaderSlow(members, observation);
         Set<Integer> laggingIds = observation.getLiveReports().stream()
-                .filter(SlowNodes::isLagging)
+                .filter(report ->
+                        isStarved(report) || (!isLeaderSlow && report.getRoundTripMs() >= MIN_DELAYED_ROUND_TRIP_MS))
                 .map(report -> report.getMember().getNodeId())
                 .collect(Collectors.toSet());
         boolean hasCapacity = areFew(members, member -> member.getSlow() || laggingIds.contains(member.getNodeId()));
@@ -68,9 +86,8 @@ final class SlowNodes {
                 .map(member -> {
                     int nodeId = member.getNodeId();
                     boolean isLagging = laggingIds.contains(nodeId);
-                    // A new JVM lags until it has compiled the engines.
                     boolean hasLagged = accumulateLag(
-                            nodeId, isLagging && allowsExclusion && observation.mayTakeWork(nodeId), observation);
+                            nodeId, isLagging && allowsExclusion && hasWarmedUp(nodeId, observation), roundMs);
                     if (member.getSlow()) {
                         return member.toBuilder()
                                 .setSlow(!tryEndExclusion(nodeId, isOverloaded, nowMs) || isLagging)
@@ -84,13 +101,48 @@ final class SlowNodes {
                 .toList();
     }
 
+    /** Returns the time that this round stands for. The rounds of a control leader that is slow itself are late. */
+    private long startRound(List<Member> committedMembers, Observation observation) {
+        long nowMs = observation.getNowMs();
+        if (firstRoundMs.isEmpty()) {
+            firstRoundMs = OptionalLong.of(nowMs);
+            lastRoundMs = nowMs;
+            inheritedProcessIds = committedMembers.stream()
+                    .filter(member -> !member.getDown() && member.getProcessId() != 0)
+                    .map(Member::getProcessId)
+                    .collect(Collectors.toSet());
+        } else if (nowMs - firstRoundMs.getAsLong() > INHERITANCE_DURATION_MS) {
+            inheritedProcessIds = Set.of();
+        }
+        long roundMs = Math.max(observation.getReportIntervalMs(), Math.min(nowMs - lastRoundMs, MAX_ROUND_LAG_MS));
+        lastRoundMs = nowMs;
+        return roundMs;
+    }
+
+    /** A new JVM lags until it has compiled the engines. */
+    private boolean hasWarmedUp(int nodeId, Observation observation) {
+        return observation.mayTakeWork(nodeId)
+                || observation
+                        .findReport(nodeId)
+                        .filter(report -> !report.getWarmingUp() && inheritedProcessIds.contains(report.getProcessId()))
+                        .isPresent();
+    }
+
+    /** Every round trip ends at the control leader, so it then says nothing about the sender. */
+    private static boolean isControlLeaderSlow(List<Member> members, Observation observation) {
+        return observation.findLeader(ReplicaHost.CONTROL_GROUP_ID).stream()
+                .map(Observation.GroupLeader::nodeId)
+                .anyMatch(leaderId -> observation
+                                .findReport(leaderId)
+                                .filter(SlowNodes::isStarved)
+                                .isPresent()
+                        || members.stream().anyMatch(member -> member.getNodeId() == leaderId && member.getSlow()));
+    }
+
     /** A round without lag cancels one with lag, because peers that wait for a slow node also lag now and then. */
-    private boolean accumulateLag(int nodeId, boolean isLagging, Observation observation) {
-        long intervalMs = observation.getReportIntervalMs();
+    private boolean accumulateLag(int nodeId, boolean isLagging, long roundMs) {
         long lagMs = Math.clamp(
-                lagDurationsMs.getOrDefault(nodeId, 0L) + (isLagging ? intervalMs : -intervalMs),
-                0,
-                MIN_LAG_DURATION_MS);
+                lagDurationsMs.getOrDefault(nodeId, 0L) + (isLagging ? roundMs : -roundMs), 0, MIN_LAG_DURATION_MS);
         lagDurationsMs.put(nodeId, lagMs);
         return lagMs == MIN_LAG_DURATION_MS;
     }
@@ -128,13 +180,12 @@ final class SlowNodes {
                 });
     }
 
-    /** Returns whether the node's links are delayed, or most of its partitions or of its zones in use wait for CPU time. */
-    private static boolean isLagging(NodeReport report) {
+    /** Returns whether most of the node's partitions, or of its zones in use, wait for CPU time. */
+    private static boolean isStarved(NodeReport report) {
         List<ZoneLoad> usedZones = report.getZoneLoadsList().stream()
                 .filter(load -> load.getQueryCount() > 0)
                 .toList();
-        return report.getRoundTripMs() >= MIN_DELAYED_ROUND_TRIP_MS
-                || matchesMost(report.getPartitionLoadsList(), PartitionLoad::getStarved)
+        return matchesMost(report.getPartitionLoadsList(), PartitionLoad::getStarved)
                 || matchesMost(usedZones, load -> load.getLagging() && load.getUtilization() < MAX_STARVED_UTILIZATION);
     }
 

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
 import com.dellwyn.skyline.server.proto.ZoneAssignment;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 final class SlowNodePlanningTest {
@@ -78,6 +81,31 @@ final class SlowNodePlanningTest {
                 .filteredOn(Member::getSlow)
                 .extracting(Member::getNodeId)
                 .containsExactly(2);
+    }
+
+    @Test
+    void starvedControlLeaderIsSlowAlthoughItDelaysTheReportsOfItsPeers() {
+        int leaderId = Objects.requireNonNull(cluster.leaderIds.get(ReplicaHost.CONTROL_GROUP_ID));
+        cluster.reportEditor = createEditor(Symptom.STARVED_PARTITIONS, nodeId -> nodeId == leaderId)
+                .andThen(createEditor(Symptom.DELAYED_LINKS, nodeId -> nodeId != leaderId));
+
+        assertThat(recordExclusionSeconds(60)).singleElement().matches(second -> second <= 11);
+        assertThat(cluster.countLeadersByNode()).doesNotContainKey(leaderId);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 9", "true, 19"})
+    void newControlLeaderWaitsOnlyForNewProcessesToSettle(boolean hasRestarted, int expectedSecond) {
+        cluster.reportEditor = report -> report.setProcessId(report.getMember().getNodeId());
+        cluster.runSeconds(1);
+
+        cluster.electControlLeader();
+        cluster.reportEditor = createEditor(Symptom.STARVED_PARTITIONS, nodeId -> nodeId == 2)
+                .andThen(report -> report.setProcessId(report.getMember().getNodeId() + (hasRestarted ? 100 : 0))
+                        .getIdentityBuilder()
+                        .setKnownProcessId(report.getMember().getNodeId()));
+
+        assertThat(recordExclusionSeconds(30)).containsExactly(expectedSecond);
     }
 
     @Test
