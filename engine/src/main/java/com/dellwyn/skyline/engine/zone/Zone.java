@@ -21,7 +21,7 @@ public final class Zone {
     private static final long ASSEMBLER_BYTES_PER_SLOT = 80;
 
     /** The buffers and tables whose sizes do not follow the number of slots. */
-    private static final long FIXED_BYTES = 2 << 20;
+    private static final long FIXED_BYTES = 1 << 20;
 
     /** What a new slot takes, besides its truck, by the end of the first wave of certificates. */
     private static final long NEW_SLOT_BYTES = 400;

@@ -1,10 +1,12 @@
 package com.dellwyn.skyline.server.candidate;
 
 import com.dellwyn.skyline.engine.candidate.PrunerBudget;
+import com.dellwyn.skyline.server.runtime.HeapCorrection;
 import com.dellwyn.skyline.server.runtime.HeapLimits;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /** The heap usage of the candidate engines of one node, and the budget for their certificates. Thread-safe. */
 final class CandidateMemory {
@@ -13,11 +15,16 @@ final class CandidateMemory {
 
     private final long heapBytes;
     private final LongSupplier otherBytes;
+    private final LongUnaryOperator uncountedBytes;
     private final Set<Account> accounts = new HashSet<>();
     private volatile long usedBytes;
 
-    /** {@code otherBytes} returns the heap usage of the rest of the node, and must not block. */
-    CandidateMemory(long heapBytes, LongSupplier otherBytes) {
+    /**
+     * {@code otherBytes} returns the heap usage of the rest of the node, and must not block. For {@code uncountedBytes}, see
+     * {@link HeapCorrection#computeUncountedBytes}.
+     */
+    CandidateMemory(long heapBytes, LongSupplier otherBytes, LongUnaryOperator uncountedBytes) {
+        this.uncountedBytes = uncountedBytes;
         this.heapBytes = heapBytes;
         this.otherBytes = otherBytes;
     }
@@ -33,7 +40,8 @@ final class CandidateMemory {
     }
 
     private boolean hasCapacity(long byteCount, double heapShare) {
-        return otherBytes.getAsLong() + usedBytes + byteCount <= heapShare * heapBytes;
+        long countedBytes = otherBytes.getAsLong() + usedBytes;
+        return countedBytes + uncountedBytes.applyAsLong(countedBytes) + byteCount <= heapShare * heapBytes;
     }
 
     private void updateUsedBytes() {

@@ -10,6 +10,7 @@ import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.proto.StreamInventory;
 import com.dellwyn.skyline.server.proto.SubscriptionCommands;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.runtime.HeapCorrection;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.dellwyn.skyline.server.transport.BacklogBudget;
@@ -65,7 +66,12 @@ public final class CandidateRole implements PartitionObserver, AutoCloseable {
                 runtime.getCoreCount() == 1 ? enginePool : runtime.createScheduler("peer-coalescer");
         backlog = new BacklogBudget(runtime.getMaxHeapBytes());
         services = new Leadership.Services(
-                runtime, enginePool, timer, new CandidateMemory(runtime.getMaxHeapBytes(), otherBytes), registry);
+                runtime,
+                enginePool,
+                timer,
+                new CandidateMemory(
+                        runtime.getMaxHeapBytes(), otherBytes, new HeapCorrection(runtime)::computeUncountedBytes),
+                registry);
     }
 
     /** Returns the heap that the engines of the led partitions need. Does not block. */

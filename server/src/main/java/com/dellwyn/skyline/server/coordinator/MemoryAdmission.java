@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.coordinator;
 import com.dellwyn.skyline.server.cluster.ZoneKeys;
 import com.dellwyn.skyline.server.coordinator.log.StandbyRegistry;
 import com.dellwyn.skyline.server.proto.ZoneKey;
+import com.dellwyn.skyline.server.runtime.HeapCorrection;
 import com.google.common.util.concurrent.RateLimiter;
 import java.util.HashSet;
 import java.util.Map;
@@ -56,7 +57,8 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
     MemoryAdmission(ZoneServices services, long standbyLimitBytes) {
         this.services = services;
         heapBytes = services.runtime().getMaxHeapBytes();
-        memory = new ZoneMemory(heapBytes, services.partitionBytes());
+        memory = new ZoneMemory(
+                heapBytes, services.partitionBytes(), new HeapCorrection(services.runtime())::computeUncountedBytes);
         this.standbyLimitBytes = standbyLimitBytes;
     }
 

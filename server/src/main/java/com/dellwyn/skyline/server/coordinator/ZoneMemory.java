@@ -1,11 +1,13 @@
 package com.dellwyn.skyline.server.coordinator;
 
 import com.dellwyn.skyline.engine.zone.MemoryBudget;
+import com.dellwyn.skyline.server.runtime.HeapCorrection;
 import com.dellwyn.skyline.server.runtime.HeapLimits;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ final class ZoneMemory {
 
     private final long heapBytes;
     private final LongSupplier partitionBytes;
+    private final LongUnaryOperator uncountedBytes;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong detailBytes = new AtomicLong();
     private final Set<Account> accounts = ConcurrentHashMap.newKeySet();
@@ -43,6 +46,12 @@ final class ZoneMemory {
     }
 
     ZoneMemory(long heapBytes, LongSupplier partitionBytes) {
+        this(heapBytes, partitionBytes, _ -> 0);
+    }
+
+    /** {@code uncountedBytes} lowers the limits of loading zones; see {@link HeapCorrection#computeUncountedBytes}. */
+    ZoneMemory(long heapBytes, LongSupplier partitionBytes, LongUnaryOperator uncountedBytes) {
+        this.uncountedBytes = uncountedBytes;
         this.heapBytes = heapBytes;
         this.partitionBytes = partitionBytes;
     }
@@ -58,7 +67,11 @@ final class ZoneMemory {
 
     /** Returns the bytes that loading zones may add, which is negative past their limit. */
     long computeLoadableBytes() {
-        return (long) computeLimitBytes(HeapLimits.LOADING_SHARE) - getUsedBytes();
+        return (long) computeLimitBytes(HeapLimits.LOADING_SHARE) - getUsedBytes() - computeUncountedBytes();
+    }
+
+    private long computeUncountedBytes() {
+        return uncountedBytes.applyAsLong(getUsedBytes() + partitionBytes.getAsLong());
     }
 
     boolean hasLoadingZone() {
@@ -106,7 +119,7 @@ final class ZoneMemory {
             usage = newUsage;
             long totalBytes = chargeBytes(newUsage.getTotalBytes());
             if (isLoading) {
-                requireWithinLimit(totalBytes, HeapLimits.LOADING_SHARE, "loads");
+                requireWithinLimit(totalBytes + computeUncountedBytes(), HeapLimits.LOADING_SHARE, "loads");
             } else if (totalBytes > computeLimitBytes(HeapLimits.MAX_SHARE)) {
                 failIfLargest();
                 if (hasGrown) {
@@ -119,7 +132,7 @@ final class ZoneMemory {
         public void reserveBytes(long byteCount) {
             long totalBytes = chargeBytes(Math.max(chargedBytes, usage.getTotalBytes() + byteCount));
             if (isLoading) {
-                requireWithinLimit(totalBytes, HeapLimits.MAX_SHARE, "loads");
+                requireWithinLimit(totalBytes + computeUncountedBytes(), HeapLimits.MAX_SHARE, "loads");
             } else {
                 requireWithinTransientLimit(totalBytes);
             }

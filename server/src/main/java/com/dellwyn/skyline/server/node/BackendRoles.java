@@ -197,9 +197,10 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
         resources.close();
     }
 
-    /** Includes the base of the node. */
+    /** Includes the base of the node and its warm-up. */
     private long countReplicaBytes() {
         return HeapLimits.computeBaseBytes(environment.runtime().getMaxHeapBytes())
+                + WarmupSchedule.getUsedBytes()
                 + partitionRole.getReservedByteCount();
     }
 

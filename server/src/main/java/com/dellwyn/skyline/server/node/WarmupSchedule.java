@@ -6,6 +6,7 @@ import com.dellwyn.skyline.server.model.EnginePools;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +17,12 @@ final class WarmupSchedule {
 
     /** On a saturated machine the warm-up gets little CPU time, and the node must still take its share of the load. */
     private static final long TIMEOUT_SECONDS = 45;
+
+    /** What the engines of a stage take at most. */
+    private static final long STAGE_BYTES = 40 << 20;
+
+    /** Includes the stages that have timed out, because they go on. */
+    private static final AtomicInteger ACTIVE_STAGE_COUNT = new AtomicInteger();
 
     private final List<Size> stages;
     private final Consumer<Size> runner;
@@ -33,6 +40,11 @@ final class WarmupSchedule {
     static WarmupSchedule startWarmup(NodeConfig config) {
         return new WarmupSchedule(
                 selectStages(config.hasEngineRole(), CompilerDirectives.isEnabled()), WarmupSchedule::runStage);
+    }
+
+    /** Returns the heap that the warm-ups of this JVM need now. */
+    static long getUsedBytes() {
+        return STAGE_BYTES * ACTIVE_STAGE_COUNT.get();
     }
 
     /** On few cores, the full warm-up would take its CPU time from the real work. */
@@ -78,7 +90,13 @@ final class WarmupSchedule {
 
     private static void runStage(Size size) {
         long startNs = System.nanoTime();
-        long deltaCount = EngineWarmup.runEngines(size);
+        long deltaCount;
+        ACTIVE_STAGE_COUNT.incrementAndGet();
+        try {
+            deltaCount = EngineWarmup.runEngines(size);
+        } finally {
+            ACTIVE_STAGE_COUNT.decrementAndGet();
+        }
         LOG.info(
                 "The warm-up stage {} has ended, with {} deltas in {} ms",
                 size,

@@ -24,7 +24,7 @@ public final class HeapLimits {
     public static final double MAX_TRANSIENT_SHARE = 0.95;
 
     private static final long FIXED_BASE_BYTES = 32 << 20;
-    private static final int HEAP_BYTES_PER_BASE_BYTE = 32;
+    private static final int HEAP_BYTES_PER_BASE_BYTE = 20;
 
     private HeapLimits() {}
 

@@ -37,6 +37,16 @@ public interface NodeRuntime {
         return Runtime.getRuntime().maxMemory();
     }
 
+    /** Returns how many collections have compacted the whole heap. */
+    default long getFullCollectionCount() {
+        return 0;
+    }
+
+    /** Returns the heap usage after the last of those collections. */
+    default long getSurvivingHeapBytes() {
+        return 0;
+    }
+
     /** Returns the schedule of the node's cluster, which changes as the cluster grows. */
     default TickSchedule getTickSchedule() {
         return TickSchedule.selectSchedule(1, 1);

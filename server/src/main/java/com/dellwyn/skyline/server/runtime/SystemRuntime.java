@@ -62,6 +62,16 @@ public final class SystemRuntime implements NodeRuntime {
     }
 
     @Override
+    public long getFullCollectionCount() {
+        return FullCollections.getCount();
+    }
+
+    @Override
+    public long getSurvivingHeapBytes() {
+        return FullCollections.getSurvivingBytes();
+    }
+
+    @Override
     public RandomGenerator getRandom() {
         return ThreadLocalRandom.current();
     }

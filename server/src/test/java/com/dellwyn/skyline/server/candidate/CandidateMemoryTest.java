@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 final class CandidateMemoryTest {
     private final AtomicLong otherBytes = new AtomicLong(500);
-    private final CandidateMemory memory = new CandidateMemory(1_000, otherBytes::get);
+    private final CandidateMemory memory = new CandidateMemory(1_000, otherBytes::get, _ -> 0);
 
     @Test
     void newLeadersReserveCertificatesOnlyWhileTheNodeHasMemory() {

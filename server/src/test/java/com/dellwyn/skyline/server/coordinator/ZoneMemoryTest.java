@@ -103,4 +103,13 @@ class ZoneMemoryTest {
         assertThat(memory.getUsedBytes()).isEqualTo(600 * MB);
         assertThatThrownBy(() -> large.reserveBytes(400 * MB)).hasMessageContaining("this zone grows");
     }
+
+    @Test
+    void uncountedBytesStopOnlyLoadingZones() {
+        ZoneMemory corrected = new ZoneMemory(1_000 * MB, () -> 200 * MB, countedBytes -> 990 * MB - countedBytes);
+        ZoneMemory.Account loading = corrected.openAccount();
+        loading.startLoading(4 * MB);
+        corrected.openAccount().checkUsage(new Usage(300 * MB, 0, 0));
+        assertThatThrownBy(loading::finishTick).hasMessageContaining("this zone loads");
+    }
 }

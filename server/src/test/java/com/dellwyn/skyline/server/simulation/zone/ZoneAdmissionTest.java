@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Test;
 
 /** One node whose heap has room for the zones of two of three equipment names. A query's key is the index of its name. */
 final class ZoneAdmissionTest {
-    private static final long HEAP_BYTES = 28 << 20;
+    private static final long HEAP_BYTES = 23 << 20;
     private static final int NAME_COUNT = 3;
     private static final int TRUCKS_PER_NAME = 5_000;
 
@@ -74,7 +74,7 @@ final class ZoneAdmissionTest {
         sendCommand(QueryCommand.newBuilder().setOpen(createOpening(2)));
         simulation.runFor(Duration.ofSeconds(6));
         assertThat(recorder.lastDeltas)
-                .hasEntrySatisfying(2L, delta -> assertThat(delta.getRefusal()).contains("heap of 28 MB"));
+                .hasEntrySatisfying(2L, delta -> assertThat(delta.getRefusal()).contains("heap of 23 MB"));
         assertThat(node.coordinator.getLoads())
                 .filteredOn(ZoneLoad::getLacksMemory)
                 .hasSize(1);
