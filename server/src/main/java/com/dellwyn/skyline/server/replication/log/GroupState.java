@@ -66,9 +66,9 @@ public final class GroupState {
         }
     }
 
-    /** Forgets a snapshot that turned out unreadable, and so the entries that follow it. */
+    /** Forgets a snapshot that turned out unreadable, and so the entries that follow it. A log that starts at index 1 stays. */
     public void discardSnapshot() {
-        removeEntries(0, entries.size());
+        removeEntries(0, snapshotPosition.getIndex() == 0 ? 0 : entries.size());
         snapshotPosition = Positions.ZERO;
         damaged = true;
     }

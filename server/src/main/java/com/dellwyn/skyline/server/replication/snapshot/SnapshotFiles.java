@@ -59,13 +59,27 @@ public final class SnapshotFiles {
         for (Path file : Disk.listFiles(directory, SUFFIX)) {
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
                 RaftSnapshotHeader header = readHeader(file, channel);
-                positions.put(header.getGroupId(), header.getPosition());
                 clusterIds.put(file, header.getClusterId());
+                verifyChunks(file, channel, header);
+                positions.put(header.getGroupId(), header.getPosition());
             } catch (CorruptFileException e) {
                 LOG.error("{}", e.getMessage());
             }
         }
         AtomicFiles.syncPath(directory);
+    }
+
+    /** The replay of the log skips the entries that a snapshot covers, which may be the only intact copy. */
+    private void verifyChunks(Path file, FileChannel channel, RaftSnapshotHeader header) throws CorruptFileException {
+        try {
+            for (int index = 0; index < header.getChunkCount(); index++) {
+                var _ = readBlock(file, channel);
+            }
+        } catch (CorruptFileException e) {
+            throw e;
+        } catch (IOException e) {
+            LOG.warn("Cannot verify snapshot {}: {}", file, e.toString());
+        }
     }
 
     /** Returns the cluster id in each file that existed at the start. */

@@ -156,6 +156,19 @@ class LogRecoveryTest {
     }
 
     @Test
+    void corruptSnapshotDiscardsNoLogThatStartsAtTheFirstEntry() throws IOException {
+        List<List<String>> history = writeHistory(directory, new Random(1));
+        LogStore store = openStore(directory, 1);
+        GroupState state = store.openGroup(GROUP_ID).getState();
+        store.getWriteAheadLog().close();
+
+        state.discardSnapshot();
+
+        assertThat(state.getEntries()).isNotEmpty().hasSameSizeAs(history.getLast());
+        assertThat(state.damaged).isTrue();
+    }
+
+    @Test
     void tornTailIsTruncatedWithoutDamage() throws IOException {
         List<List<String>> history = writeHistory(directory, new Random(1));
         Path lastSegment = TestFiles.listSegments(directory).getLast();

@@ -8,6 +8,7 @@ import com.dellwyn.skyline.server.proto.RaftSnapshotHeader;
 import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.replication.Positions;
 import com.dellwyn.skyline.server.replication.StorageOptions;
+import com.dellwyn.skyline.server.replication.TestFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +51,23 @@ class SnapshotFilesTest {
                         .isInstanceOf(SnapshotFiles.CorruptFileException.class);
             }
         }
+    }
+
+    @Test
+    void fileWithACorruptChunkCoversNoEntryAtTheStart() throws IOException {
+        RaftSnapshotHeader header = RaftSnapshotHeader.newBuilder()
+                .setGroupId(GROUP_ID)
+                .setPosition(Positions.of(3, 1_000))
+                .setChunkCount(1)
+                .build();
+        Disk disk = StorageOptions.DEFAULT.disk();
+        new SnapshotFiles(directory, disk).writeSnapshot(new Snapshot(header, List.of(new byte[40])));
+        assertThat(new SnapshotFiles(directory, disk).getPositions()).containsOnlyKeys(GROUP_ID);
+        Path file = Disk.listFiles(directory, ".snapshot").getFirst();
+
+        TestFiles.flipByte(file, Files.size(file) - 1);
+
+        assertThat(new SnapshotFiles(directory, disk).getPositions()).isEmpty();
     }
 
     @Test
