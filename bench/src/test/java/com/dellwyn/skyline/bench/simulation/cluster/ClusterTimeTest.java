@@ -1,16 +1,19 @@
 package com.dellwyn.skyline.bench.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dellwyn.skyline.api.Fix;
 import com.dellwyn.skyline.api.GetTruckResponse;
 import com.dellwyn.skyline.api.Update;
 import com.dellwyn.skyline.api.UpdateRequest;
+import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
 import com.dellwyn.skyline.server.simulation.SimulatedMachine;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +61,75 @@ final class ClusterTimeTest {
 
             long nowMs = cluster.getNode(2).process.getWallTime().toEpochMilli();
             applyUpdate(simulation, cluster.getNode(1), createTruck("T").setObservedAtMs(nowMs));
+        });
+    }
+
+    /** A suspension stops the monotonic clocks, so it equals a step of all wall clocks. */
+    @Test
+    void suspensionCausesNoPermanentRefusalAndNoOldTime() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+            ClusterNode gateway = cluster.getNode(1);
+            simulation.runFor(Duration.ofSeconds(6));
+            cluster.machines.forEach(machine -> machine.getProcess().shiftWallClock(Duration.ofMinutes(10)));
+            long nowMs = gateway.process.getWallTime().toEpochMilli();
+            UpdateRequest request = UpdateRequest.newBuilder()
+                    .addUpdates(createTruck("A").setObservedAtMs(nowMs))
+                    .build();
+
+            assertThatThrownBy(() -> awaitResult(simulation, gateway.getFleet().applyUpdates(request)))
+                    .hasMessageContaining("UNAVAILABLE");
+            applyUpdate(simulation, gateway, createTruck("B").setAvailable(false));
+            applyUpdate(simulation, gateway, createTruck("A").setObservedAtMs(nowMs));
+
+            UpdateRequest older = UpdateRequest.newBuilder()
+                    .addUpdates(createTruck("B").setAvailable(true).setObservedAtMs(nowMs - 10_000))
+                    .build();
+            assertThat(awaitResult(simulation, gateway.getFleet().applyUpdates(older))
+                            .getResults(0))
+                    .matches(result -> !result.getApplied() && !result.hasError());
+        });
+    }
+
+    /** After an hour a partition may have forgotten that it executed the batch. */
+    @Test
+    void gatewayResendsNoBatchAfterALongSuspension() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+            ClusterNode gateway = cluster.getNode(1);
+            List<ClusterNode> others = List.of(cluster.getNode(2), cluster.getNode(3));
+            others.forEach(node -> node.process.setPaused(true));
+            CompletableFuture<UpdateResponse> response = gateway.getFleet()
+                    .applyUpdates(UpdateRequest.newBuilder()
+                            .addUpdates(createTruck("T"))
+                            .build());
+            simulation.runFor(Duration.ofMillis(100));
+
+            gateway.process.shiftWallClock(Duration.ofMinutes(70));
+            simulation.runFor(Duration.ofMillis(100));
+
+            assertThat(response)
+                    .isCompletedWithValueMatching(
+                            value -> value.getResults(0).getError().getCode().equals("UNAVAILABLE"));
+        });
+    }
+
+    @Test
+    void clockThatKeepsSteppingWhileANodeIsDownBlocksNoUpdate() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+            cluster.machines.getLast().stop(false);
+            for (int step = 1; step <= 200; step++) {
+                simulation.schedule(Duration.ofMillis(300L * step), () -> {
+                    cluster.getNode(1).process.shiftWallClock(Duration.ofSeconds(2));
+                    cluster.getNode(2).process.shiftWallClock(Duration.ofSeconds(2));
+                });
+            }
+            simulation.runFor(Duration.ofSeconds(10));
+
+            for (int index = 0; index < 20; index++) {
+                applyUpdate(simulation, cluster.getNode(1), createTruck("T" + index));
+            }
         });
     }
 

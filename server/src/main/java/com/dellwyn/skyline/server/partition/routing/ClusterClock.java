@@ -7,8 +7,10 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 
@@ -25,29 +27,43 @@ public final class ClusterClock {
     private final Peers peers;
     private final NodeRuntime runtime;
     private final Supplier<ClusterView> views;
+    private final ScheduledExecutorService executor;
 
     /** By node, its wall clock minus the local monotonic clock. The sample of a node that is down stays valid. */
     private final Map<Integer, Long> offsetsMs = new HashMap<>();
 
+    /** The nodes whose samples precede the last step of the local clock. After a suspension, those are too low. */
+    private final Set<Integer> outdatedNodeIds = new HashSet<>();
+
     private long startDeadlineMs = Long.MAX_VALUE;
+    private long resampleDeadlineMs = Long.MIN_VALUE;
     private long nextSampleMs = Long.MIN_VALUE;
     private long sampledLocalOffsetMs;
+    private long stepCount;
 
     public ClusterClock(Peers peers, Supplier<ClusterView> views, ScheduledExecutorService executor) {
         this.peers = peers;
         this.views = views;
         runtime = peers.getRuntime();
-        Runnable sampler = () -> selectDueNodeIds().forEach(this::requestSample);
+        this.executor = executor;
         // A gateway can be ready within the first interval.
-        TaskGuard.scheduleTask(executor, 0, sampler);
-        TaskGuard.repeatTask(executor, CHECK_INTERVAL, sampler);
+        TaskGuard.scheduleTask(executor, 0, this::requestDueSamples);
+        TaskGuard.repeatTask(executor, CHECK_INTERVAL, this::requestDueSamples);
     }
 
-    /** Returns whether the first samples have arrived, or are overdue because their nodes are down. */
+    /** Returns whether the samples after a start or a step have arrived, or are overdue because their nodes are down. */
     public synchronized boolean isReady() {
-        return runtime.getMonotonicMs() >= startDeadlineMs
-                || (!offsetsMs.isEmpty()
-                        && offsetsMs.keySet().containsAll(views.get().getReplicaNodeIds(0)));
+        return !isResampling()
+                && (runtime.getMonotonicMs() >= startDeadlineMs
+                        || (!offsetsMs.isEmpty()
+                                && offsetsMs.keySet().containsAll(views.get().getReplicaNodeIds(0))));
+    }
+
+    /** Returns whether the local clock has stepped, and only new samples can tell a wrong clock from a suspension. */
+    public synchronized boolean isResampling() {
+        detectStep();
+        return outdatedNodeIds.size() > Math.max(1, offsetsMs.size() / 2)
+                && runtime.getMonotonicMs() < resampleDeadlineMs;
     }
 
     public synchronized long getTimeMs() {
@@ -73,38 +89,70 @@ public final class ClusterClock {
     }
 
     /** A step of the local clock makes all samples due, because the other clocks may have stepped with it. */
+    private void detectStep() {
+        long nowMs = runtime.getMonotonicMs();
+        long localOffsetMs = runtime.getWallTime().toEpochMilli() - nowMs;
+        if (Math.abs(localOffsetMs - sampledLocalOffsetMs) <= TOLERANCE_MS) {
+            return;
+        }
+        sampledLocalOffsetMs = localOffsetMs;
+        nextSampleMs = Long.MIN_VALUE;
+        stepCount++;
+        if (offsetsMs.isEmpty()) {
+            return;
+        }
+        // A clock that keeps stepping must not extend the wait for nodes that are down.
+        if (outdatedNodeIds.size() <= offsetsMs.size() / 2) {
+            resampleDeadlineMs = nowMs + START_TIMEOUT_MS;
+        }
+        outdatedNodeIds.addAll(offsetsMs.keySet());
+        TaskGuard.scheduleTask(executor, 0, this::requestDueSamples);
+    }
+
+    private void requestDueSamples() {
+        selectDueNodeIds().forEach(this::requestSample);
+    }
+
     private synchronized List<Integer> selectDueNodeIds() {
+        detectStep();
         ClusterView view = views.get();
         List<Integer> nodeIds = view.getPartitionCount() == 0 ? List.of() : view.getReplicaNodeIds(0);
         offsetsMs.keySet().retainAll(nodeIds);
+        outdatedNodeIds.retainAll(nodeIds);
         long nowMs = runtime.getMonotonicMs();
         if (!nodeIds.isEmpty()) {
             startDeadlineMs = Math.min(startDeadlineMs, nowMs + START_TIMEOUT_MS);
         }
-        long localOffsetMs = runtime.getWallTime().toEpochMilli() - nowMs;
-        if (nowMs < nextSampleMs && Math.abs(localOffsetMs - sampledLocalOffsetMs) <= TOLERANCE_MS) {
+        if (nowMs < nextSampleMs) {
             return nodeIds.stream()
                     .filter(nodeId -> !offsetsMs.containsKey(nodeId))
                     .toList();
         }
         nextSampleMs = nowMs + SAMPLE_INTERVAL_MS;
-        sampledLocalOffsetMs = localOffsetMs;
+        sampledLocalOffsetMs = runtime.getWallTime().toEpochMilli() - nowMs;
         return nodeIds;
+    }
+
+    private synchronized long getStepCount() {
+        return stepCount;
     }
 
     private void requestSample(int nodeId) {
         long sentMs = runtime.getMonotonicMs();
+        long sentStepCount = getStepCount();
         peers.startCall(
                 nodeId,
                 Duration.ofMillis(TOLERANCE_MS),
                 stub -> stub.getWallTime(WallTimeRequest.getDefaultInstance()),
-                response -> response.ifPresent(time -> recordSample(nodeId, sentMs, time)));
+                response -> response.ifPresent(time -> recordSample(nodeId, sentMs, sentStepCount, time)));
     }
 
-    private synchronized void recordSample(int nodeId, long sentMs, WallTime report) {
+    private synchronized void recordSample(int nodeId, long sentMs, long sentStepCount, WallTime report) {
+        detectStep();
         long roundTripMs = runtime.getMonotonicMs() - sentMs;
-        // After a pause of this node, a response can overtake its deadline.
-        if (roundTripMs <= TOLERANCE_MS) {
+        // After a pause of this node, a response can overtake its deadline. A suspension is in no round trip.
+        if (roundTripMs <= TOLERANCE_MS && sentStepCount == stepCount) {
+            outdatedNodeIds.remove(nodeId);
             long reportMs = sentMs + roundTripMs / 2;
             offsetsMs.put(nodeId, report.getTimeMs() - reportMs);
             // A node that starts while another is down would otherwise have no majority of clocks.

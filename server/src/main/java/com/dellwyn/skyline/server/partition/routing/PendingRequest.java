@@ -47,6 +47,7 @@ final class PendingRequest {
     final CompletableFuture<UpdateResponse> response = new CompletableFuture<>();
     final List<PendingTruck> trucks = new ArrayList<>();
     final long startNanos;
+    final long startWallTimeMs;
 
     private final NodeRuntime runtime;
     private final String[] truckIds;
@@ -57,6 +58,7 @@ final class PendingRequest {
     PendingRequest(UpdateRequest request, long nowMs, NodeRuntime runtime) {
         this.runtime = runtime;
         startNanos = runtime.getMonotonicNs();
+        startWallTimeMs = runtime.getWallTime().toEpochMilli();
         unfinishedCount = request.getUpdatesCount();
         truckIds = new String[unfinishedCount];
         results = new UpdateResult[unfinishedCount];

@@ -4,6 +4,7 @@ import com.dellwyn.skyline.api.UpdateRequest;
 import com.dellwyn.skyline.api.UpdateResponse;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.model.Statuses;
+import com.dellwyn.skyline.server.partition.state.FutureTimes;
 import com.dellwyn.skyline.server.partition.state.TruckIds;
 import com.dellwyn.skyline.server.partition.state.UpdateRules;
 import com.dellwyn.skyline.server.proto.ClusterLoad;
@@ -43,12 +44,18 @@ public final class UpdateRouter implements AutoCloseable {
     public static final int MAX_REQUEST_UPDATE_COUNT = 10_000;
     private static final Tick TIMER_TICK = Tick.ofMillis(25, 0);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+    /** The monotonic clock stops in a suspension. This is far below the hour for which a partition recognizes a resent batch. */
+    private static final Duration WALL_CLOCK_TIMEOUT = Duration.ofMinutes(10);
+
     private static final long HANDOFF_RETRY_NANOS = Duration.ofMillis(2).toNanos();
     private static final long REDIRECT_DELAY_NANOS = Duration.ofMillis(1).toNanos();
     private static final int MAX_HANDOFF_RETRY_STEPS = 50;
     private static final Status TIMED_OUT = Status.UNAVAILABLE.withDescription(
             "the update was not acknowledged within " + REQUEST_TIMEOUT.toMillis() + " ms, and its outcome is unknown");
     private static final Status CLOSED = Status.UNAVAILABLE.withDescription("the gateway is shutting down");
+    private static final Status CLOCK_STEPPED = Status.UNAVAILABLE.withDescription(
+            "observed_at_ms cannot be checked until this node has compared its clock with the others");
 
     private final NodeRuntime runtime;
     private final Peers peers;
@@ -116,7 +123,7 @@ public final class UpdateRouter implements AutoCloseable {
 
     /** See {@link UpdateValidator#findInvalidUpdates}. */
     public Map<Integer, Status> findInvalidUpdates(UpdateRequest request) {
-        return UpdateValidator.findInvalidUpdates(request, clock.getTimeMs());
+        return clock.isResampling() ? Map.of() : UpdateValidator.findInvalidUpdates(request, clock.getTimeMs());
     }
 
     /** Validates {@code request} on the calling thread. Throws if it is refused as a whole. */
@@ -126,8 +133,15 @@ public final class UpdateRouter implements AutoCloseable {
         if (updateCount == 0) {
             return CompletableFuture.completedFuture(UpdateResponse.getDefaultInstance());
         }
+        boolean isResampling = clock.isResampling();
+        long nowMs = clock.getTimeMs();
+        if (isResampling
+                && request.getUpdatesList().stream()
+                        .anyMatch(update -> update.getObservedAtMs() > nowMs + FutureTimes.MAX_CLOCK_LEAD_MS)) {
+            throw CLOCK_STEPPED.asRuntimeException();
+        }
         admission.admitUpdates(updateCount);
-        PendingRequest pending = new PendingRequest(request, clock.getTimeMs(), runtime);
+        PendingRequest pending = new PendingRequest(request, nowMs, runtime);
         synchronized (arrivals) {
             if (isClosed) {
                 throw CLOSED.asRuntimeException();
@@ -203,7 +217,16 @@ public final class UpdateRouter implements AutoCloseable {
         }
     }
 
+    /** Precedes each send, which can be the first task after a suspension. */
+    private void failSuspendedRequests() {
+        long minStartMs = runtime.getWallTime().minus(WALL_CLOCK_TIMEOUT).toEpochMilli();
+        while (!requests.isEmpty() && requests.getFirst().startWallTimeMs < minStartMs) {
+            requests.removeFirst().failRemaining(TIMED_OUT);
+        }
+    }
+
     private int sendDueBatches() {
+        failSuspendedRequests();
         long nowNanos = runtime.getMonotonicNs();
         ClusterView view = views.get();
         ClusterLoad load = loads.get();
