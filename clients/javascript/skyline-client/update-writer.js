@@ -13,6 +13,7 @@ const MAX_CONCURRENT_BATCH_COUNT = 4;
  * @property {string} json With a time, or else it is sent with `number` and `firstSentAtMs`, which make a retry safe.
  * @property {boolean} needsNumber
  * @property {number} [number] Set at the first attempt of an update without a time.
+ * @property {PendingUpdate} [abandoned] Of an update with a time: the earlier one that its last attempt cancelled.
  * @property {number} firstSentAtMs By the cluster's clock. Until that is known, it is 0, which a partition refuses.
  * @property {(result: UpdateResult) => void} resolve
  * @property {number} attemptCount
@@ -36,6 +37,8 @@ export class UpdateWriter {
   #nextNumber = 0;
   /** @type {Set<number | undefined>} In ascending order. */
   #pendingNumbers = new Set();
+  /** @type {Map<string, PendingUpdate>} Each truck's last numbered update that failed, but may still apply. */
+  #abandonedByTruckId = new Map();
   /** @type {number | undefined} The cluster's clock minus the local monotonic one. */
   #clockOffsetMs;
 
@@ -111,7 +114,11 @@ export class UpdateWriter {
       this.#readyTruckIds.delete(truckId);
       batch.push(...queue.splice(0, endIndex < 0 ? Infinity : endIndex));
     }
-    for (const pending of batch.filter(({ needsNumber }) => needsNumber)) {
+    for (const pending of batch) {
+      if (!pending.needsNumber) {
+        pending.abandoned = this.#abandonedByTruckId.get(pending.truckId);
+        continue;
+      }
       if (pending.number === undefined) {
         this.#pendingNumbers.add((pending.number = this.#nextNumber++));
       }
@@ -180,8 +187,15 @@ export class UpdateWriter {
       const isFinal = clusterTimeMs && pending.mayBeApplied && pending.firstSentAtMs !== 0;
       const delayMs = error && this.#gateways.findRetryDelayMs(error.code, pending.attemptCount, pending.deadlineMs);
       if (!error) {
+        const { number = -1 } = pending.abandoned ?? pending;
+        if (number >= (this.#abandonedByTruckId.get(pending.truckId)?.number ?? Infinity)) {
+          this.#abandonedByTruckId.delete(pending.truckId);
+        }
         pending.resolve(results[index]);
       } else if (delayMs === undefined || isFinal) {
+        if (pending.firstSentAtMs !== 0 && (pending.mayBeApplied || isOutcomeUnknown(error.code))) {
+          this.#abandonedByTruckId.set(pending.truckId, pending);
+        }
         pending.resolve({ truck_id: pending.truckId, error: describeFinalError(error, pending) });
       } else {
         if (!clusterTimeMs) {
@@ -236,7 +250,9 @@ function setSendTime(pending, timeMs) {
 }
 
 /** @param {PendingUpdate} pending */
-function encodeAttempt({ json, needsNumber, number, firstSentAtMs }) {
+function encodeAttempt(pending) {
+  const { json } = pending;
+  const { needsNumber, number, firstSentAtMs } = pending.abandoned ?? pending;
   return needsNumber ? `{"update_number":${number},"first_sent_at_ms":${firstSentAtMs},${json.slice(1)}` : json;
 }
 

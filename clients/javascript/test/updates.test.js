@@ -38,6 +38,29 @@ test("a retry undoes no later update, and precedes its truck's next one", async 
   assert.deepEqual([response?.truck.rating, response?.truck.hours_left], [2, 3]);
 });
 
+test("an update that timed out undoes no later update with a time", async (context) => {
+  const truck_id = "js-abandoned/a";
+  await client.submitUpdate(createTruck("js-abandoned", "a"));
+  /** @type {Parameters<typeof fetch>[]} */
+  const delayedRequests = [];
+  const nowMs = performance.now();
+  const delayingFetch = context.mock.method(globalThis, "fetch", async (/** @type {[string]} */ ...request) => {
+    delayedRequests.push(request);
+    clock.mock.mockImplementation(() => nowMs + 3_600_000);
+    throw new Error("the request is delayed");
+  });
+  const clock = context.mock.method(performance, "now", () => nowMs);
+  assert.ok((await client.submitUpdate({ truck_id, rating: 1 })).error);
+  [delayingFetch, clock].forEach(({ mock }) => mock.restore());
+
+  await client.submitUpdate({ truck_id, rating: 2, observed_at_ms: Date.now() + 1000 });
+  const [url, options] = delayedRequests[0];
+  const { results } = await (await fetch(url, { ...options, signal: null })).json();
+
+  assert.deepEqual([results[0].applied, results[0].error], [false, undefined]);
+  assert.equal((await client.getTruck(truck_id))?.truck.rating, 2);
+});
+
 test("the send time changes only while no earlier attempt can apply", async (context) => {
   const newClient = createClient({ attemptTimeoutMs: 60_000 });
   context.after(() => newClient.close());

@@ -27,11 +27,14 @@ class _PendingUpdate:
     attempt_count: int = 0
     deadline: float = 0.0
     may_be_applied: bool = False
+    # Of an update with a time: the earlier one that its last attempt cancelled.
+    abandoned: "_PendingUpdate | None" = None
 
     def encode_attempt(self) -> str:
-        if not self.needs_number:
+        numbered = self.abandoned or self
+        if not numbered.needs_number:
             return self.json
-        return f'{{"update_number":{self.number},"first_sent_at_ms":{self.first_sent_at_ms},{self.json[1:]}'
+        return f'{{"update_number":{numbered.number},"first_sent_at_ms":{numbered.first_sent_at_ms},{self.json[1:]}'
 
     def set_send_time(self, time_ms: int) -> None:
         """No earlier attempt may be able to apply."""
@@ -69,6 +72,8 @@ class UpdateWriter:
         self._writer_id = secrets.randbits(63)
         self._next_number = 0
         self._pending_numbers: OrderedDict[int, None] = OrderedDict()
+        # Each truck's last numbered update that failed, but may still apply.
+        self._abandoned_by_truck_id: dict[str, _PendingUpdate] = {}
         # The cluster's clock minus the local monotonic one.
         self._clock_offset_ms: float | None = None
 
@@ -134,7 +139,9 @@ class UpdateWriter:
         for pending in batch:
             pending.attempt_count += 1
             pending.deadline = pending.deadline or new_deadline
-            if pending.needs_number and pending.number < 0:
+            if not pending.needs_number:
+                pending.abandoned = self._abandoned_by_truck_id.get(pending.truck_id)
+            elif pending.number < 0:
                 pending.number = self._next_number
                 self._pending_numbers[pending.number] = None
                 self._next_number += 1
@@ -181,6 +188,9 @@ class UpdateWriter:
         for pending, result in zip(batch, results, strict=True):
             if "error" not in result:
                 self._pending_numbers.pop(pending.number, None)
+                abandoned = self._abandoned_by_truck_id.get(pending.truck_id)
+                if abandoned and (pending.abandoned or pending).number >= abandoned.number:
+                    del self._abandoned_by_truck_id[pending.truck_id]
                 pending.complete_with(result)
                 continue
             code = result["error"]["code"]
@@ -191,6 +201,8 @@ class UpdateWriter:
             # Attempts with different send times could both apply.
             if delay_seconds is None or (cluster_time_ms and pending.may_be_applied and pending.first_sent_at_ms):
                 self._pending_numbers.pop(pending.number, None)
+                if pending.first_sent_at_ms and (pending.may_be_applied or code in UNKNOWN_OUTCOME_CODES):
+                    self._abandoned_by_truck_id[pending.truck_id] = pending
                 pending.fail_with(result["error"])
             else:
                 if not cluster_time_ms:

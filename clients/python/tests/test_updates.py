@@ -40,6 +40,23 @@ class UpdatesTest(unittest.IsolatedAsyncioTestCase):
         response = await self.client.get_truck("py-retry-order/a")
         self.assertEqual(response and (response["truck"]["rating"], response["truck"]["hours_left"]), (1, 2))
 
+    async def test_update_that_timed_out_undoes_no_later_update_with_a_time(self) -> None:
+        truck_id = "py-abandoned/a"
+        gateways = self.client._gateways
+        await self.client.submit_update(create_truck("py-abandoned", "a"))
+        failure = SkylineError("DEADLINE_EXCEEDED", "the request is delayed")
+        with mock.patch.object(gateways, "call_once", side_effect=failure) as call_once:
+            with mock.patch.object(gateways, "find_retry_delay_seconds", return_value=None):
+                self.assertIn("error", await self.client.submit_update({"truck_id": truck_id, "rating": 1}))
+
+        time_ms = time.time_ns() // 1_000_000 + 1000
+        await self.client.submit_update({"truck_id": truck_id, "rating": 2, "observed_at_ms": time_ms})
+        delayed_response: Any = await gateways.call_once(*call_once.call_args.args)
+
+        self.assertIs(delayed_response["results"][0]["applied"], False)
+        response = await self.client.get_truck(truck_id)
+        self.assertEqual(response and response["truck"]["rating"], 2)
+
     async def test_send_time_changes_only_while_no_earlier_attempt_can_apply(self) -> None:
         send_times_ms = []
 

@@ -28,6 +28,9 @@ final class PendingUpdate {
     private Error lastError = QUEUE_TIMEOUT;
     private boolean possiblyApplied;
 
+    /** The {@code update_number} of the last attempt, or -1. */
+    private long sentNumber = -1;
+
     PendingUpdate(
             Update update,
             UpdateNumbers numbers,
@@ -44,13 +47,15 @@ final class PendingUpdate {
         encodingError = findEncodingError(update);
     }
 
-    /** Returns the message of every attempt. The first call assigns its number, and its send time if that is known. */
+    /** Returns the message of the next attempt. The first call assigns its number, and its send time if that is known. */
     Update prepareUpdate() {
         update = numbers.assignNumber(update);
         if (lacksSendTime()) {
             setSendTime(numbers.estimateClusterTimeMs());
         }
-        return update;
+        Update attempt = numbers.attachAbandonedNumber(update);
+        sentNumber = attempt.hasUpdateNumber() ? attempt.getUpdateNumber() : -1;
+        return attempt;
     }
 
     boolean shouldRetry(UpdateResult result, long nowNanos) {
@@ -92,6 +97,14 @@ final class PendingUpdate {
             numbers.releaseNumber(update.getUpdateNumber());
         }
         Error error = result.getError();
+        if (!result.hasError()) {
+            if (sentNumber >= 0) {
+                numbers.recordAcknowledged(update.getTruckId(), sentNumber);
+            }
+        } else if (update.getFirstSentAtMs() != 0
+                && (possiblyApplied || !NOT_APPLIED_CODES.contains(error.getCode()))) {
+            numbers.recordAbandoned(update);
+        }
         if (possiblyApplied && NOT_APPLIED_CODES.contains(error.getCode())) {
             String message = UpdateWriter.REFUSED_RETRY_PREFIX + error.getCode() + ": " + error.getMessage();
             resultListener.accept(createFailure(Failures.toError(Status.UNAVAILABLE.withDescription(message))));

@@ -34,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client of one cluster. Thread-safe. Calls block, fail over between the gateways until the timeout expires, and
@@ -45,6 +46,10 @@ public final class SkylineClient implements AutoCloseable {
 
     /** Those of closed writers. Reusing them keeps down the number of writers that partitions remember. */
     private final Queue<UpdateNumbers> idleNumbers = new ConcurrentLinkedQueue<>();
+
+    /** Those of the thread's last writer, if an update of it failed but may still apply. Only they can cancel that update. */
+    @SuppressWarnings("ThreadLocalUsage") // A writer id belongs to one client.
+    private final ThreadLocal<@Nullable UpdateNumbers> reservedNumbers = new ThreadLocal<>();
 
     private final Set<PackedStream> streams = ConcurrentHashMap.newKeySet();
 
@@ -64,8 +69,19 @@ public final class SkylineClient implements AutoCloseable {
 
     /** Opens a writer for a stream of updates. Close it before the client. */
     public UpdateWriter openWriter() {
-        UpdateNumbers numbers = Objects.requireNonNullElseGet(idleNumbers.poll(), UpdateNumbers::new);
-        return new UpdateWriter(options, gateways, numbers, () -> idleNumbers.add(numbers));
+        UpdateNumbers reserved = reservedNumbers.get();
+        reservedNumbers.remove();
+        UpdateNumbers numbers =
+                reserved != null ? reserved : Objects.requireNonNullElseGet(idleNumbers.poll(), UpdateNumbers::new);
+        return new UpdateWriter(options, gateways, numbers, () -> releaseNumbers(numbers));
+    }
+
+    private void releaseNumbers(UpdateNumbers numbers) {
+        if (numbers.hasAbandonedUpdates() && reservedNumbers.get() == null) {
+            reservedNumbers.set(numbers);
+        } else {
+            idleNumbers.add(numbers);
+        }
     }
 
     /** Applies any number of updates as {@link UpdateWriter} does, and returns their results in order. */

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -280,6 +281,42 @@ final class UpdateWriterTest {
     }
 
     @Test
+    void timedUpdateCancelsTheAbandonedUpdateOfItsTruckOnce() {
+        Update timed = createUpdate("A").toBuilder().setObservedAtMs(9).build();
+        Update other = timed.toBuilder().setTruckId("B").build();
+        try (var client = new SkylineClient(options.setAttemptTimeout(Duration.ofMinutes(2)))) {
+            abandonUpdate(client);
+            List<UpdateRequest> requests = recordRequests();
+
+            List.of(other, timed, timed).forEach(update -> client.applyUpdates(List.of(update)));
+
+            assertThat(requests)
+                    .flatExtracting(UpdateRequest::getUpdatesList)
+                    .containsExactly(
+                            other,
+                            timed.toBuilder()
+                                    .setUpdateNumber(0)
+                                    .setFirstSentAtMs(7_000)
+                                    .build(),
+                            timed);
+        }
+    }
+
+    @Test
+    void threadKeepsTheWriterIdOfItsAbandonedUpdateWhileOthersWrite() {
+        try (var client = new SkylineClient(options.setAttemptTimeout(Duration.ofMinutes(2)))) {
+            long writerId = abandonUpdate(client);
+            List<UpdateRequest> requests = recordRequests();
+            try (UpdateWriter _ =
+                    CompletableFuture.supplyAsync(client::openWriter).join()) {
+                applyOne(client);
+            }
+
+            assertThat(requests).extracting(UpdateRequest::getWriterId).containsExactly(writerId);
+        }
+    }
+
+    @Test
     void concurrentWritersHaveDistinctIds() {
         List<UpdateRequest> requests = recordRequests();
         try (var client = new SkylineClient(options);
@@ -332,6 +369,24 @@ final class UpdateWriterTest {
             return createResponse(request, _ -> "");
         };
         return requests;
+    }
+
+    /** Lets update 0 of truck A end with an unknown outcome at the send time 7,000, and returns its writer_id. */
+    private long abandonUpdate(SkylineClient client) {
+        var writerId = new AtomicLong();
+        var attemptCount = new AtomicInteger();
+        gateway.updateHandler = request -> {
+            writerId.set(request.getWriterId());
+            boolean isFirst = attemptCount.getAndIncrement() == 0;
+            UpdateResponse.Builder response =
+                    createResponse(request, _ -> isFirst ? "UNKNOWN" : "INTERNAL").toBuilder();
+            if (attemptCount.get() != 2) {
+                response.getResultsBuilder(0).setClusterTimeMs(7_000);
+            }
+            return response.build();
+        };
+        assertThat(applyOne(client).getCode()).isEqualTo("INTERNAL");
+        return writerId.get();
     }
 
     private static Error applyOne(SkylineClient client) {

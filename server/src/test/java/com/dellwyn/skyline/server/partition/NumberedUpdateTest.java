@@ -51,6 +51,25 @@ class NumberedUpdateTest {
         assertThat(applyUpdate(source, "B", 1, 0, 0)).isEqualTo(Outcome.APPLIED);
     }
 
+    /** The update of truck B raises the floor above the abandoned number, which a handoff of A would not copy. */
+    @Test
+    void timedUpdateAppliesAndCancelsAnAbandonedUpdateForGood() {
+        sendTimeMs = OptionalLong.of(1);
+        applyUpdate(source, "B", 1, 6, 6);
+        Operation.Builder timed = createOperation("A", 1, 5, 7);
+        timed.getUpdatesBuilder(0).setTimeMs(1);
+
+        assertThat(source.executeOperation(timed).getOutcomes(0)).isEqualTo(Outcome.APPLIED);
+
+        source.restartFromSnapshot();
+        moveTruck("A", source, 1);
+        assertThat(applyUpdate(target, "A", 1, 5, 5)).isEqualTo(Outcome.FORGOTTEN);
+        target.advanceAge(Duration.ofHours(2));
+        assertThat(applyUpdate(target, "A", 1, 5, 5)).isEqualTo(Outcome.SEND_TIME_REFUSED);
+        timed.getUpdatesBuilder(0).setTimeMs(2);
+        assertThat(target.executeOperation(timed).getOutcomes(0)).isEqualTo(Outcome.APPLIED);
+    }
+
     @Test
     void floorReplacesAcknowledgedNumbersAndExpiresWithItsWriter() {
         for (int number = 0; number < 100; number++) {

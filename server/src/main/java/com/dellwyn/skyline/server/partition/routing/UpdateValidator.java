@@ -142,15 +142,13 @@ public final class UpdateValidator {
             throw Statuses.createInvalidArgument(
                     "writer_id is missing from the request, but update_number requires it");
         }
-        if (update.hasObservedAtMs()) {
-            throw Statuses.createInvalidArgument("observed_at_ms is set, so update_number must be absent");
-        }
         long firstPendingNumber =
                 validateRange("first_pending_number", request.getFirstPendingNumber(), 0, MAX_UPDATE_NUMBER);
+        // With a time, the number is that of an earlier update, which is no longer pending.
+        long minNumber = update.hasObservedAtMs() ? 0 : firstPendingNumber;
         UpdateId.Builder id = UpdateId.newBuilder()
                 .setWriterId(request.getWriterId())
-                .setNumber(
-                        validateRange("update_number", update.getUpdateNumber(), firstPendingNumber, MAX_UPDATE_NUMBER))
+                .setNumber(validateRange("update_number", update.getUpdateNumber(), minNumber, MAX_UPDATE_NUMBER))
                 .setFirstPendingNumber(firstPendingNumber);
         // The partition checks the time, so that it can return a valid one.
         return (update.hasFirstSentAtMs() ? id.setFirstSentAtMs(update.getFirstSentAtMs()) : id).build();

@@ -390,6 +390,10 @@ public final class PartitionState {
     }
 
     private Outcome admitUpdate(ByteString id, FieldUpdate update, Command command) {
+        if (update.hasId() && update.hasTimeMs()) {
+            writers.cancelUpdates(id, update.getId(), command.getTimeMs(), ageMs);
+            return Outcome.APPLIED;
+        }
         return update.hasId() ? writers.admitUpdate(id, update.getId(), command.getTimeMs(), ageMs) : Outcome.APPLIED;
     }
 

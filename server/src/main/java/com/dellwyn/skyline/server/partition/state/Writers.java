@@ -153,6 +153,16 @@ public final class Writers {
         return Outcome.APPLIED;
     }
 
+    /** Records the truck's updates up to {@code id} as executed, so that an attempt that is still on its way is not. */
+    void cancelUpdates(ByteString truckId, UpdateId id, long nowMs, long ageMs) {
+        if (!id.hasFirstSentAtMs() || acceptsSendTime(id.getFirstSentAtMs(), nowMs)) {
+            Writer writer = advanceWriter(id.getWriterId(), id.getFirstPendingNumber(), ageMs);
+            // Also below the floor, because a handoff copies only the writers that know the truck.
+            raiseNumber(writer, TruckIds.computeHash(truckId), id.getNumber());
+            writer.newestSentAtMs = Math.max(writer.newestSentAtMs, id.getFirstSentAtMs());
+        }
+    }
+
     /** After its tombstone's retention, a truck can be created in a partition to which no handoff brought the watermark. */
     private boolean acceptsSendTime(long sentAtMs, long nowMs) {
         return sentAtMs > Math.max(watermarkMs, nowMs - MAX_SEND_TIME_OFFSET_MS)
