@@ -33,6 +33,10 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
     private static final double MAX_STANDBY_HEAP_SHARE = 0.2;
     private static final Logger LOG = LoggerFactory.getLogger(MemoryAdmission.class);
 
+    /** The free memory varies, and each attempt costs every partition a snapshot. The backoff doubles with each. */
+    private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long MAX_BACKOFF_NS = RESTART_TIMEOUT_NS / 2;
     private static final long MIN_ZONE_BYTES = 4 << 20;
 
     /** Long enough for idle zones to be evicted. */
@@ -44,7 +48,8 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
     /** Why a zone does not fit, and how long its new clients wait before they are refused. */
     record Shortage(String reason, long timeoutNs) {}
 
-    private record Restart(long byteCount, long deadlineNs) {}
+    /** What is known of a zone that has exceeded a limit: the most that it needed, and when it may try again. */
+    private record Restart(long byteCount, long stopNs, long backoffNs) {}
 
     private final ZoneServices services;
     private final long heapBytes;
@@ -73,7 +78,7 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
 
     /** Returns whether a zone may load although no client waits for it. */
     boolean admitsIdleZone(ZoneKey zone) {
-        return !isFull() && getNeededBytes(zone) == MIN_ZONE_BYTES;
+        return !isFull() && !restarts.containsKey(zone);
     }
 
     long getUsedBytes() {
@@ -91,8 +96,13 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
 
     void closeAccount(ZoneKey zone, ZoneMemory.Account account) {
         if (account.getRestartBytes() > 0) {
-            long deadlineNs = services.runtime().getMonotonicNs() + RESTART_TIMEOUT_NS;
-            restarts.put(zone, new Restart(account.getRestartBytes(), deadlineNs));
+            restarts.merge(
+                    zone,
+                    new Restart(account.getRestartBytes(), services.runtime().getMonotonicNs(), MIN_BACKOFF_NS),
+                    (earlier, later) -> new Restart(
+                            Math.max(earlier.byteCount(), later.byteCount()),
+                            later.stopNs(),
+                            Math.min(MAX_BACKOFF_NS, 2 * earlier.backoffNs())));
         }
         account.close();
     }
@@ -102,12 +112,15 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
     Shortage findShortage(ZoneKey zone) {
         long neededBytes = getNeededBytes(zone);
         long loadableBytes = memory.computeLoadableBytes();
-        if (neededBytes <= loadableBytes) {
+        Restart restart = restarts.get(zone);
+        boolean isInBackoff =
+                restart != null && services.runtime().getMonotonicNs() - restart.stopNs() < restart.backoffNs();
+        if (neededBytes <= loadableBytes && !isInBackoff) {
             return null;
         }
         logRefusal("Zone " + ZoneKeys.formatName(zone) + " waits for memory");
         return new Shortage(
-                "the trucks in the area of this pickup need at least %d MB of memory, but node %d has %d MB of its heap of %d MB left for them; retry later, raise heap_mb or add nodes"
+                "the trucks in the area of this pickup did not fit in memory: they need at least %d MB, and node %d has %d MB of its heap of %d MB left for them; retry later, raise heap_mb or add nodes"
                         .formatted(
                                 neededBytes >> 20,
                                 services.nodeId(),
@@ -151,7 +164,7 @@ final class MemoryAdmission implements StandbyRegistry.Admission {
 
     private long getNeededBytes(ZoneKey zone) {
         long nowNs = services.runtime().getMonotonicNs();
-        restarts.values().removeIf(restart -> nowNs - restart.deadlineNs() > 0);
+        restarts.values().removeIf(restart -> nowNs - restart.stopNs() > RESTART_TIMEOUT_NS);
         Restart restart = restarts.get(zone);
         return Math.max(MIN_ZONE_BYTES, restart == null ? 0 : restart.byteCount());
     }

@@ -23,8 +23,8 @@ public final class HeapLimits {
     /** No zone may grow past this share, not even for the copy of an array. */
     public static final double MAX_TRANSIENT_SHARE = 0.95;
 
-    private static final long FIXED_BASE_BYTES = 32 << 20;
-    private static final int HEAP_BYTES_PER_BASE_BYTE = 20;
+    private static final long FIXED_BASE_BYTES = 44 << 20;
+    private static final int HEAP_BYTES_PER_BASE_BYTE = 64;
 
     private HeapLimits() {}
 
