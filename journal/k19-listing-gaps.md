@@ -18,7 +18,7 @@ A client that leaves half of the window used for 10 s grants later than that, so
 | Hold large answers while the connection has unread requests | On a busy connection that never ends, so it needs a timeout, after which the gap is the same. |
 | Split an answer over messages | It would close the gap. But a frame is an exact answer at its cut, so it needs a new protocol. |
 
-A driver that is short of CPU time also fails `listing`, although the frames [wait in its own sockets](k13-late-fresh-frames.md): 4,758 times in that run.
+Longer gaps had [another cause](reserve-released-behind-unread-requests.md). A driver that is short of CPU time also fails `listing`, although the frames [wait in its own sockets](k13-late-fresh-frames.md): 4,758 times in that run.
 
 **Tests.** `SharedConnectionTest`: `queryIsListedWhileALargeAnswerWaitsForAWindowUpdateThatIsDue`, and `queryIsListedWhileAnAnswerExceedsTheWholeWindow`, which is expected to fail.
 The runs with restarted gateways were not repeated.

@@ -11,7 +11,6 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.util.AttributeKey;
 import java.time.Duration;
@@ -70,9 +69,7 @@ public final class PublicPortGuard {
 
     /** Must follow the server's other decorators, so that it sees the requests that they refuse. */
     public void addTo(ServerBuilder server) {
-        server.childChannelOption(ChannelOption.RECVBUF_ALLOCATOR, new SlicedReads(nanoClock))
-                .childChannelPipelineCustomizer(this::guardConnection)
-                .decorator(this::serveRequest);
+        server.childChannelPipelineCustomizer(this::guardConnection).decorator(this::serveRequest);
     }
 
     static void resetConnection(Channel channel) {
@@ -80,6 +77,7 @@ public final class PublicPortGuard {
     }
 
     private void guardConnection(ChannelPipeline pipeline) {
+        pipeline.channel().config().setRecvByteBufAllocator(new SlicedReads(nanoClock));
         ConnectionGuard guard = new ConnectionGuard(pipeline.channel(), budget, nanoClock);
         pipeline.channel().attr(GUARD).set(guard);
         if (verifier == null) {

@@ -23,11 +23,14 @@ final class SendQueue {
     private final Channel channel;
     private final LongSupplier nanoClock;
     private final @Nullable StreamWindow window;
+    private final SlicedReads reads;
+    private long expiredSliceCount;
 
     /** Must be called while the request's headers are handled, because its stream is then the newest. */
     SendQueue(ServiceRequestContext context, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         channel = Objects.requireNonNull(context.log().partial().channel());
+        reads = channel.config().getRecvByteBufAllocator();
         window = context.sessionProtocol().isMultiplex() ? createWindow(context) : null;
     }
 
@@ -36,7 +39,12 @@ final class SendQueue {
         if (window == null) {
             return Integer.MAX_VALUE;
         }
-        window.updateReserve(nanoClock.getAsLong());
+        long nowNs = nanoClock.getAsLong();
+        if (expiredSliceCount != reads.getExpiredSliceCount()) {
+            expiredSliceCount = reads.getExpiredSliceCount();
+            window.onInputBacklog(nowNs);
+        }
+        window.updateReserve(nowNs);
         return window.getWindowBytes();
     }
 

@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 /**
  * Bounds the time for which one connection's requests occupy an event loop. Netty's bound is 1 MB, which can be thousands
  * of calls, and no timer runs until all are dispatched. Here the rest of a backlog stays in the socket until the next pass.
- * See journal/cold-gateways.md.
+ * Each connection has its own instance. See journal/cold-gateways.md.
  */
 @SuppressWarnings("deprecation") // ExtendedHandle inherits its methods from the deprecated Handle.
 final class SlicedReads implements RecvByteBufAllocator {
@@ -25,9 +25,15 @@ final class SlicedReads implements RecvByteBufAllocator {
     private final RecvByteBufAllocator allocator =
             new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_PASS);
     private final LongSupplier nanoClock;
+    private long expiredSliceCount;
 
     SlicedReads(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
+    }
+
+    /** Returns how often reading has ended for lack of time. It keeps rising while the socket has a backlog. */
+    long getExpiredSliceCount() {
+        return expiredSliceCount;
     }
 
     @Override
@@ -87,7 +93,9 @@ final class SlicedReads implements RecvByteBufAllocator {
             } else if (2 * readNs <= SLICE_NS && lastBytesRead() >= maxReadBytes) {
                 maxReadBytes *= 2;
             }
-            return nowNs - sliceStartNs < SLICE_NS;
+            boolean isExpired = nowNs - sliceStartNs >= SLICE_NS;
+            expiredSliceCount += isExpired ? 1 : 0;
+            return !isExpired;
         }
     }
 }

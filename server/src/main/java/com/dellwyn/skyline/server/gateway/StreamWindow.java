@@ -70,6 +70,12 @@ final class StreamWindow {
         return expectsUpdateAtHalf && keepsReserve && hasOtherCalls.getAsBoolean() && !isHalfOpen();
     }
 
+    /** Restarts the timeouts for a grant, which may already be in the socket, behind requests that the gateway has not read. */
+    void onInputBacklog(long nowNs) {
+        lastOpenWindowNs = nowNs;
+        lastHalfOpenWindowNs = nowNs;
+    }
+
     /** Must be called several times a second. */
     void updateReserve(long nowNs) {
         int sharedBytes = controller.windowSize(connection);
