@@ -1,6 +1,6 @@
 # K24: nodes with less than a core may keep slow vector kernels
 
-**Admitted by** the repository: [the demo goes stale on 2 vCPUs](restarts.md). **The kernels are fixed. The demo was not run again, and may still go stale.**
+**Admitted by** the repository: [the demo goes stale on 2 vCPUs](restarts.md). **The kernels are fixed. The demo can still be stale for a moment.**
 
 **Cause.** Such nodes collected no type profiles, so the optimized kernels allocated their vectors for good, as in [K10](k10-hotspot-lags.md).
 Allocation shows that on a busy machine too. These are the MB of the third full warm-up in one JVM, with the other compiler and collector flags of a small node, two runs each:
@@ -22,6 +22,10 @@ Allocation shows that on a busy machine too. These are the MB of the third full 
 | None | 58 | 51 | 77 |
 | All | 64 | 59 | 78 |
 
-The demo's stale first seconds have [another presumed cause](overload-and-cold-start.md#the-demos-first-seconds): three JVMs compile on two cores.
+**The demo.** On 2 vCPUs of a shared machine, 0.4.0 showed a stale answer in 1 of 5 runs with 20,000 trucks, once, 4 s after the first answer, and in 0 of 2 with 2,000.
+Its load starts after the nodes are ready and the first answer has arrived, so the order is not the cause. The zone's first ticks took up to 0.76 s after up to 0.74 s in their queue,
+in runs that stayed fresh. The presumed cause is still that [three JVMs compile on two cores](overload-and-cold-start.md#the-demos-first-seconds).
+No fix was tried. A load that starts slowly would only hide it, and a longer warm-up would add to a start of 30 s.
 
-**Test.** `TypeProfileFlagsTest.nodeWithLessThanOneCoreCollectsProfiles` checks only the flags, since the compiler's result varies between runs. No test shows the stale demo.
+**Test.** `TypeProfileFlagsTest.nodeWithLessThanOneCoreCollectsProfiles` checks only the flags, since the compiler's result varies between runs.
+`AdmissionFreshnessTest.lightLoadOnUncompiledEnginesStaysFresh` models the demo on virtual time, and is expected to fail.

@@ -107,6 +107,23 @@ final class AdmissionFreshnessTest {
         assertThat(measureMaxLag(10, STEADY_RATE, STEADY_RATE / 10)).isLessThan(PROMISED_LAG);
     }
 
+    /** As in the demo on 2 vCPUs: a light load, of which uncompiled engines apply a fifth in their first seconds. */
+    @Test
+    @ExpectedToFail(
+            value = "the first updates are acknowledged before any backlog shows that the engines are not yet compiled",
+            withExceptions = AssertionError.class)
+    void lightLoadOnUncompiledEnginesStaysFresh() {
+        assertThat(measureColdStartLag()).isLessThan(PROMISED_LAG);
+    }
+
+    @Test
+    void lightLoadIsFreshOnceTheEnginesAreCompiled() {
+        var _ = measureColdStartLag();
+        var _ = measureMaxLag(1, STEADY_RATE / 4, STEADY_RATE);
+
+        assertThat(measureMaxLag(10, STEADY_RATE / 4, STEADY_RATE)).isLessThan(PROMISED_LAG);
+    }
+
     @Test
     void smallLossOfCapacityStaysFresh() {
         assertThat(measureMaxLag(30, STEADY_RATE, STEADY_RATE * 85 / 100)).isLessThan(PROMISED_LAG);
@@ -231,6 +248,11 @@ final class AdmissionFreshnessTest {
                     .isEqualTo(request.getUpdates(index).getTruckId());
             assertThat(results.get(index).getError().getCode()).isEqualTo(isRefused ? "RESOURCE_EXHAUSTED" : "");
         }
+    }
+
+    private Duration measureColdStartLag() {
+        var _ = measureMaxLag(5, 0, STEADY_RATE);
+        return measureMaxLag(4, STEADY_RATE / 4, STEADY_RATE / 20);
     }
 
     private Duration measureMaxLag(int seconds, int offeredRate, int appliedRate) {
