@@ -280,6 +280,43 @@ final class UpdateWriterTest {
                 .containsOnly(requests.getFirst().getWriterId());
     }
 
+    /** The system clock steps back by an hour whenever it is read, and the cluster's by a day after the second update. */
+    @Test
+    void numbersRiseWhenTheClocksStepBackAndGivenTimesStay() {
+        long dayMs = Duration.ofDays(1).toMillis();
+        var systemTimeMs = new AtomicLong(100 * dayMs);
+        var clusterTimeMs = new AtomicLong(5 * dayMs);
+        options.systemClockMs = () -> systemTimeMs.addAndGet(-dayMs / 24);
+        List<Update> accepted = new CopyOnWriteArrayList<>();
+        gateway.updateHandler = request -> {
+            Update update = request.getUpdates(0);
+            long elapsedMs = update.getFirstSentAtMs() - clusterTimeMs.get();
+            if (update.hasObservedAtMs() || (elapsedMs >= 0 && elapsedMs <= 120_000)) {
+                accepted.add(update);
+                return createResponse(request, _ -> "");
+            }
+            UpdateResponse.Builder response = createResponse(request, _ -> "UNKNOWN").toBuilder();
+            response.getResultsBuilder(0).setClusterTimeMs(clusterTimeMs.get());
+            return response.build();
+        };
+        Update timed = createUpdate("A").toBuilder().setObservedAtMs(7).build();
+        try (var client = new SkylineClient(options.setAttemptTimeout(Duration.ofMinutes(2)))) {
+            applyOne(client);
+            applyOne(client);
+            clusterTimeMs.addAndGet(-dayMs);
+            applyOne(client);
+            client.applyUpdates(List.of(timed));
+        }
+
+        assertThat(accepted).hasSize(4).endsWith(timed);
+        assertThat(accepted.subList(0, 3))
+                .noneMatch(Update::hasObservedAtMs)
+                .extracting(Update::getUpdateNumber)
+                .containsExactly(0L, 1L, 2L);
+        assertThat(accepted.get(1).getFirstSentAtMs())
+                .isGreaterThanOrEqualTo(accepted.get(0).getFirstSentAtMs());
+    }
+
     @Test
     void timedUpdateCancelsTheAbandonedUpdateOfItsTruckOnce() {
         Update timed = createUpdate("A").toBuilder().setObservedAtMs(9).build();

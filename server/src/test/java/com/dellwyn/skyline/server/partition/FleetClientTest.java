@@ -229,10 +229,14 @@ class FleetClientTest {
                         .map(id -> createRemoval(id)
                                 .setObservedAtMs(5)
                                 .setFieldTimesMs(FieldTimes.newBuilder().setExpiredRemoval(5)))));
-        // A new leader deletes the tombstones at once.
+        assertAllApplied(applyUpdates(gateway, listIds(60).map(id -> createRemoval("recent-" + id))));
+        // A new leader deletes the rows of the expired removals at once, and they then follow all rows in an export.
         cluster.close();
         startCluster(REPLICATED);
-        await().until(() -> exportFleet().getAbsentTrucksCount() == 60);
+        await().atMost(TIMEOUT)
+                .until(() -> exportFleet().getAbsentTrucksList().stream()
+                        .skip(60)
+                        .allMatch(removal -> removal.getFieldTimesMs().hasExpiredRemoval()));
 
         assertThat(applyUpdates(
                         gateway, listIds(40).map(id -> createTruck(id, 1).setObservedAtMs(id.length() == 2 ? 6 : 4))))
@@ -242,8 +246,9 @@ class FleetClientTest {
         ExportPage export = exportFleet();
         assertThat(Stream.concat(export.getTrucksList().stream(), export.getAbsentTrucksList().stream()))
                 .extracting(Update::getTruckId)
-                .containsExactlyInAnyOrderElementsOf(listIds(60).toList());
-        assertThat(export.getTotalAbsentTruckCount()).isEqualTo(50);
+                .containsExactlyInAnyOrderElementsOf(
+                        listIds(60).flatMap(id -> Stream.of(id, "recent-" + id)).toList());
+        assertThat(export.getTotalAbsentTruckCount()).isEqualTo(110);
     }
 
     @Test
