@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dellwyn.skyline.server.partition.handoff.HandoffProtocol;
+import com.dellwyn.skyline.server.partition.handoff.RowCollector;
 import com.dellwyn.skyline.server.proto.partition.BatchResult;
 import com.dellwyn.skyline.server.proto.partition.Grant;
 import com.dellwyn.skyline.server.proto.partition.Operation;
@@ -163,7 +164,7 @@ class NumberedUpdateTest {
 
     @Test
     @ExpectedToFail(
-            value = "a first_sent_at_ms that is over 12 hours from the clock is refused",
+            value = "a first_sent_at_ms that is 12 hours above every time in the log is refused",
             withExceptions = AssertionError.class)
     void sendTimeFromBeforeAClockCorrectionOfADayApplies() {
         sendTimeMs = OptionalLong.of(Duration.ofDays(1).toMillis());
@@ -171,12 +172,46 @@ class NumberedUpdateTest {
         assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.APPLIED);
     }
 
-    @Test
-    void attemptThatOutlastsATombstoneCreatesNoTruckInAnotherPartition() {
-        sendTimeMs = OptionalLong.of(1);
-        target.nowMs = Duration.ofHours(25).toMillis();
+    @ParameterizedTest
+    @ValueSource(ints = {-400, -1, 1, 400})
+    void retryAppliesOnceAfterTheClockHasStepped(int stepDays) {
+        source.nowMs = Duration.ofDays(1_000).toMillis();
+        source.advanceAge(Duration.ofSeconds(1));
+        sendTimeMs = OptionalLong.of(source.nowMs);
+        source.nowMs += Duration.ofDays(stepDays).toMillis();
+        source.restartFromSnapshot();
 
-        assertThat(applyUpdate(target, "A", 1, 0, 0)).isEqualTo(Outcome.SEND_TIME_REFUSED);
+        assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.APPLIED);
+        assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.SUPERSEDED);
+        source.advanceAge(Duration.ofHours(2));
+        assertThat(applyUpdate(source, "A", 1, 0, 0)).isEqualTo(Outcome.SEND_TIME_REFUSED);
+    }
+
+    /** The writer stays active, so it is never evicted. The clocks either run or stand still. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_800_000})
+    void attemptThatOutlastsATombstoneCreatesNoTruckInAnotherPartition(long clockStepMs) {
+        sendTimeMs = OptionalLong.of(1);
+        Operation.Builder attempt =
+                createOperation("A", 1, 0, 0).setGrant(Grant.newBuilder().setEpoch(1));
+        attempt.getUpdatesBuilder(0).clearPrice();
+        assertThat(source.executeOperation(attempt).getOutcomes(0)).isEqualTo(Outcome.APPLIED);
+        for (int number = 1; number <= 49; number++) {
+            source.nowMs += clockStepMs;
+            source.advanceAge(Duration.ofMinutes(30));
+            sendTimeMs = OptionalLong.of(1 + number + source.nowMs);
+            assertThat(applyUpdate(source, "B", 1, number, 0)).isEqualTo(Outcome.APPLIED);
+        }
+        new RowCollector(source, fleet).expireTombstones(1);
+        source.restartFromSnapshot();
+        target.nowMs = source.nowMs;
+        Grant grant = source.executeOperation(
+                        Operation.newBuilder().setTruckId(attempt.getTruckId()).setFirstOwner(1))
+                .getRedirects(0)
+                .getGrant();
+
+        assertThat(target.executeOperation(attempt.setGrant(grant)).getOutcomes(0))
+                .isEqualTo(Outcome.SEND_TIME_REFUSED);
     }
 
     @ParameterizedTest

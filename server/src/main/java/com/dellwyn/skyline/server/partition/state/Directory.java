@@ -37,6 +37,7 @@ public final class Directory {
     private int epochFloor;
     private long versionFloor;
     private long expirySequence;
+    private long writerWatermarkMs;
 
     Directory(int partition, RowTable trucks, RowTable pointers) {
         this.partition = partition;
@@ -141,7 +142,7 @@ public final class Directory {
     }
 
     /** Deletes the row in {@code slot} if it is a tombstone past retention. This must be the truck's directory. */
-    void expireTombstone(int slot, int formatVersion, Effects effects) {
+    void expireTombstone(int slot, int formatVersion, long watermarkMs, Effects effects) {
         byte[] row = trucks.getRow(slot);
         if (isExpiredTombstone(row, effects.ageMs)) {
             epochFloor = Math.max(epochFloor, trucks.getEpoch(slot));
@@ -150,6 +151,9 @@ public final class Directory {
             grantFences.put(partition, effects.sequence);
             if (formatVersion > FormatThree.VERSION) {
                 expiredRemovals.recordTombstone(row, formatVersion);
+            }
+            if (formatVersion > FormatFour.VERSION) {
+                writerWatermarkMs = watermarkMs;
             }
             trucks.removeRow(Rows.getId(row));
         }
@@ -178,6 +182,7 @@ public final class Directory {
                 .setEpochFloor(epochFloor)
                 .setVersionFloor(versionFloor)
                 .setExpirySequence(expirySequence)
+                .setWriterWatermarkMs(writerWatermarkMs)
                 .putAllGrantFences(grantFences);
         expiredRemovals.saveTo(state);
         header.setDirectory(state);
@@ -188,6 +193,7 @@ public final class Directory {
         epochFloor = state.getEpochFloor();
         versionFloor = state.getVersionFloor();
         expirySequence = state.getExpirySequence();
+        writerWatermarkMs = state.getWriterWatermarkMs();
         grantFences.putAll(state.getGrantFencesMap());
         expiredRemovals.restoreFrom(state);
     }
@@ -198,7 +204,8 @@ public final class Directory {
                 .setSequence(sequence)
                 .setEpoch(epoch)
                 .setVersionFloor(versionFloor)
-                .setExpirySequence(expirySequence);
+                .setExpirySequence(expirySequence)
+                .setWriterWatermarkMs(writerWatermarkMs);
         expiredRemovals.addToGrant(id, grant);
         return Redirect.newBuilder().setOwner(owner).setGrant(grant).build();
     }

@@ -34,6 +34,7 @@ public final class PartitionState {
     private final RowTable pointers = new RowTable();
     private final Sessions sessions = new Sessions();
     private final Writers writers = new Writers();
+    private final SendTimes sendTimes = new SendTimes(writers);
     private final Handoffs handoffs = new Handoffs(trucks, pointers);
     private final Directory directory;
     private final Restarts restarts = new Restarts();
@@ -51,6 +52,7 @@ public final class PartitionState {
     public Effects apply(long index, Command command) {
         sequence = index;
         writers.pruneIfDue(ageMs, ageMs + command.getElapsedMs());
+        sendTimes.recordCommand(command, ageMs, ageMs + command.getElapsedMs());
         ageMs += command.getElapsedMs();
         writers.mergeStates(command.getAdopt().getWritersList(), ageMs);
         writers.raiseWatermark(command.getAdopt().getWriterWatermarkMs());
@@ -211,6 +213,7 @@ public final class PartitionState {
         handoffs.saveTo(header);
         sessions.saveTo(header);
         header.addAllWriters(writers.copyStates(ageMs)).setWriterWatermarkMs(writers.getWatermarkMs());
+        sendTimes.saveTo(header);
         restarts.saveTo(header);
         return header.build();
     }
@@ -225,6 +228,7 @@ public final class PartitionState {
         sessions.restoreFrom(header);
         writers.mergeStates(header.getWritersList(), ageMs);
         writers.raiseWatermark(header.getWriterWatermarkMs());
+        sendTimes.restoreFrom(header);
         restarts.restoreFrom(header);
     }
 
@@ -321,6 +325,9 @@ public final class PartitionState {
             return;
         }
         byte[] row = slot == RowTable.NO_SLOT ? ExpiredRemovals.createFirstRow(id, grant, ageMs) : trucks.getRow(slot);
+        if (slot == RowTable.NO_SLOT) {
+            writers.raiseWatermark(grant.getWriterWatermarkMs());
+        }
         boolean hasAppeared = false;
         Outcome admission = Outcome.APPLIED;
         for (FieldUpdate update : operation.getUpdatesList()) {
@@ -391,10 +398,12 @@ public final class PartitionState {
 
     private Outcome admitUpdate(ByteString id, FieldUpdate update, Command command) {
         if (update.hasId() && update.hasTimeMs()) {
-            writers.cancelUpdates(id, update.getId(), command.getTimeMs(), ageMs);
+            writers.cancelUpdates(id, update.getId(), sendTimes.admitSendTime(update.getId(), command), ageMs);
             return Outcome.APPLIED;
         }
-        return update.hasId() ? writers.admitUpdate(id, update.getId(), command.getTimeMs(), ageMs) : Outcome.APPLIED;
+        return update.hasId()
+                ? writers.admitUpdate(id, update.getId(), sendTimes.admitSendTime(update.getId(), command), ageMs)
+                : Outcome.APPLIED;
     }
 
     private boolean needsMemory(int slot, byte[] row, FieldUpdate update, Command command) {
@@ -432,7 +441,7 @@ public final class PartitionState {
         for (Ownership truck : expiry.getTrucksList()) {
             int slot = trucks.findSlotAtEpoch(truck);
             if (slot != RowTable.NO_SLOT && !handoffs.isLocked(slot)) {
-                directory.expireTombstone(slot, formatVersion, effects);
+                directory.expireTombstone(slot, formatVersion, writers.getWatermarkMs(), effects);
             }
         }
     }
