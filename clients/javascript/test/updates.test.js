@@ -57,8 +57,8 @@ test("an update that timed out undoes no later update with a time", async (conte
   const [url, options] = delayedRequests[0];
   const { results } = await (await fetch(url, { ...options, signal: null })).json();
 
-  assert.deepEqual([results[0].applied, results[0].error], [false, undefined]);
   assert.equal((await client.getTruck(truck_id))?.truck.rating, 2);
+  assert.match(results[0].error.message, /update_number is too old/);
 });
 
 test("the send time changes only while no earlier attempt can apply", async (context) => {

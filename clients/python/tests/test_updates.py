@@ -53,9 +53,9 @@ class UpdatesTest(unittest.IsolatedAsyncioTestCase):
         await self.client.submit_update({"truck_id": truck_id, "rating": 2, "observed_at_ms": time_ms})
         delayed_response: Any = await gateways.call_once(*call_once.call_args.args)
 
-        self.assertIs(delayed_response["results"][0]["applied"], False)
         response = await self.client.get_truck(truck_id)
         self.assertEqual(response and response["truck"]["rating"], 2)
+        self.assertIn("update_number is too old", delayed_response["results"][0]["error"]["message"])
 
     async def test_send_time_changes_only_while_no_earlier_attempt_can_apply(self) -> None:
         send_times_ms = []
