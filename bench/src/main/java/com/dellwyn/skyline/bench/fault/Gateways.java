@@ -3,6 +3,7 @@ package com.dellwyn.skyline.bench.fault;
 import com.dellwyn.skyline.api.SkylineGrpc;
 import com.dellwyn.skyline.api.SkylineGrpc.SkylineBlockingStub;
 import com.dellwyn.skyline.bench.transport.Endpoints;
+import com.dellwyn.skyline.server.security.Credentials;
 import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -67,7 +68,7 @@ final class Gateways implements AutoCloseable {
         return caCertificate == null
                 ? TlsChannelCredentials.create()
                 : TlsChannelCredentials.newBuilder()
-                        .trustManager(caCertificate.toFile())
+                        .trustManager(Credentials.createTrustManager(caCertificate))
                         .build();
     }
 }

@@ -91,7 +91,11 @@ public final class Credentials {
         }
     }
 
-    static X509TrustManager createTrustManager(Path caFile) throws IOException {
+    /**
+     * Trusts every certificate in the PEM file {@code caFile}. gRPC's own loader keeps one per subject, and all generated
+     * authorities have the same subject.
+     */
+    public static X509TrustManager createTrustManager(Path caFile) throws IOException {
         try (InputStream input = Files.newInputStream(caFile)) {
             KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
             trusted.load(null, null);

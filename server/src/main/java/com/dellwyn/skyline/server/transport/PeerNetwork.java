@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.transport;
 
 import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.dellwyn.skyline.server.security.Credentials;
 import com.dellwyn.skyline.server.security.TlsFiles;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
@@ -147,7 +148,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
         }
         try {
             return TlsChannelCredentials.newBuilder()
-                    .trustManager(tls.authorityCertificate().toFile())
+                    .trustManager(Credentials.createTrustManager(tls.authorityCertificate()))
                     .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
                     .build();
         } catch (IOException e) {
@@ -160,7 +161,7 @@ public final class PeerNetwork implements PeerChannels, AutoCloseable {
             return InsecureServerCredentials.create();
         }
         return TlsServerCredentials.newBuilder()
-                .trustManager(tls.authorityCertificate().toFile())
+                .trustManager(Credentials.createTrustManager(tls.authorityCertificate()))
                 .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
                 .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
                 .build();

@@ -150,6 +150,35 @@ final class PeerNetworkTest {
     }
 
     @Test
+    void trustsEveryAuthorityOfABundleInBothDirections() throws IOException {
+        List<TlsFiles> identities = new ArrayList<>();
+        Path bundle = directory.resolve("bundle.pem");
+        for (String name : List.of("old", "new", "foreign")) {
+            Credentials.create(directory.resolve(name), List.of());
+            TlsFiles files = Credentials.getNodeTlsFiles(directory.resolve(name));
+            identities.add(new TlsFiles(bundle, files.certificate(), files.privateKey()));
+        }
+        Files.writeString(
+                bundle,
+                Files.readString(directory.resolve("old/ca.pem")) + Files.readString(directory.resolve("new/ca.pem")));
+        TlsFiles foreignFiles = identities.removeLast();
+
+        for (TlsFiles serverFiles : identities) {
+            try (PeerNetwork _ = startServer(serverFiles)) {
+                for (TlsFiles clientFiles : identities) {
+                    assertThat(callNode(createNetwork("test", clientFiles), SERVER_ID))
+                            .isEqualTo(ServingStatus.SERVING);
+                }
+                assertThatThrownBy(() -> callNode(createNetwork("test", foreignFiles), SERVER_ID))
+                        .hasMessageContaining("UNAVAILABLE");
+            }
+        }
+        startServer(foreignFiles);
+        assertThatThrownBy(() -> callNode(createNetwork("test", identities.getFirst()), SERVER_ID))
+                .hasMessageContaining("UNAVAILABLE");
+    }
+
+    @Test
     void newConnectionsReplaceIdleOnesAndAPeerStillConnects() throws IOException {
         startServer(null);
         List<Socket> idleSockets = new ArrayList<>();
