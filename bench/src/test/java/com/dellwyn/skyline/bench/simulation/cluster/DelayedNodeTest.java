@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DelayedNodeTest {
     @ParameterizedTest
@@ -53,6 +54,34 @@ final class DelayedNodeTest {
             for (int second = 0; second < 30; second++) {
                 assertThat(listLeaders(operator, 1)).isEqualTo(expected);
                 operator.runFor(1);
+            }
+        });
+    }
+
+    @Test
+    void everyGatewayAcknowledgesUpdatesIfAllLinksAreSlow() {
+        checkUpdatesOnSlowLinks(Duration.ofMillis(1_200));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An attempt has 3 s for its two round trips, although its request has 5 s",
+            withExceptions = AssertionError.class)
+    void updatesAreAcknowledgedIfTwoRoundTripsFitTheRequestTimeout() {
+        checkUpdatesOnSlowLinks(Duration.ofMillis(1_800));
+    }
+
+    private static void checkUpdatesOnSlowLinks(Duration roundTrip) {
+        OperatedCluster.runSeeds(3, operator -> {
+            operator.cluster.start();
+            operator.storeFleet(1);
+            for (int nodeId = 1; nodeId <= 3; nodeId++) {
+                operator.cluster.network.setNodeDelay(nodeId, roundTrip.dividedBy(2));
+            }
+            operator.runFor(30);
+
+            for (int requestIndex = 0; requestIndex < 15; requestIndex++) {
+                assertThat(operator.tryStoreFleet(requestIndex % 3 + 1)).isTrue();
             }
         });
     }

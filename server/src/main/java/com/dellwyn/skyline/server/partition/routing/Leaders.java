@@ -35,10 +35,15 @@ public final class Leaders {
 
     static final Duration RETRY_DELAY = Duration.ofMillis(30);
 
-    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+    /** A node with an unanswered poll is polled again after this time. The earlier poll stays open. */
+    private static final Duration POLL_REPEAT_DELAY = Duration.ofSeconds(1);
+
+    /** No claim arrives over a link with a longer round trip, so this is as long as {@link #UNREACHABLE_NANOS}. */
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(2_500);
+
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
-    private static final long UNREACHABLE_NANOS = Duration.ofMillis(2_500).toNanos();
+    private static final long UNREACHABLE_NANOS = POLL_TIMEOUT.toNanos();
 
     /** Reports further apart than this are not evidence of one outage. */
     private static final long REPORT_GAP_NANOS = Duration.ofMillis(1_500).toNanos();
@@ -58,6 +63,7 @@ public final class Leaders {
         long firstReportNanos;
         long lastReportNanos;
         long lastClaimNanos;
+        long claimRoundTripNanos;
     }
 
     private final NodeRuntime runtime;
@@ -112,7 +118,7 @@ public final class Leaders {
             leadership.lastReportNanos = nowNanos;
             for (int nodeId : views.get().getReplicaNodeIds(partition)) {
                 if (nowNanos - nextPollNanosByNode.getOrDefault(nodeId, nowNanos) >= 0) {
-                    nextPollNanosByNode.put(nodeId, nowNanos + POLL_TIMEOUT.toNanos());
+                    nextPollNanosByNode.put(nodeId, nowNanos + POLL_REPEAT_DELAY.toNanos());
                     nodeIds.add(nodeId);
                 }
             }
@@ -185,14 +191,17 @@ public final class Leaders {
         return Optional.empty();
     }
 
-    /** Returns whether no poll has confirmed the leader for {@link #ATTEMPT_TIMEOUT} of a call since {@code startNanos}. */
+    /**
+     * Returns whether no poll has confirmed the leader for {@link #ATTEMPT_TIMEOUT} of a call since {@code startNanos},
+     * plus the round trip of its last claim.
+     */
     private synchronized boolean isSilent(int partition, long startNanos) {
         Leadership leadership = getLeadership(partition);
         long nowNanos = runtime.getMonotonicNs();
         return nowNanos - startNanos > ATTEMPT_TIMEOUT.toNanos()
                 && leadership.isSuspected
                 && nowNanos - leadership.firstReportNanos
-                        > ATTEMPT_TIMEOUT.minus(SLOW_CALL).toNanos();
+                        > ATTEMPT_TIMEOUT.minus(SLOW_CALL).toNanos() + leadership.claimRoundTripNanos;
     }
 
     private synchronized void onPollEnded(int nodeId, long startNanos, Leaderships claims) {
@@ -207,6 +216,7 @@ public final class Leaders {
                 leadership.term = term;
                 leadership.isSuspected = false;
                 leadership.lastClaimNanos = nowNanos;
+                leadership.claimRoundTripNanos = nowNanos - startNanos;
             }
         });
     }
