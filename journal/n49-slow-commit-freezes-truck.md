@@ -11,3 +11,6 @@ Found by an independent tester, a model, with `storage/slow_commit_freezes_truck
 **Cost.** A call that is stuck at a leader which still answers polls is no longer repeated after 1 s.
 
 **Test.** `HandoffAvailabilityTest.handoffEndsAlthoughEveryCommitTakesOverOneSecond`, which failed 3 of 3 seeds without both changes.
+
+That test first allowed one update, 20 s after the adoption. It failed in 4 of 100 seeds although the handoffs had ended: an update that waits behind another entry exceeds the 3 s of its attempt, and the repetition
+then exceeds the request's 5 s. It now allows two updates from 15 s on, which keeps the deadline of 25 s. Its final read still fails in 2 of 40 seeds, with `no reachable leader`; that cause is not known.
