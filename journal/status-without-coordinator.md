@@ -6,4 +6,6 @@
 
 **Fix.** `StatusBuilder` lists it as a problem.
 
+**Cost.** One pass over the members per status. `status` now reports a problem for a cluster that runs without a coordinator on purpose.
+
 **Test.** `StatusBuilderTest.missingCoordinatorIsAProblem`, for a removed role and for a coordinator that is down. It was not run on real processes.

@@ -77,6 +77,11 @@ final class GroupProblems {
                     replica.getGroupId(),
                     "The disk is corrupt or empty on %s. Restore the data directory, or restart node %d with --force-recovery-without=, which can lose acknowledged updates."
                             .formatted(formatNodes(new TreeSet<>(replica.getDamagedNodeIdsList())), nodeId));
+        } else if (!awaitedIds.isEmpty() && !mayNeedForcedRecovery(replica)) {
+            addProblem(
+                    replica.getGroupId(),
+                    "A replica of node %d must hear from %s. Start or reconnect it."
+                            .formatted(nodeId, formatNodes(awaitedIds)));
         } else if (!awaitedIds.isEmpty()) {
             addProblem(
                     replica.getGroupId(),
@@ -87,6 +92,13 @@ final class GroupProblems {
                                     nodeId,
                                     Joiner.on(',').join(awaitedIds)));
         }
+    }
+
+    /** A group with a leader removes a lost voter itself, and a node that still reports is not lost. */
+    private boolean mayNeedForcedRecovery(ReplicaReport replica) {
+        return observation.findLeader(replica.getGroupId()).isEmpty()
+                && replica.getAwaitedNodeIdsList().stream()
+                        .allMatch(nodeId -> observation.findReport(nodeId).isEmpty());
     }
 
     private void inspectGroup(GroupPlacement group) {
