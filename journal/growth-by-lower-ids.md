@@ -13,4 +13,11 @@ the leader's address. `firstStartSucceedsIfANodeWithOneSeedReplacesAMissingSeed`
 
 **Rejected.** Recording the growth in the restored state leaves the two control groups.
 
+**With `initial_node_count` of 3 or less,** a lead of another model, the founders do not wait. The simulation showed the old bug if node 9 reported before their first state: its control replica was still fenced, so they restored its view.
+A sole control voter now always blocks the restore. That alone left node 9 without a leader, because its rejoin gate took the founders' stateless group for the successor of its own. So founders delete that replica when they see a view with a sole voter.
+
+If they have created their first state before node 9 starts, they are a new cluster, which that setting asks for: the run equals a first start with one seed absent. Node 9 keeps its directory and exits, as any node of another cluster does.
+
+**Cost.** A first start waits for every seed unless `initial_node_count` is lowered or another node stands in, and surveys them every 100 ms until then. Nothing changes in a running cluster.
+
 **Test.** `FoundingTest.machineImageExitsAfterAGrowthByLowerIds`.

@@ -36,17 +36,14 @@ rule asks which control nodes joined after the fork. An id per Raft term would a
   The first version required one known voter, and lost data: later nodes that had only been paused still listed a restored node, and overwrote 31 to 82 of 100 acknowledged trucks. A further tester, a model, found that (`pausedLaterNodesDoNotOverwriteARestoredNodeWhosePeersAreDown`).
 - A later node was admitted if the restored cluster had moved its replicas as often. With a pause at the right moment it then led a partition, and 36 of 400 acknowledged trucks were lost.
   Every partition that its view gives it now counts as a claim, whatever the generation (`ViewOffersTest`). The cost: if control returns to old disks during a new node's first move, that node may have to start empty.
-  A later node with only a control replica, or only replicas that its view has already moved away, is still admitted. It deletes them within seconds, and no run has assigned one to it before that.
+  A later node with only replicas that its view has already moved away is still admitted. It deletes them within seconds, and no run has assigned one to it before that.
 - By the code, a restored cluster of one could end its members before their growth notice ended it. They now ignore its verdict. No run showed this.
 
 **Cost.** One state version per control election, and up to 1.5 KB per state and Raft stream. A node whose known control nodes and seeds have all left waits 5 s longer. An old disk from before
 all other voters joined needs `--force-recovery-without`, if they restart while its former peers are gone. That used to end after 10 s, but its reports equal those of a restored voter.
 
-**Limits.** Both need later nodes in `seeds` that have a control majority among themselves.
-
-- Updates that restored partitions acknowledge before their control group has had a leader, so before `/readyz`, are protected only while those partitions keep a leader. After that the nodes equal old disks. An id per Raft term is the fix left to try.
-  `ControlRestoreTest.restoredPartitionsThatHaveServedWithoutControlDoNotFollowLaterNodes` is expected to fail.
-- Later nodes that reach no restored node in their first 60 s go on as a cluster of their own. Neither side changes the other's data.
+**Limit.** Later nodes that have a control majority among themselves, and reach no restored node in the 60 s after a start or a pause, go on as a cluster of their own. Neither side changes the other's data.
+[Further fixes](rollback-without-control.md) cover partitions that serve before control has had a leader.
 
 A history that only releases before 0.4.0 wrote has no epochs, so its fork may be missed. The rejoin gate does not depend on them.
 

@@ -9,7 +9,7 @@ Found by an independent tester, a model, with `operator/founders_cannot_restore_
 **Fix.** A control host without a log asks the other hosts (`FoundingSurvey`). It joins any replica that exists. If no voter has one, the voters create a new group, whose members the restored state names. A replica of an
 earlier group is deleted. While there is no state, the status comes from the nodes, has no control leader, and names the awaited nodes.
 
-**Limit.** If the only reachable view predates a move of the whole control group, and that group is down with intact disks, a second control group results. Partitions keep their data ([N23](n23-restored-view-deletes-replicas.md)). This was not tested.
+**Limit.** If the only reachable view predates a move of the whole control group, and that group is down with intact disks, founders without `node-ID.peers` create [a second control group](old-view-creates-second-control-group.md).
 
 **Cost.** One round of calls before an empty control replica opens.
 

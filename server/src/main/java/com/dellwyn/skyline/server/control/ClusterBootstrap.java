@@ -161,8 +161,12 @@ final class ClusterBootstrap {
         return Optional.empty();
     }
 
-    private static boolean hasWorkingControlReplica(NodeReport report) {
+    /** A sole voter needs no other replica, so its group works as soon as it has heard from its seeds. */
+    private boolean hasWorkingControlReplica(NodeReport report) {
+        boolean isSoleVoter =
+                StateView.getVoterNodeIds(newestState.getControlGroup()).size() == 1;
         return report.getReplicasList().stream()
-                .anyMatch(replica -> replica.getGroupId() == ReplicaHost.CONTROL_GROUP_ID && replica.getCaughtUp());
+                .anyMatch(replica -> replica.getGroupId() == ReplicaHost.CONTROL_GROUP_ID
+                        && (replica.getCaughtUp() || (isSoleVoter && replica.getDamagedNodeIdsCount() == 0)));
     }
 }

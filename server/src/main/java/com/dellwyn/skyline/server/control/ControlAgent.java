@@ -83,8 +83,6 @@ public final class ControlAgent implements AutoCloseable {
     private volatile boolean started;
     private volatile boolean stopping;
     private NodeReport acceptedReport = NodeReport.getDefaultInstance();
-    /** The view of an old disk may omit groups in which this node votes, so it cannot show that the node has rejoined. */
-    private boolean hasConfirmedView;
 
     /** Whether the last state from another node lacked changes of the view, so that the control leader needs the view. */
     private boolean offersView;
@@ -175,7 +173,7 @@ public final class ControlAgent implements AutoCloseable {
         if (!views.getClusterId().isEmpty()) {
             seeds.startVerifying(views.getClusterId(), () -> stopping || client.hasRejoined(), failure);
         }
-        rollbacks.startChecking(failure);
+        rollbacks.startChecking(() -> stopping, failure);
         service.start();
         started = true;
         runtime.createThreadFactory("control-agent", Thread.MAX_PRIORITY)
@@ -231,10 +229,11 @@ public final class ControlAgent implements AutoCloseable {
                 }
                 growths.sendNoticesIfDue();
                 selectControlGroup();
-                replicas.openAssignedReplicas(views.get(), views.getControlFounderIds());
+                replicas.openAssignedReplicas(views.get(), views.getControlFounderIds(), views.isViewConfirmed());
+                views.removeConfirmedRejoins();
                 joined.complete(null);
                 replicas.deleteUnassignedReplicas(views.get());
-                if ((hasConfirmedView || !mayHostReplicas()) && replicas.haveRejoined(views.get())) {
+                if ((views.isViewConfirmed() || !mayHostReplicas()) && replicas.haveRejoined(views.get())) {
                     loadZones();
                     client.markRejoined();
                 }
@@ -274,7 +273,7 @@ public final class ControlAgent implements AutoCloseable {
     private void foundControlGroup() {
         FoundingSurvey.Result result = founding.surveyCluster(service.getEarlyStateVersions());
         if (result.newestState().getVersion() > 0) {
-            applyState(result.newestState());
+            applyPeerView(result.newestState());
             reportIfDue();
         } else if (!result.founderIds().isEmpty()) {
             views.setControlFounderIds(result.founderIds());
@@ -296,7 +295,8 @@ public final class ControlAgent implements AutoCloseable {
             views.setControlFounderIds(result.founderIds());
             views.saveState();
         }
-        if (Lineage.findForkVersion(result.newestState(), view.getState()).isEmpty()) {
+        if (Lineage.findForkVersion(result.newestState(), view.getState()).isEmpty()
+                && !rollbacks.refusesPlacement(result.newestState())) {
             applyState(result.newestState());
         }
     }
@@ -323,7 +323,7 @@ public final class ControlAgent implements AutoCloseable {
         ClusterState state = views.get().getState();
         Member.Builder member = options.member().toBuilder().setStopping(stopping);
         replicas.findFailures().ifPresent(member::setStorageFailures);
-        List<ReplicaReport> replicaReports = replicas.createReports(views.get());
+        List<ReplicaReport> replicaReports = replicas.createReports(views.get(), views.getUnconfirmedGroupIds());
         if (lacksControlReplica()) {
             replicaReports.add(ReplicaReport.newBuilder()
                     .setGroupId(ReplicaHost.CONTROL_GROUP_ID)
@@ -385,7 +385,11 @@ public final class ControlAgent implements AutoCloseable {
         if (response.getAccepted()
                 ? rollbacks.acceptsLeaderState(state)
                 : rollbacks.acceptsPeerView(recipientId, state)) {
-            applyState(state);
+            if (response.getStateVersion() > 0) {
+                applyState(state);
+            } else {
+                applyPeerView(state);
+            }
         }
         if (!response.getAccepted()) {
             failureLog.warn("The control group has no leader. This node goes on with state version "
@@ -395,7 +399,9 @@ public final class ControlAgent implements AutoCloseable {
         failureLog.clearProblem();
         acceptedReport = report;
         reporterCount = response.getReporterCount();
-        hasConfirmedView |= response.getStateVersion() > 0 && views.get().getVersion() >= response.getStateVersion();
+        if (response.getStateVersion() > 0 && views.get().getVersion() >= response.getStateVersion()) {
+            views.markViewConfirmed();
+        }
         leaderStateVersion = offersView ? 0 : response.getStateVersion();
         if (leaderStateVersion > 0 && leaderStateVersion == views.get().getVersion()) {
             leaveOtherControlGroup(views.get().getState().getControlGroup().getInitialNodeIdsList());
@@ -408,6 +414,14 @@ public final class ControlAgent implements AutoCloseable {
                 && report.getStateVersion() == response.getStateVersion()
                 && (!stopping || replicas.isVoterChangeDue(views.get()))) {
             replicas.changeMemberships(views.get());
+        }
+    }
+
+    private void applyPeerView(ClusterState view) {
+        if (views.get().getVersion() > 0) {
+            applyState(view);
+        } else if (view.getVersion() > 0) {
+            founding.selectFirstView(view).ifPresent(this::applyState);
         }
     }
 
@@ -443,6 +457,12 @@ public final class ControlAgent implements AutoCloseable {
             views.publishState(state);
             peers.saveMembers(state);
             views.saveState();
+        } else {
+            client.addControlHint(state);
+            // A sole voter asks its seeds, and would mistake a new group of theirs for the successor of its own.
+            if (StateView.getVoterNodeIds(state.getControlGroup()).size() == 1 && !service.hasState()) {
+                leaveOtherControlGroup(state.getControlGroup().getInitialNodeIdsList());
+            }
         }
     }
 

@@ -51,6 +51,9 @@ final class ControlClient implements ClusterAdmin {
     private volatile ClusterLoad clusterLoad = ClusterLoad.getDefaultInstance();
     private int nextCandidateIndex;
 
+    /** The control hosts in another node's view, which count until this node has a view. */
+    private List<Integer> hintedControlIds = List.of();
+
     ControlClient(
             List<Integer> seedIds,
             PeerChannels channels,
@@ -191,14 +194,25 @@ final class ControlClient implements ClusterAdmin {
 
     /** Such a leader belongs to a new group of empty founders, and the group of the view may still be running. */
     private boolean isOutsideControlGroup(int nodeId) {
+        List<Integer> hostIds = getControlHostIds();
+        return !hostIds.isEmpty() && !hostIds.contains(nodeId);
+    }
+
+    /** Lets a node without a view report to the control group of {@code state}, which its seeds may not know. */
+    void addControlHint(ClusterState state) {
+        hintedControlIds = StateView.getHostNodeIds(state.getControlGroup());
+        state.getMembersList().stream()
+                .filter(member -> hintedControlIds.contains(member.getNodeId()))
+                .forEach(member -> views.addAddressHint(member.getNodeId(), member.getPeerAddress()));
+    }
+
+    private List<Integer> getControlHostIds() {
         ClusterState state = views.get().getState();
-        return state.getVersion() > 0
-                && !StateView.getHostNodeIds(state.getControlGroup()).contains(nodeId);
+        return state.getVersion() > 0 ? StateView.getHostNodeIds(state.getControlGroup()) : hintedControlIds;
     }
 
     void selectNextCandidate() {
-        List<Integer> candidateIds = Stream.concat(
-                        StateView.getHostNodeIds(views.get().getState().getControlGroup()).stream(), seedIds.stream())
+        List<Integer> candidateIds = Stream.concat(getControlHostIds().stream(), seedIds.stream())
                 .distinct()
                 .sorted()
                 .toList();

@@ -156,8 +156,9 @@ final class ControlLeader {
         }
         Planner.Decision decision = planner.planNextState(state, observation);
         reports.queueTransfers(decision.transfers());
-        if (decision.state().getVersion() != state.getVersion()) {
-            commitChange(state, decision.state());
+        ClusterState next = ViewOffers.recordConfirmations(state, decision.state(), observation);
+        if (next.getVersion() != state.getVersion()) {
+            commitChange(state, next);
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -130,6 +131,38 @@ final class FoundingSurvey {
             waitingLog.warn(describeAwaitedVoters(options.getNodeId(), awaitedIds));
         }
         return createResult(answers, awaitedIds.isEmpty() ? voterIds : List.of());
+    }
+
+    /**
+     * For a node without a view. Returns {@code view}, which no control leader has confirmed, or a newer one. It is empty
+     * while a former member that the view lacks is silent, because the whole cluster may have moved to such nodes.
+     */
+    Optional<ClusterState> selectFirstView(ClusterState view) {
+        List<Integer> unlistedIds = removeLostNodes(peers.getPeerIds()).stream()
+                .filter(id -> StateView.findMember(view, id).isEmpty())
+                .toList();
+        if (unlistedIds.isEmpty()) {
+            return Optional.of(view);
+        }
+        Map<Integer, LocalStateResponse> answers = fetchAnswers(Stream.concat(
+                        unlistedIds.stream().limit(MAX_PARALLEL_CALL_COUNT),
+                        StateView.getHostNodeIds(view.getControlGroup()).stream())
+                .toList());
+        List<Integer> silentIds = unlistedIds.stream()
+                .limit(MAX_PARALLEL_CALL_COUNT)
+                .filter(id -> !answers.containsKey(id))
+                .toList();
+        answers.values().removeIf(answer -> !answer.getState().getClusterId().equals(view.getClusterId()));
+        ClusterState newestView = createResult(answers, List.of()).newestState();
+        if (newestView.getVersion() > view.getVersion()) {
+            return selectFirstView(newestView);
+        }
+        if (silentIds.isEmpty()
+                || answers.values().stream().anyMatch(answer -> answer.getControlFounderIdsCount() > 0)) {
+            return Optional.of(view);
+        }
+        waitingLog.warn(describeAwaitedVoters(options.getNodeId(), silentIds));
+        return Optional.empty();
     }
 
     /** Returns the voters that the last {@link #surveyControlGroup} waited for. */

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.control;
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.Epoch;
+import com.dellwyn.skyline.server.replication.ReplicaHost;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
  * Tells whether one cluster state descends from another. Versions cannot show that, because a restored copy counts its
  * own. So each control leader marks the versions that it commits with a random epoch id.
  */
-final class Lineage {
+public final class Lineage {
     static final int MAX_EPOCH_COUNT = 100;
 
     /** Equals every other id. */
@@ -62,6 +63,27 @@ final class Lineage {
                         .anyMatch(forkVersion -> StateView.findMember(state, nodeId)
                                 .filter(member -> member.getAddressSinceVersion() >= forkVersion)
                                 .isPresent());
+    }
+
+    /** Returns whether the leader of the partition {@code groupId} has confirmed its placement to the last control leader. */
+    static boolean isConfirmedInLastEpoch(ClusterState state, int groupId) {
+        return state.getEpochsCount() > 0
+                && state.getConfirmedVersionsOrDefault(groupId, 0)
+                        >= state.getEpochsList().getLast().getFirstVersion();
+    }
+
+    /** Returns whether the partition {@code groupId} has worked at a placement of {@code state} since {@code other} forked. */
+    static boolean isConfirmedAfterFork(ClusterState state, int groupId, ClusterState other) {
+        return findForkVersion(state, other).stream()
+                .anyMatch(forkVersion -> state.getConfirmedVersionsOrDefault(groupId, 0) >= forkVersion);
+    }
+
+    /** Returns false only if the group is new. The versions that a control restore has lost may have recorded a leader. */
+    public static boolean mayHaveHadLeader(StateView view, int groupId) {
+        return view.getPlacement(groupId).getGeneration() > 0
+                || (groupId != ReplicaHost.CONTROL_GROUP_ID
+                        && view.getState().getEpochsList().stream()
+                                .anyMatch(epoch -> epoch.getId() == UNKNOWN_EPOCH_ID));
     }
 
     private static long getEpochId(ClusterState state, long version) {

@@ -17,6 +17,7 @@ import com.google.common.collect.Sets;
 import io.grpc.BindableService;
 import io.grpc.Status;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -89,6 +90,12 @@ final class LocalReplicas {
                         .anyMatch(leaderId -> !StateView.getHostNodeIds(group).contains(leaderId)));
     }
 
+    /** Returns whether the local replica of {@code groupId} has caught up in a membership with one of {@code nodeIds}. */
+    boolean hasAnyVoter(int groupId, Collection<Integer> nodeIds) {
+        Replica<?> replica = replicas.get(groupId);
+        return replica != null && replica.isCaughtUp() && !Collections.disjoint(replica.getMemberNodeIds(), nodeIds);
+    }
+
     boolean hasControlReplica() {
         return replicas.containsKey(ReplicaHost.CONTROL_GROUP_ID);
     }
@@ -127,11 +134,15 @@ final class LocalReplicas {
 
     /**
      * Also opens the stored replicas that {@code view} does not assign, because their groups may still need them. The
-     * control replica stays closed while {@code controlFounderIds} is empty.
+     * control replica stays closed while {@code controlFounderIds} is empty. A partition is founded only if
+     * {@code isViewConfirmed}, because a view from before its first leader can be of any age.
      */
-    void openAssignedReplicas(StateView view, List<Integer> controlFounderIds) {
+    void openAssignedReplicas(StateView view, List<Integer> controlFounderIds, boolean isViewConfirmed) {
         for (int groupId = ReplicaHost.CONTROL_GROUP_ID; groupId < view.getPartitionCount(); groupId++) {
-            if (isAssigned(view, groupId) || unopenedGroupIds.contains(groupId)) {
+            boolean mayCreate = isViewConfirmed
+                    || groupId == ReplicaHost.CONTROL_GROUP_ID
+                    || Lineage.mayHaveHadLeader(view, groupId);
+            if ((mayCreate && isAssigned(view, groupId)) || unopenedGroupIds.contains(groupId)) {
                 List<Integer> initialNodeIds = groupId == ReplicaHost.CONTROL_GROUP_ID
                         ? controlFounderIds
                         : view.getPlacement(groupId).getInitialNodeIdsList();
@@ -218,7 +229,7 @@ final class LocalReplicas {
         return true;
     }
 
-    List<ReplicaReport> createReports(StateView view) {
+    List<ReplicaReport> createReports(StateView view, Set<Integer> unconfirmedGroupIds) {
         List<ReplicaReport> reports = new ArrayList<>();
         replicas.forEach((groupId, replica) -> reports.add(ReplicaReport.newBuilder()
                 .setGroupId(groupId)
@@ -227,6 +238,7 @@ final class LocalReplicas {
                 .addAllAwaitedNodeIds(replica.getAwaitedNodeIds())
                 .addAllDamagedNodeIds(replica.getDamagedNodeIds())
                 .setAbandoned(replica.isAbandoned())
+                .setUnconfirmed(unconfirmedGroupIds.contains(groupId))
                 .addAllMemberNodeIds(
                         isIdleLeader(groupId, replica) && !needsLeavingReplica(groupId, replica)
                                 ? replica.getMemberNodeIds()

@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.LocalStateResponse;
 import com.dellwyn.skyline.server.proto.Member;
 import com.dellwyn.skyline.server.proto.NodeReport;
@@ -10,7 +11,9 @@ import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +25,11 @@ final class RollbackFence {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackFence.class);
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
-    /** A rollback restarts all nodes. One that has run for longer must not be ended by old images of drained nodes. */
+    /** A rollback stops or pauses all nodes. One that has run for longer since must not be ended by old images of drained nodes. */
     private static final long CHECK_DURATION_MS = 60_000;
+
+    /** After a longer pause, the other nodes may have been restored. */
+    private static final long MIN_PAUSE_MS = 5000;
 
     private final ControlOptions options;
     private final ViewStore views;
@@ -58,7 +64,7 @@ final class RollbackFence {
             ClusterState state = client.fetchLocalState(nodeId).getState();
             return state.getVersion() == 0
                     || (isLeaderSilent
-                            && !refusesControlGroup(state)
+                            && acceptsLeaderState(state)
                             && !replicas.contradictsPlacement(state, views.get()));
         } catch (StatusRuntimeException e) {
             return false;
@@ -67,12 +73,12 @@ final class RollbackFence {
 
     /** Returns whether this node may apply {@code state}, which a control leader has sent. One thread only. */
     boolean acceptsLeaderState(ClusterState state) {
-        return !refusesControlGroup(state);
+        return !refusesControlGroup(state) && !refusesPlacement(state);
     }
 
     /** Returns whether this node may apply the view of {@code nodeId}, which no control leader has confirmed. */
     boolean acceptsPeerView(int nodeId, ClusterState view) {
-        if (Lineage.findForkVersion(view, views.get().getState()).isPresent()) {
+        if (Lineage.findForkVersion(view, views.get().getState()).isPresent() || refusesPlacement(view)) {
             return false;
         }
         if (isKnownNode(nodeId)) {
@@ -83,8 +89,34 @@ final class RollbackFence {
         return false;
     }
 
-    /** Asks the seeds in the background whether a rollback has abandoned this node, and reports that to {@code failure}. */
-    void startChecking(CompletableFuture<?> failure) {
+    /**
+     * Asks the seeds in the background, now and after each pause of this process, whether a rollback has abandoned this
+     * node, and reports that to {@code failure}.
+     */
+    void startChecking(BooleanSupplier isDone, CompletableFuture<?> failure) {
+        startSeedChecks(failure);
+        runtime.startVirtualThread(() -> {
+            try {
+                long monotonicMs = runtime.getMonotonicMs();
+                long wallTimeMs = runtime.getWallTime().toEpochMilli();
+                while (!isDone.getAsBoolean()) {
+                    runtime.sleepFor(CHECK_INTERVAL);
+                    long elapsedMs = runtime.getMonotonicMs() - monotonicMs;
+                    // The monotonic clock of a suspended machine may stand still.
+                    long elapsedWallTimeMs = runtime.getWallTime().toEpochMilli() - wallTimeMs;
+                    monotonicMs += elapsedMs;
+                    wallTimeMs += elapsedWallTimeMs;
+                    if (Math.max(elapsedMs, elapsedWallTimeMs) >= MIN_PAUSE_MS) {
+                        startSeedChecks(failure);
+                    }
+                }
+            } catch (InterruptedException | RuntimeException e) {
+                failure.completeExceptionally(e);
+            }
+        });
+    }
+
+    private void startSeedChecks(CompletableFuture<?> failure) {
         if (views.get()
                         .findMember(options.getNodeId())
                         .map(Member::getAddressSinceVersion)
@@ -146,13 +178,16 @@ final class RollbackFence {
      * A control group on old disks has forked too, and merges the views. This node knows most of its voters as control
      * hosts. Fewer are not enough, because later nodes that have a majority can still list a restored node as a voter.
      */
-    private boolean refusesControlGroup(ClusterState state) {
+    private boolean hasKnownControlMajority(ClusterState state) {
         Collection<Integer> voterIds = StateView.getVoterNodeIds(state.getControlGroup());
         Collection<Integer> knownIds =
                 StateView.getHostNodeIds(views.get().getState().getControlGroup());
-        boolean hasKnownMajority = state.getControlGroup().getMovingSinceVersion() == 0
+        return state.getControlGroup().getMovingSinceVersion() == 0
                 && 2 * voterIds.stream().filter(knownIds::contains).count() > voterIds.size();
-        boolean isRefused = !hasKnownMajority
+    }
+
+    private boolean refusesControlGroup(ClusterState state) {
+        boolean isRefused = !hasKnownControlMajority(state)
                 && StateView.getHostNodeIds(state.getControlGroup()).stream()
                         .anyMatch(nodeId -> Lineage.hasJoinedAfterFork(
                                 nodeId, state, views.get().getState()));
@@ -162,6 +197,40 @@ final class RollbackFence {
                             .formatted(StateView.getHostNodeIds(state.getControlGroup())));
         }
         return isRefused;
+    }
+
+    /**
+     * Returns whether {@code state} may be of an abandoned history, and has moved a partition that may have acknowledged
+     * updates here without control. That history has a control group of its own, or a restored one has merged it.
+     */
+    boolean refusesPlacement(ClusterState state) {
+        StateView view = views.get();
+        if (!state.getClusterId().equals(view.getState().getClusterId())) {
+            return false;
+        }
+        List<Integer> movedGroupIds = views.getUnconfirmedGroupIds().stream()
+                .filter(groupId -> hasMovedWithoutReplica(view.getPlacement(groupId), state.getPartitions(groupId)))
+                .toList();
+        boolean isRefused = !movedGroupIds.isEmpty()
+                && (state.getMergeBaseVersion() >= view.getVersion()
+                        || (!hasKnownControlMajority(state)
+                                && !StateView.getHostNodeIds(state.getControlGroup()).stream()
+                                        .allMatch(this::isKnownNode)));
+        if (isRefused) {
+            refusalLog.warn(
+                    "This node has run on a restored copy, and does not follow a state that has moved partitions %s, which may have acknowledged updates here. Start the other restored nodes, and stop the later ones. If that state is the intended one, move this data_dir aside and restart this node"
+                            .formatted(movedGroupIds));
+        }
+        return isRefused;
+    }
+
+    private boolean hasMovedWithoutReplica(GroupPlacement known, GroupPlacement offered) {
+        List<Integer> addedIds = StateView.getHostNodeIds(offered).stream()
+                .filter(nodeId -> !StateView.getHostNodeIds(known).contains(nodeId))
+                .toList();
+        return offered.getGeneration() > known.getGeneration()
+                && !addedIds.isEmpty()
+                && !replicas.hasAnyVoter(known.getGroupId(), addedIds);
     }
 
     private void addAddressHints(ClusterState state) {

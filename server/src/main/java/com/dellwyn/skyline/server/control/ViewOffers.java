@@ -9,10 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 
 /**
  * The views that nodes have offered to one control leader. A later placement can also be from a history that a restore of
- * all earlier disks has abandoned. So unless a current host offers it, it replaces only a placement that does not work.
+ * all earlier disks has abandoned. So unless a current host offers it, it replaces only a placement that has not worked since the fork.
  * Only {@link #addOffer} is thread-safe.
  */
 final class ViewOffers {
@@ -44,8 +45,12 @@ final class ViewOffers {
                 if (isConfirmed(current, merged.getVersion(), observation)) {
                     view.setPartitions(groupId, current.toBuilder().setGeneration(generation));
                     deadlinesMsByGroup.remove(groupId);
-                } else if (hasRunningMajority(current, merged)
-                        && nowMs < deadlinesMsByGroup.computeIfAbsent(groupId, _ -> nowMs + ELECTION_TIMEOUT_MS)) {
+                } else if (Lineage.isConfirmedAfterFork(state, groupId, offer.getValue())
+                        || hasUnconfirmedRejoin(current, observation)
+                        || (hasRunningMajority(current, merged)
+                                && nowMs
+                                        < deadlinesMsByGroup.computeIfAbsent(
+                                                groupId, _ -> nowMs + ELECTION_TIMEOUT_MS))) {
                     view.setPartitions(groupId, current);
                 }
             }
@@ -56,8 +61,34 @@ final class ViewOffers {
                 : merged.toBuilder().setMergeBaseVersion(state.getVersion()).build();
     }
 
-    /** Returns the placements of {@code state} that {@code view} has since moved to {@code nodeId}, if that is no member. */
+    /** Returns {@code next}, which is {@code state} or its successor, with the groups that first work in this epoch. */
+    static ClusterState recordConfirmations(ClusterState state, ClusterState next, Observation observation) {
+        Map<Integer, Long> versions = state.getPartitionsList().stream()
+                .filter(group -> !Lineage.isConfirmedInLastEpoch(state, group.getGroupId())
+                        && isConfirmed(group, state.getVersion(), observation))
+                .collect(Collectors.toMap(GroupPlacement::getGroupId, _ -> state.getVersion()));
+        return versions.isEmpty()
+                ? next
+                : next.toBuilder()
+                        .setVersion(state.getVersion() + 1)
+                        .putAllConfirmedVersions(versions)
+                        .build();
+    }
+
+    /**
+     * Returns the placements of {@code state} that {@code view} has since moved to {@code nodeId}, if that is no member. A
+     * node that has only the control replica of another history claims all of them.
+     */
     static List<GroupPlacement> listClaimedGroups(int nodeId, ClusterState view, ClusterState state) {
+        List<GroupPlacement> groups = listMovedGroups(nodeId, view, state);
+        return groups.isEmpty()
+                        && StateView.getHostNodeIds(view.getControlGroup()).contains(nodeId)
+                        && Lineage.hasJoinedAfterFork(nodeId, view, state)
+                ? state.getPartitionsList()
+                : groups;
+    }
+
+    private static List<GroupPlacement> listMovedGroups(int nodeId, ClusterState view, ClusterState state) {
         // Generations do not order the placements of two histories that have both moved.
         boolean hasJoinedAfterFork = Lineage.hasJoinedAfterFork(nodeId, view, state);
         return StateView.findMember(state, nodeId).isPresent()
@@ -90,6 +121,14 @@ final class ViewOffers {
                         && StateView.getHostNodeIds(group)
                                 .containsAll(leader.replica().getMemberNodeIdsList()))
                 .isPresent();
+    }
+
+    /** Such a host may have acknowledged updates before control had a leader. */
+    private static boolean hasUnconfirmedRejoin(GroupPlacement group, Observation observation) {
+        return StateView.getHostNodeIds(group).stream()
+                .flatMap(nodeId -> observation.findReport(nodeId).stream())
+                .flatMap(report -> report.getReplicasList().stream())
+                .anyMatch(replica -> replica.getGroupId() == group.getGroupId() && replica.getUnconfirmed());
     }
 
     private static boolean hasRunningMajority(GroupPlacement group, ClusterState state) {

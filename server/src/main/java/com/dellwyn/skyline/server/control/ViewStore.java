@@ -15,11 +15,13 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,6 +43,14 @@ public final class ViewStore implements Supplier<ClusterView> {
     private final ClusterBinding binding;
     private final SoleMemberFence fence;
     private final Map<Integer, String> addressHints = new ConcurrentHashMap<>();
+
+    /** See {@link StoredState#getUnconfirmedGroupIdsList}. */
+    private final Set<Integer> unconfirmedGroupIds = new ConcurrentSkipListSet<>();
+
+    /** Their value at the last attempt to write the file. */
+    private volatile Set<Integer> savedGroupIds = Set.of();
+
+    private volatile boolean isViewConfirmed;
     private volatile StateView view;
     private volatile List<Integer> controlFounderIds;
     private volatile boolean hasControlReplica;
@@ -58,6 +68,8 @@ public final class ViewStore implements Supplier<ClusterView> {
                     .formatted(nodeId, dataDirectory, stored.get().getNodeId()));
         }
         controlFounderIds = stored.map(StoredState::getControlFounderIdsList).orElse(List.of());
+        stored.map(StoredState::getUnconfirmedGroupIdsList).ifPresent(unconfirmedGroupIds::addAll);
+        savedGroupIds = Set.copyOf(unconfirmedGroupIds);
         Optional<ClusterState> state = stored.map(StoredState::getState);
         binding = new ClusterBinding(
                 dataDirectory, file, state.map(ClusterState::getClusterId).orElse(""));
@@ -105,6 +117,40 @@ public final class ViewStore implements Supplier<ClusterView> {
         return !suspendedGroupIds.isEmpty();
     }
 
+    /** Returns whether a control leader has confirmed the view of this process. That of an old disk may omit its groups. */
+    boolean isViewConfirmed() {
+        return isViewConfirmed;
+    }
+
+    void markViewConfirmed() {
+        isViewConfirmed = true;
+    }
+
+    /** Returns a live view. */
+    Set<Integer> getUnconfirmedGroupIds() {
+        return Collections.unmodifiableSet(unconfirmedGroupIds);
+    }
+
+    /** Returns false while the rejoin of the partition {@code groupId} needs a {@link #saveState}. */
+    boolean tryRecordRejoin(int groupId) {
+        if (needsNoRecord(groupId)) {
+            return true;
+        }
+        unconfirmedGroupIds.add(groupId);
+        return savedGroupIds.contains(groupId);
+    }
+
+    void removeConfirmedRejoins() {
+        if (unconfirmedGroupIds.removeIf(this::needsNoRecord)) {
+            saveState();
+        }
+    }
+
+    private boolean needsNoRecord(int groupId) {
+        return (isViewConfirmed && Lineage.isConfirmedInLastEpoch(view.getState(), groupId))
+                || !StateView.getHostNodeIds(view.getPlacement(groupId)).contains(nodeId);
+    }
+
     SoleMemberFence getFence() {
         return fence;
     }
@@ -142,7 +188,8 @@ public final class ViewStore implements Supplier<ClusterView> {
     }
 
     /** A failure is only logged, because an old copy is as safe as an old view. */
-    void saveState() {
+    synchronized void saveState() {
+        List<Integer> groupIds = List.copyOf(unconfirmedGroupIds);
         try {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             try (OutputStream output = new GZIPOutputStream(bytes)) {
@@ -150,6 +197,7 @@ public final class ViewStore implements Supplier<ClusterView> {
                         .setNodeId(nodeId)
                         .setState(view.getState())
                         .addAllControlFounderIds(getControlFounderIds())
+                        .addAllUnconfirmedGroupIds(groupIds)
                         .build()
                         .writeTo(output);
             }
@@ -157,6 +205,7 @@ public final class ViewStore implements Supplier<ClusterView> {
         } catch (IOException e) {
             LOG.warn("Cannot write {}: {}", file, e.toString());
         }
+        savedGroupIds = Set.copyOf(groupIds);
     }
 
     private Optional<StoredState> readFile() {

@@ -4,7 +4,9 @@ import com.dellwyn.skyline.server.backlog.BacklogReporter;
 import com.dellwyn.skyline.server.candidate.CandidateRole;
 import com.dellwyn.skyline.server.cluster.Roles;
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.Lineage;
 import com.dellwyn.skyline.server.control.LocalRoles;
+import com.dellwyn.skyline.server.control.RejoinRecorder;
 import com.dellwyn.skyline.server.control.ViewStore;
 import com.dellwyn.skyline.server.coordinator.CoordinatorRole;
 import com.dellwyn.skyline.server.coordinator.ZoneServices;
@@ -70,7 +72,8 @@ public final class BackendRoles implements LocalRoles, AutoCloseable {
                 runtime);
         raftHost.setPlacementHint(
                 groupId -> StateView.getPossibleVoterNodeIds(views.get().getPlacement(groupId)));
-        raftHost.setExistenceHint(groupId -> views.get().getPlacement(groupId).getGeneration() > 0);
+        raftHost.setExistenceHint(groupId -> Lineage.mayHaveHadLeader(views.get(), groupId));
+        raftHost.setRejoinGuard(new RejoinRecorder(views, runtime));
         raftHost.setSeedNodeIds(List.copyOf(config.getSettings().getSeedsMap().keySet()));
         partitionRole = resources.addResource(new PartitionRole(
                 nodeId,

@@ -116,34 +116,122 @@ final class ControlRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "restored nodes that have had no control leader equal old disks once their groups are down",
-            withExceptions = AssertionError.class)
     void restoredPartitionsThatHaveServedWithoutControlDoNotFollowLaterNodes() {
         serveWithoutRestoredControl(true);
+    }
+
+    /** The later nodes have no control role, so they offer their placement to the restored control group. */
+    @ParameterizedTest
+    @CsvSource({"true, 3", "false, 2"})
+    void restoredControlDoesNotMergeALaterPlacementWhileAPartitionIsDown(boolean servesWithControl, int stoppedCount) {
+        OperatedCluster.runSeeds(6, operator -> {
+            List<Integer> laterIds = List.of(7, 8, 9);
+            operator.setRoles(laterIds, Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+            rollBackSeparateRoles(operator, laterIds, OLD_IDS);
+            operator.startNodes(servesWithControl ? ALL_SEED_IDS : OLD_IDS);
+            List<Update> fleet = operator.storeFleet(4);
+            operator.runFor(2);
+            List<Integer> stoppedIds = OLD_IDS.subList(0, stoppedCount);
+            operator.killNodes(stoppedIds);
+            operator.killNodes(CONTROL_IDS);
+            List<CompletableFuture<String>> exits =
+                    laterIds.stream().map(operator.cluster::expectExit).toList();
+
+            operator.startNodes(CONTROL_IDS);
+            operator.startNodes(laterIds);
+            operator.runFor(15);
+            operator.startNodes(stoppedIds);
+            operator.runFor(10);
+
+            assertThat(operator.exportFleet(4)).hasSameElementsAs(fleet);
+            assertThat(exits).allMatch(exit -> exit.getNow("").contains("joined after the copies"));
+        });
+    }
+
+    /** Control cannot tell this from a start on old disks, and merges the later placement. */
+    @Test
+    void restoredPartitionsThatControlHasNeverSeenKeepTheirUpdates() {
+        OperatedCluster.runSeeds(6, operator -> {
+            List<Integer> laterIds = List.of(7, 8, 9);
+            operator.setRoles(laterIds, Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+            rollBackSeparateRoles(operator, laterIds, OLD_IDS);
+            operator.startNodes(OLD_IDS);
+            List<Update> fleet = operator.storeFleet(4);
+            operator.killNodes(OLD_IDS);
+
+            operator.startNodes(CONTROL_IDS);
+            operator.startNodes(laterIds);
+            operator.waitUntilReady(laterIds);
+            operator.startNodes(OLD_IDS);
+            operator.runFor(10);
+
+            assertThat(operator.exportFleet(4)).hasSameElementsAs(fleet);
+        });
+    }
+
+    /** The later leaders still count node 6 as a voter, and know its address. */
+    @Test
+    void pausedLaterLeadersDoNotOverwriteAReplicaThatHasServedWithoutControl() {
+        OperatedCluster.runSeeds(6, operator -> {
+            List<Integer> laterIds = List.of(7, 8, 9);
+            operator.setRoles(List.of(9), Roles.CONTROL);
+            rollBackSeparateRoles(operator, laterIds, List.of(1, 2, 3, 4, 5), true);
+            operator.startNodes(OLD_IDS);
+            List<Update> fleet = operator.storeFleet(4);
+            operator.killNodes(List.of(4, 5));
+
+            laterIds.forEach(id -> operator.getMachine(id).getProcess().setPaused(false));
+            operator.runFor(15);
+            operator.startNodes(List.of(4, 5));
+            operator.runFor(10);
+
+            OLD_IDS.forEach(id -> assertThat(operator.exportFleet(id)).hasSameElementsAs(fleet));
+        });
+    }
+
+    @Test
+    void laterNodeWithOnlyAControlReplicaExits() {
+        OperatedCluster.runSeeds(6, operator -> {
+            operator.setRoles(List.of(7), Roles.CONTROL);
+            rollBackSeparateRoles(operator, List.of(7), List.of(1));
+            operator.startNodes(ALL_SEED_IDS);
+            operator.waitUntilReady(ALL_SEED_IDS);
+
+            CompletableFuture<String> exit = operator.cluster.expectExit(7);
+            operator.startNodes(List.of(7));
+            operator.runFor(10);
+
+            assertThat(exit.getNow("")).contains("joined after the copies");
+        });
+    }
+
+    /** Its disk has the record of a rejoin without control, as after a rollback. */
+    @Test
+    void nodeThatHasServedWithoutControlReturnsAfterItsReplacement() {
+        OperatedCluster.runSeeds(6, operator -> {
+            operator.setRoles(CONTROL_IDS, Roles.CONTROL);
+            operator.setRoles(List.of(4, 5, 6, 7), Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+            operator.cluster.start();
+            operator.killNodes(ALL_SEED_IDS);
+            operator.startNodes(OLD_IDS);
+            operator.storeFleet(4);
+            operator.killNodes(List.of(6));
+            operator.startNodes(List.of(1, 2, 3, 7));
+            operator.waitUntilReady(List.of(7));
+            operator.drainNode(6, 4);
+            List<Update> fleet = operator.storeFleet(4);
+
+            operator.startNodes(List.of(6));
+            operator.waitUntilReady(List.of(6));
+
+            assertThat(operator.exportFleet(6)).hasSameElementsAs(fleet);
+        });
     }
 
     private static void serveWithoutRestoredControl(boolean stopsPartitions) {
         OperatedCluster.runSeeds(6, operator -> {
             List<Integer> laterIds = List.of(7, 8, 9);
-            List<Integer> earlierIds = ALL_SEED_IDS;
-            operator.setRoles(CONTROL_IDS, Roles.CONTROL);
-            operator.setRoles(OLD_IDS, Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
-            operator.cluster.start();
-            operator.storeFleet(4);
-            operator.runFor(2);
-            operator.killNodes(earlierIds);
-            Map<Integer, SimulatedDisk.Image> copies =
-                    Maps.toMap(earlierIds, id -> operator.getMachine(id).getStoredFiles());
-            operator.startNodes(earlierIds);
-            operator.startNodes(laterIds);
-            operator.waitUntilReady(laterIds);
-            earlierIds.forEach(id -> operator.drainNode(id, 7));
-            operator.killNodes(earlierIds);
-            operator.killNodes(laterIds);
-            operator.setSeeds(List.of(1, 2, 3, 7, 8, 9));
-            copies.forEach((id, copy) -> operator.getMachine(id).restoreDisk(copy));
-            operator.runFor(2);
+            rollBackSeparateRoles(operator, laterIds, ALL_SEED_IDS);
 
             operator.startNodes(OLD_IDS);
             List<Update> fleet = operator.storeFleet(4);
@@ -158,33 +246,75 @@ final class ControlRestoreTest {
         });
     }
 
-    @Test
-    void drainedFoundersThatRestoreAnOldViewAcknowledgeNothing() {
+    private static void rollBackSeparateRoles(
+            OperatedCluster operator, List<Integer> laterIds, List<Integer> drainedIds) {
+        rollBackSeparateRoles(operator, laterIds, drainedIds, false);
+    }
+
+    /** Replaces {@code drainedIds} by {@code laterIds}, stops all, and restores the disks of the control and partition nodes. */
+    private static void rollBackSeparateRoles(
+            OperatedCluster operator, List<Integer> laterIds, List<Integer> drainedIds, boolean pausesLaterNodes) {
+        List<Integer> earlierIds = ALL_SEED_IDS;
+        operator.setRoles(CONTROL_IDS, Roles.CONTROL);
+        operator.setRoles(OLD_IDS, Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+        operator.cluster.start();
+        operator.storeFleet(4);
+        operator.runFor(2);
+        operator.killNodes(earlierIds);
+        Map<Integer, SimulatedDisk.Image> copies =
+                Maps.toMap(earlierIds, id -> operator.getMachine(id).getStoredFiles());
+        operator.startNodes(earlierIds);
+        operator.startNodes(laterIds);
+        operator.waitUntilReady(laterIds);
+        drainedIds.forEach(id -> operator.drainNode(id, drainedIds.contains(4) ? 7 : 4));
+        operator.killNodes(earlierIds);
+        stopLaterNodes(operator, laterIds, pausesLaterNodes);
+        operator.setSeeds(Stream.concat(CONTROL_IDS.stream(), laterIds.stream()).toList());
+        copies.forEach((id, copy) -> operator.getMachine(id).restoreDisk(copy));
+        operator.runFor(2);
+    }
+
+    private static void stopLaterNodes(OperatedCluster operator, List<Integer> laterIds, boolean pausesLaterNodes) {
+        if (pausesLaterNodes) {
+            laterIds.forEach(id -> operator.getMachine(id).getProcess().setPaused(true));
+        } else {
+            operator.killNodes(laterIds);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void drainedFoundersOnNewMachinesAcknowledgeNothing(boolean awaitsLeaders) {
         restoreViewFromBeforeControlMoved(
-                true, operator -> assertThat(operator.tryStoreFleet(1)).isFalse());
+                awaitsLeaders,
+                true,
+                operator -> assertThat(operator.tryStoreFleet(1)).isFalse());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gatewayWithAViewFromBeforeControlMovedFindsTheRunningControlGroup(boolean awaitsLeaders) {
+        restoreViewFromBeforeControlMoved(awaitsLeaders, false, operator -> {
+            assertThat(operator.getStatus(4).getControlLeader()).isIn(5, 6, 7);
+            List<Update> fleet = operator.storeFleet(1);
+            List.of(4, 5).forEach(id -> assertThat(operator.exportFleet(id)).hasSameElementsAs(fleet));
+        });
     }
 
     @Test
     @ExpectedToFail(
             value =
-                    "a control group that restored a view from before all control nodes moved never finds the running one",
+                    "founders that also lose the files beside their configurations restore the old view in a second control group",
             withExceptions = AssertionError.class)
-    void gatewayWithAViewFromBeforeControlMovedFindsTheRunningControlGroup() {
+    void drainedFoundersOnNewMachinesFindTheRunningControlGroup() {
         restoreViewFromBeforeControlMoved(
+                true,
                 true,
                 operator -> assertThat(operator.getStatus(4).getControlLeader()).isIn(5, 6, 7));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a view from before the partitions' first leaders equals that of a new cluster",
-            withExceptions = AssertionError.class)
-    void drainedFoundersThatRestoreTheFirstViewAcknowledgeNothing() {
-        restoreViewFromBeforeControlMoved(
-                false, operator -> assertThat(operator.tryStoreFleet(1)).isFalse());
-    }
-
-    private static void restoreViewFromBeforeControlMoved(boolean awaitsLeaders, Consumer<OperatedCluster> check) {
+    private static void restoreViewFromBeforeControlMoved(
+            boolean awaitsLeaders, boolean losesMachines, Consumer<OperatedCluster> check) {
         OperatedCluster.runSeeds(4, operator -> {
             List<Integer> laterIds = List.of(5, 6, 7);
             operator.setRoles(List.of(4), Roles.GATEWAY);
@@ -200,11 +330,15 @@ final class ControlRestoreTest {
             FIRST_IDS.forEach(id -> operator.drainNode(id, 5));
             List<Update> fleet = operator.storeFleet(5);
             operator.eraseDataDirectories(FIRST_IDS);
+            operator.eraseNodes(losesMachines ? FIRST_IDS : List.of());
             operator.runFor(7);
             operator.killNodes(laterIds);
 
             operator.startNodes(List.of(1, 2, 3, 4));
             operator.runFor(10);
+            assertThat(operator.tryStoreFleet(1))
+                    .as("a second history acknowledges updates")
+                    .isFalse();
             operator.startNodes(laterIds);
             operator.runFor(15);
 
@@ -223,7 +357,8 @@ final class ControlRestoreTest {
             operator.waitUntilReady(FIRST_IDS);
             List<Update> fleet = operator.storeFleet(1);
             operator.killNodes(FIRST_IDS);
-            var _ = laterIds.stream().map(operator.cluster::expectExit).toList();
+            List<CompletableFuture<String>> exits =
+                    laterIds.stream().map(operator.cluster::expectExit).toList();
 
             operator.startNodes(Stream.of(restoredId, 3).distinct().toList());
             operator.runFor(8);
@@ -232,6 +367,7 @@ final class ControlRestoreTest {
             operator.startNodes(restoredId == 3 ? List.of(1, 2) : List.of(2));
             operator.runFor(15);
 
+            assertThat(exits).allMatch(exit -> exit.getNow("").contains("joined after the copies"));
             FIRST_IDS.forEach(id -> assertThat(operator.exportFleet(id)).hasSameElementsAs(fleet));
         });
     }
@@ -302,11 +438,7 @@ final class ControlRestoreTest {
         FIRST_IDS.subList(0, replacedCount).forEach(id -> operator.drainNode(id, 4));
         operator.storeFleet(4);
         operator.killNodes(FIRST_IDS);
-        if (pausesLaterNodes) {
-            laterIds.forEach(id -> operator.getMachine(id).getProcess().setPaused(true));
-        } else {
-            operator.killNodes(laterIds);
-        }
+        stopLaterNodes(operator, laterIds, pausesLaterNodes);
         operator.setSeeds(seedIds);
         copies.forEach((id, copy) -> operator.getMachine(id).restoreDisk(copy));
         operator.runFor(2);

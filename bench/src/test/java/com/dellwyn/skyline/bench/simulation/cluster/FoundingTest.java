@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Founders lose their disks while other nodes have the cluster's data. */
@@ -198,8 +199,9 @@ final class FoundingTest {
     }
 
     /** The new nodes are founders, start first, and restore the view of the first node. */
-    @Test
-    void machineImageExitsAfterAGrowthByLowerIds() {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 3})
+    void machineImageExitsAfterAGrowthByLowerIds(int initialNodeCount) {
         OperatedCluster.runSeeds(1, operator -> {
             List<Integer> allIds = List.of(1, 2, 3, 4);
             operator.setSeeds(List.of(4));
@@ -209,6 +211,11 @@ final class FoundingTest {
             operator.killNodes(List.of(4));
             SimulatedDisk.Image image = operator.getMachine(4).getStoredFiles();
             operator.setSeeds(allIds);
+            operator.cluster.editSettings(settings -> settings.setInitialNodeCount(initialNodeCount));
+            if (initialNodeCount == FOUNDER_IDS.size()) {
+                // They create a control group at once, but no cluster without a coordinator.
+                operator.setRoles(FOUNDER_IDS, Roles.CONTROL, Roles.PARTITION, Roles.GATEWAY);
+            }
             operator.startNodes(FOUNDER_IDS);
             operator.runFor(3);
             operator.startNodes(List.of(4));

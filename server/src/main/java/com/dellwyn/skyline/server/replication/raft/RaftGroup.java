@@ -129,7 +129,7 @@ public final class RaftGroup {
 
     void onMessage(int senderNodeId, RaftEnvelope envelope) {
         // A replica that cannot write stays silent, so the others elect a leader that can.
-        if (!isStorageFailing()) {
+        if (!isStorageFailing() && host.rejoin().guard.acceptsSender(id, senderNodeId)) {
             runStep(() -> {
                 rejoin.onMessage(senderNodeId, envelope);
                 link.onMessage(senderNodeId, envelope);

@@ -3,6 +3,7 @@ package com.dellwyn.skyline.server.replication.raft;
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
 import com.dellwyn.skyline.server.replication.Disk;
 import com.dellwyn.skyline.server.replication.EventLoop;
+import com.dellwyn.skyline.server.replication.RejoinGuard;
 import com.dellwyn.skyline.server.replication.Replica;
 import com.dellwyn.skyline.server.replication.ReplicaHost;
 import com.dellwyn.skyline.server.replication.ReplicationMetrics;
@@ -175,6 +176,10 @@ public final class RaftHost implements ReplicaHost {
      */
     public void setExistenceHint(IntPredicate hasExisted) {
         context.rejoin().hasExisted = hasExisted;
+    }
+
+    public void setRejoinGuard(RejoinGuard guard) {
+        context.rejoin().guard = guard;
     }
 
     /**

@@ -180,7 +180,13 @@ final class RejoinProtocol {
             }
         }
         gate.tryLowerLogFloor();
-        if (gate.tryUnfence() && gate.getTermFloor() > group.getState().term()) {
+        if (isFenced
+                && gate.findObstacle() == null
+                && host.rejoin()
+                        .guard
+                        .tryRejoin(group.getId(), gate.getMembers().nodeIds())
+                && gate.tryUnfence()
+                && gate.getTermFloor() > group.getState().term()) {
             group.getNode().toFollower(gate.getTermFloor());
         }
     }

@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.replication.raft;
 
 import com.dellwyn.skyline.server.replication.RejoinGate;
+import com.dellwyn.skyline.server.replication.RejoinGuard;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,4 +24,6 @@ final class RejoinSettings {
 
     /** See {@link RaftHost#setSeedNodeIds}. */
     volatile List<Integer> seedNodeIds = List.of();
+
+    volatile RejoinGuard guard = new RejoinGuard() {};
 }
