@@ -1,6 +1,6 @@
 # K10: `hotspot` lagged by 7 to 22 s
 
-**Admitted by** the repository ([the first search](hotspot-regression.md)). **Two causes are fixed. The maximum still passed 2 s in two of three runs, both on a contended host.**
+**Admitted by** the repository ([the first search](hotspot-regression.md)). **Three causes are fixed. That the maximum now stays below 2 s on a contended host is not shown.**
 
 ## Search
 
@@ -60,10 +60,31 @@ The command above, alternating, on a host that was mostly contended. No verified
 
 The host waits of a pair differ too much to give the size of the gain.
 
-## Open
+## Successors subscribe first
 
-A successor subscribes to the partitions only after its queries have moved to it, and they wait for its first own cut. That took 0.3 to 2.5 s in these runs, and coincides with the maxima of seed 82001.
-A successor that leaves the log early resets its queries.
+A successor subscribed to the partitions only after its queries had moved to it, and they waited for its first own cut. That took 0.3 to 2.5 s in these runs, and coincides with the maxima of seed 82001.
+
+**Fix.** It subscribes as soon as it has built its certificates, and is ready only when it is live. [The first design](zone-log.md#design) rejected that, because two assemblers publish different cuts.
+But a partition seals all its streams at the same sequences. So `CutAligner` holds the successor's batches until the old zone's log names a cut with them, for at most 500 ms, and queries still resume.
+To the assembler that is a network delay, so exactness does not depend on the log. A successor that is too slow skips cuts, instead of leaving the log.
+
+| rejected without a run | reason |
+| --- | --- |
+| A second assembler beside the log, and a switch between the two | Their slots differ, and the removal of the trucks that the smaller tile hides would still run while queries wait. |
+| Subscribe first, without alignment | It resets every query. |
+
+**Cost.** Partitions ship to both zones while the successors warm up. The map changes later, by the time of the first own cut. A query that holds a cut which the successor skips is deferred,
+and reset after 2 s. `bench --workload anticorrelated --scale 0.02 --partitions 8 --fault restart --seed 90101`, one run each on 4 saturated vCPUs, without a wrong answer:
+
+| | the two stops, s | highest delay in each, s | queries reset, % |
+| --- | --- | --- | --- |
+| 0.4.0 | 14.0, 17.9 | 3.3, 2.6 | 0.2, 3.9 |
+| after | 18.7, 21.4 | 3.2, 2.6 | 0.4, 11.4 |
+
+An attempt to show a division on those vCPUs failed: `hotspot` at scale 0.02 overloaded them, and control [marked a node as slow](k12-slow-node.md#a-slow-control-leader-and-a-slow-owner) instead.
+
+**Open.** An owner that returns after a fault still follows its fallback's log, and subscribes afterwards.
 
 **Tests.** `VectorKernelsTest.kernelsKeepTheDefaultCompileThresholds` checks only the flags, since the compiler's result varies between runs.
-`SlowZoneTest.queriesAdvanceWhileASuccessorWaitsForItsFirstOwnCut` is expected to fail.
+`SlowZoneTest.queriesAdvanceWhileASuccessorWaitsForItsFirstOwnCut` and `divisionWithSlowSnapshotsNeitherDelaysNorResetsQueries` fail without the fix.
+`DivisionScenario` compares whole answers under faults in the middle of a change of the map. It passed 100 seeds, and `ZoneScenario` 300.

@@ -23,3 +23,35 @@ the node gets its work back, and no node is marked for four times its exclusion.
 **Cost.** A node that stays slow delays answers again at each retry. The others carry its load meanwhile. Two nodes of three that are slow keep their work. The clients of its gateway stay until their library leaves it.
 
 **Tests.** `SlowNodeFreshnessTest`: a node that is 150 times slower gave 4.4 to 14 s before. It also has one-way delays of 700 and 1,500 ms. `SlowNodePlanningTest` has the backoff, hot zones, and most nodes being slow.
+
+## A slow control leader, and a slow owner
+
+Testers (models) saw a throttled control leader keep its work for 40 to 50 s, and queries stay for 25 s on a starved coordinator that was marked as down.
+
+| cause | fix |
+| --- | --- |
+| A round of planning that was 2.5 s late discarded all reports. Every node then had to settle for 10 s again before its lag counted. In the simulation, answers were 49 s old and still aging. | Only the nodes' silence starts again. |
+| Lag was counted in rounds, and a slow leader has few. | A round counts its duration, up to 2.5 s. |
+| The peers' round trips to a slow leader made them lag too, so too many nodes lagged. | They do not count while the leader is starved or slow. |
+| A new leader waited 10 s before it counted any lag. | It counts at once for the processes in the committed state. |
+| A zone followed the late log of a starved owner for as long as that had a client. | It subscribes at once, and [aligns its cuts](k10-hotspot-lags.md#successors-subscribe-first). |
+| A zone waited without a limit for such an owner's checkpoint. | It loads from the partitions after 10 s. |
+
+The last two were found by reading the code. The 25 s were not reproduced, so it is not shown that they were its cause.
+
+`bench --workload anticorrelated --scale 0.01 --partitions 6 --seed 90102` on 4 vCPUs, with the control leader stopped for 450 of every 500 ms for 40 s. One run each, without a wrong answer:
+
+| | marked as slow | highest freshness, s | in the last 15 s of the 45 measured |
+| --- | --- | --- | --- |
+| 0.4.0 | never | 10.8 | 4.2 |
+| after | after 15 s | 7.2 | 0.3 |
+
+**Failed attempt.** At first a zone did not wait for a slow owner's checkpoint at all. In an overloaded run of `hotspot` on those vCPUs, its load from the partitions took 21 s, and answers were 17.8 s late, against
+4.2 s with 0.4.0. That run was already 9.4 s late before the load. It was not repeated with the timeout of 10 s.
+
+**Cost.** Delayed links are not detected while the control leader is slow. A load from the partitions resets the zone's queries.
+
+**Open.** Answers are late for the 10 s of the detection and the move. `SlowNodeFreshnessTest.answersStayFreshWhileOneNodeBecomesSlow` is expected to fail.
+
+**Tests.** `SlowNodeFreshnessTest.answersAreFreshSoonAfterTheControlLeaderHasBecomeSlow`, two cases of `SlowNodePlanningTest`, `StartPolicyTest` and `SlowZoneTest.successorDoesNotWaitForTheLateLogOfAnOwnerThatKeepsAClient`.
+In the last, the planned move fails without the fix. Its case of an owner that is down also passes without it, because the follower left the log after 5.5 s for a reason that was not traced.

@@ -23,7 +23,7 @@ Resets among 69 queries in three faults of 4 s, for seeds 1 to 6:
 Its isolations first lasted 4 s, which passed 16 seeds, and then failed 9 of 14 after other commits. In the two failures that were traced, a stale client reconnected just after the repair.
 In one, that left the owner's zone without users for a moment, so it started again from the fallback's log and lost its own history.
 The test now isolates for 3 s, after which no client reconnects. The scenario of 4 s stayed as `clientsThatLeaveAnIsolatedGatewayResume`, expected to fail.
-It passes its 8 seeds again since the later fixes of followers and successors, and is a regular test. Which of those fixes did it was not traced.
+It then passed its 8 seeds by chance, and failed 12 of the first 40; see [below](#a-reconnected-zone-published-a-cut-of-some-partitions).
 
 **Real processes show no gain.** `bench --workload anticorrelated --scale 0.01 --partitions 8 --fault partition --seed 88101` ran on 4 vCPUs of a machine with load averages of 55 to 100.
 Its Java clients leave a cut-off gateway, so they seldom meet this cause. For the first partition of each run:
@@ -34,6 +34,26 @@ Its Java clients leave a cut-off gateway, so they seldom meet this cause. For th
 | without | 2.7, 4.7, 7.0 | 1.3, 0.8, 4.5 |
 
 The spread hides any effect on the recovery time. A fourth partition reset 39% with the fix, and 27% without.
+
+## A reconnected zone published a cut of some partitions
+
+A change of [the successors](k10-hotspot-lags.md#successors-subscribe-first) shifted the random draws, and seed 1 of that test failed. In the seven traced seeds, the isolated node's zone had published a cut
+that no other zone had, in six of them after the repair, when only one partition's stream had returned. The client then left for another gateway with that cut.
+
+**Fix.** For 1.5 s after an isolation, a zone assembles a cut only if it has a batch of every partition. The cuts that it omits were stale anyway.
+
+The test was also wrong: its idle fleet had a new cut each second, from the empty entries that keep a partition's age. It now turns the position TTL off. Seeds of the first 40 with a reset:
+
+| | with the TTL | without |
+| --- | --- | --- |
+| before | 16 | 2 |
+| after | 4 | 0 |
+
+Three of those four hold a cut from just after the isolation began, which is the open cause below. In one, a zone had started again and lost its history.
+
+**Cost.** If a partition has no leader after the repair, the others' updates wait for up to 1.5 s more. A zone that lacks a partition for 600 ms pings its peers. It did not run on real processes.
+
+**Test.** `IsolatedGatewayResumeTest.zoneOfAReconnectedNodePublishesNoCutThatLacksAPartition`.
 
 ## Open: two zones publish different cuts
 

@@ -19,5 +19,7 @@ From the code: builds run in the pool of the live zones, so on a node with few c
 to stop following, but did so only with its next cut, and it had none. The follower waited for its timeout of 1.2 s. `LogWriter` now sends that at once, and the same run passes.
 `ZoneLogTest.standbyLearnsWithoutANewCutThatTheOwnerHasNoClients` shows it. Seed 20,091,187 of older code had the same symptom, but was not replayed.
 
+**Cost.** One more log record without a cut, each time that a zone loses its last client or is cut off. Its followers then subscribe up to 1.2 s earlier, so a query that moves later can be reset. Not measured.
+
 **Tests.** `RecoveryFreshnessTest.takeoverBuildsEachZoneOnceAndWaitsForNothingElse` keeps the first row. `answersStayFreshAfterAKillWithFullSizeBuilds` is expected to fail: it injects 3 s into each build.
 It would not detect a fix that only makes builds faster.

@@ -6,6 +6,8 @@ An independent tester, a model, suspected it from the code. A scripted gateway c
 
 **Fix.** Errors are handled first, and a query with a retryable error gets no frames until it is resubscribed.
 
+**Cost.** That query's answer does not advance until it is resubscribed. Not measured.
+
 **Test.** `WatcherTest.answerAfterARefusedMoveDoesNotGetThatMovesRevision`.
 
 ## The same in the gateway
@@ -13,5 +15,7 @@ An independent tester, a model, suspected it from the code. A scripted gateway c
 **Cause.** A batch takes 1 MiB of errors. With more than that unsent, the batch still took the answer to a later move, which overtook the refusal.
 
 **Fix.** While errors remain, queries are only listed.
+
+**Cost.** All queries of a stream wait while it has over 1 MiB of unsent errors, for one batch per MiB. Other streams are not affected. Not measured.
 
 **Test.** `ErrorOrderTest`: without the fix, the new revision came after 114 of 181 errors.

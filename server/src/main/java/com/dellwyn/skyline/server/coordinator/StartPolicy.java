@@ -26,6 +26,9 @@ final class StartPolicy {
     /** The owner learns of a planned move at about the same time, and then starts its stream. */
     private static final long STREAM_START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /** An owner sends one part of a checkpoint per tick, so a starved one can take longer than a load from the partitions. */
+    private static final long IMPAIRED_CHECKPOINT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
     /** Gateways move their queries within this time after a change of the map. */
     private static final long RELOCATION_DURATION_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -53,10 +56,9 @@ final class StartPolicy {
             case WARMING -> STREAM_START_TIMEOUT_NS;
             case ASSIGNED -> 0;
         };
-        // An owner sends one part of a checkpoint per tick, so a starved one takes longer than a load from the
-        // partitions.
-        boolean isCheckpointExpected =
-                standby != null && isLogAdvancing(standby, nowNs) && !isOwnerImpaired(standby, view);
+        boolean isCheckpointExpected = standby != null
+                && isLogAdvancing(standby, nowNs)
+                && (waitNs < IMPAIRED_CHECKPOINT_TIMEOUT_NS || !isOwnerImpaired(standby, view));
         return isCheckpointExpected || waitNs < timeoutNs ? ZoneState.WAITING : ZoneState.SUBSCRIBING;
     }
 

@@ -16,8 +16,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class StartPolicyTest {
     @ParameterizedTest
-    @CsvSource({"false, false, WAITING", "true, false, SUBSCRIBING", "false, true, SUBSCRIBING"})
-    void zoneWaitsOnlyForTheCheckpointOfAHealthyOwner(boolean isDown, boolean isSlow, ZoneState expectedState) {
+    @CsvSource({
+        "false, false, 20, WAITING",
+        "true, false, 20, SUBSCRIBING",
+        "false, true, 20, SUBSCRIBING",
+        "false, true, 5, WAITING"
+    })
+    void waitForTheCheckpointOfAnImpairedOwnerEnds(
+            boolean isDown, boolean isSlow, int waitSeconds, ZoneState expectedState) {
         KdTree map = KdTree.create(tile -> new KdTree.Leaf(tile, List.of(1)));
         StateView view = new StateView(ClusterState.newBuilder()
                 .addMembers(Member.newBuilder().setNodeId(1).setDown(isDown).setSlow(isSlow))
@@ -26,7 +32,7 @@ final class StartPolicyTest {
                 .build());
         Standby standby =
                 new Standby(ZoneLogRecord.newBuilder().setOwnerNodeId(1).build(), 0, Long.MAX_VALUE);
-        long waitNs = Duration.ofSeconds(20).toNanos();
+        long waitNs = Duration.ofSeconds(waitSeconds).toNanos();
 
         assertThat(List.of(Placement.values()))
                 .allMatch(placement ->
