@@ -28,3 +28,6 @@ Both sides then run, but neither changes the other's data. The restored nodes lo
 **Tests.** In `ControlRestoreTest`: `restoredPartitionsThatHaveServedWithoutControlDoNotFollowLaterNodes`, `restoredPartitionsThatControlHasNeverSeenKeepTheirUpdates`, `pausedLaterLeadersDoNotOverwriteAReplicaThatHasServedWithoutControl`,
 `restoredControlDoesNotMergeALaterPlacementWhileAPartitionIsDown`, `pausedLaterNodesDoNotOverwriteARestoredNodeWhosePeersAreDown` and `laterNodeWithOnlyAControlReplicaExits`.
 `nodeThatHasServedWithoutControlReturnsAfterItsReplacement` guards the ordinary case.
+
+**Open.** Since these fixes, which also shift the simulation's random draws, seed 1 of `IsolatedGatewayResumeTest.isolatedGatewayReturnsToTheOwnersThatHaveItsCuts` has 4 resets, and is expected to fail.
+Seeds 2 to 8 have none, nor had 12 seeds before. The cause is not known.

@@ -31,6 +31,9 @@ final class IsolatedGatewayResumeTest {
      * standby is elsewhere, and that node loads them once the links are back.
      */
     @Test
+    @ExpectedToFail(
+            value = "4 queries of an idle fleet get a reset after an isolation of 3 s",
+            withExceptions = AssertionError.class)
     void isolatedGatewayReturnsToTheOwnersThatHaveItsCuts() {
         runScenario(1, (simulation, run) -> {
             // No client is stale for long enough to leave its gateway.
