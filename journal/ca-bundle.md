@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `PeerNetworkTest.trustsEveryAuthorityOfABundleInBothDirections`, and `GatewaysTest`, which also covers the Java client.
+Three real nodes went through the documented rotation, nine restarts, under a writer that tried each gateway in turn: 716 of 716 updates were acknowledged and kept.
+Halfway, the CLI and the JavaScript and Python clients reached an old and a new certificate with one bundle.

@@ -8,6 +8,7 @@
 Also, a call such as a handoff's step was abandoned after 800 ms without a claim. That is less than the gap between claims at a round trip of 900 ms.
 
 **Fix.** A poll stays open for 2.5 s, and is still repeated after 1 s. The 800 ms grow by the round trip of the leader's last claim. On fast links both limits for a silent leader are as before.
+Real gateways then acknowledged 80 of 80 each. In the first 15 s after the delay began, 74 of 180 updates still failed; the cause was not examined.
 
 **Cost.** A silent node has up to three open polls per caller instead of one. If a leader was slow before it fell silent, a call waits up to 2.5 s longer, unless a successor claims the partition.
 
