@@ -15,6 +15,7 @@ import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import com.linecorp.armeria.common.grpc.GrpcExceptionHandlerFunction;
+import com.linecorp.armeria.common.stream.CancelledSubscriptionException;
 import com.linecorp.armeria.common.stream.ClosedStreamException;
 import com.linecorp.armeria.server.HttpResponseException;
 import com.linecorp.armeria.server.HttpStatusException;
@@ -49,7 +50,7 @@ final class Errors implements ServerErrorHandler, GrpcExceptionHandlerFunction {
             case StatusRuntimeException e -> e.getStatus();
             case TimeoutException _, com.linecorp.armeria.common.TimeoutException _ ->
                 Status.DEADLINE_EXCEEDED.withDescription("the request timed out");
-            case CancellationException _, ClosedStreamException _ -> Status.CANCELLED;
+            case CancellationException _, CancelledSubscriptionException _, ClosedStreamException _ -> Status.CANCELLED;
             default -> {
                 LOGGER.error("A request failed", failure);
                 yield Status.INTERNAL.withDescription("the request failed; the gateway's log has the cause");

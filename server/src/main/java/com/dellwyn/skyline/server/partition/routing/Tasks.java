@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.runtime.TaskGuard;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -115,6 +116,9 @@ public final class Tasks {
         }
         if (failure instanceof RejectedExecutionException) {
             return Status.UNAVAILABLE.withDescription("the node is shutting down");
+        }
+        if (failure instanceof StatusRuntimeException && status.getCause() instanceof ClosedChannelException) {
+            return Status.UNAVAILABLE.withDescription("the connection to a peer was closed");
         }
         LOG.error("Unexpected failure", failure);
         return Status.INTERNAL.withDescription(failure.toString());
