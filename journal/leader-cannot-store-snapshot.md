@@ -6,10 +6,13 @@
 
 **Cause.** The log in memory is truncated before the snapshot is stored. The leader therefore had neither the entries nor a recent file, and a failed write of its own snapshot was only retried.
 
-**Fix.** When a follower asks for a snapshot that is outdated or unreadable, and the last write has failed, the replica counts as failed until a write succeeds. Another voter then leads, and `status` names the cause.
+**Fix.** While its last write has failed, a leader encodes a snapshot for each follower that asks, and sends it without storing it.
 
-Truncating only after the write was rejected, because MicroRaft's ring buffer forces a truncation at each multiple of its interval. Failing at every failed write was rejected, because three disks that fill together would stop writes that they can still store.
+**Failed attempt.** The first fix made the leader count as failed when a follower needed the snapshot. Another tester, a model, showed that this stopped the partition: a follower that has been away for 10 s is a learner,
+so the one remaining voter had no majority. The test had no control group, and so kept three voters.
 
-**Cost.** A sole voter in that state stops its partition when a new replica asks for the snapshot, until space is freed.
+Truncating only after the write was rejected, because MicroRaft's ring buffer forces a truncation at each multiple of its interval.
 
-**Test.** `SnapshotFaultTest.leaderThatCannotStoreItsSnapshotYieldsWhenAFollowerNeedsIt`.
+**Cost.** One encoding per request, instead of one read. The log is not compacted meanwhile, and only `skyline_raft_disk_errors_total` and the node's log show the cause until the disk is full.
+
+**Test.** `SnapshotFaultTest.leaderThatCannotStoreItsSnapshotStillCatchesUpAFollower`.

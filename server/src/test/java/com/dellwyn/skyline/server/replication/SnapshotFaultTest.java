@@ -77,7 +77,7 @@ final class SnapshotFaultTest {
     }
 
     @Test
-    void leaderThatCannotStoreItsSnapshotYieldsWhenAFollowerNeedsIt() {
+    void leaderThatCannotStoreItsSnapshotStillCatchesUpAFollower() {
         SeedRunner.runSeed(1, simulation -> {
             SimulatedNetwork network = startNodes(simulation);
             TestNode leader = awaitLeader(simulation, nodes);
@@ -90,15 +90,12 @@ final class SnapshotFaultTest {
                 proposeValues(leader, SNAPSHOT_INTERVAL_ENTRIES / 2);
                 simulation.runFor(Duration.ofSeconds(1));
             }
-            assertThat(leader.replica.getFailure()).isNull();
 
             network.healLinks();
             simulation.runFor(TIMEOUT);
 
             assertThat(follower.stateMachine.getValues()).isEqualTo(leader.stateMachine.getValues());
-            assertThat(leader.replica.getFailure()).contains("snapshot", "No space left on device");
-            leader.failsSnapshots = false;
-            simulation.runFor(Duration.ofSeconds(3));
+            assertThat(leader.stateMachine.isLeading()).isTrue();
             assertThat(leader.replica.getFailure()).isNull();
         });
     }

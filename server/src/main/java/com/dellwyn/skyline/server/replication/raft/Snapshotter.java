@@ -43,13 +43,11 @@ final class Snapshotter {
     private long truncatedIndex;
 
     private boolean snapshotRequested;
+    private boolean hasWriteFailed;
     private long retryTimeMs;
     private @Nullable CompletableFuture<Snapshot> download;
     private int downloadNodeId;
     private volatile @Nullable String failure;
-
-    /** Why the last of this replica's own snapshots was not stored, or null. */
-    private @Nullable Throwable writeError;
 
     Snapshotter(RaftGroup group, HostContext host, StateMachine<?> stateMachine, @Nullable Snapshot restoredSnapshot) {
         this.group = group;
@@ -88,16 +86,18 @@ final class Snapshotter {
         snapshotRequested = true;
     }
 
+    /** While no snapshot can be stored, the file may end before the log begins, so a follower gets one from memory. */
     CompletableFuture<Snapshot> readSnapshot() {
-        if (group.getLog().getState().getSnapshotPosition().getIndex() < truncatedIndex) {
-            failIfNotReplaceable();
+        if (hasWriteFailed && !group.isStopped()) {
+            return host.snapshots()
+                    .encodeSnapshot(
+                            captureSnapshot(createHeader(group.getState().lastApplied())));
         }
         return host.snapshots()
                 .readSnapshot(group.getId())
                 .thenApply(Optional::orElseThrow)
                 .whenComplete((snapshot, error) -> {
                     if (error != null) {
-                        failIfNotReplaceable();
                         requestSnapshot();
                     }
                 });
@@ -137,7 +137,7 @@ final class Snapshotter {
                 });
     }
 
-    /** Returns why a snapshot that this replica or its follower needs cannot be stored, or null. Thread-safe. */
+    /** Returns why the leader's snapshot cannot be stored, or null. Thread-safe. */
     @Nullable
     String getFailure() {
         return failure;
@@ -155,13 +155,6 @@ final class Snapshotter {
         snapshotBytes = snapshot.getSizeBytes();
         truncatedIndex = snapshot.header().getPosition().getIndex();
         stateMachine.installSnapshot(snapshot.chunks());
-    }
-
-    /** The stored snapshot is of no use to a follower. Without a new one, only another leader can serve it. */
-    private void failIfNotReplaceable() {
-        if (writeError != null) {
-            failure = "the snapshot that a follower needs cannot be stored: " + writeError;
-        }
     }
 
     /** This log may be one of only two copies of an entry that it has acknowledged but not applied. */
@@ -229,39 +222,45 @@ final class Snapshotter {
                 position.getIndex());
     }
 
-    private void takeSnapshot(long index) {
-        snapshotRequested = false;
-        RaftLog log = group.getState().log();
+    private RaftSnapshotHeader createHeader(long index) {
         RaftGroupMembers members = group.getState().committedGroupMembers();
-        RaftSnapshotHeader header = RaftSnapshotHeader.newBuilder()
+        return RaftSnapshotHeader.newBuilder()
                 .setClusterId(host.options().clusterId().get())
                 .setGroupId(group.getId())
                 .setPosition(Positions.of(group.getEntryTerm(index), index))
                 .setMembers(RaftModels.toMembers(members.getMembers(), members.getVotingMembers()))
                 .setMembersIndex(members.getLogIndex())
                 .build();
+    }
+
+    private Supplier<Snapshot> captureSnapshot(RaftSnapshotHeader header) {
         Supplier<List<byte[]>> encoder = stateMachine.captureSnapshot();
+        return () -> {
+            List<byte[]> chunks = encoder.get();
+            return new Snapshot(header.toBuilder().setChunkCount(chunks.size()).build(), chunks);
+        };
+    }
+
+    private void takeSnapshot(long index) {
+        snapshotRequested = false;
+        RaftLog log = group.getState().log();
+        RaftSnapshotHeader header = createHeader(index);
+        Supplier<Snapshot> encoder = captureSnapshot(header);
         if (index > log.snapshotIndex()) {
             int retainedEntryCount = RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(
                     host.options().maxSnapshotIntervalEntries());
             truncatedIndex = Math.max(truncatedIndex, index - retainedEntryCount);
             log.setSnapshot(RaftModels.toSnapshotEntry(header), truncatedIndex);
         }
-        var unused = storeSnapshot(() -> {
-                    List<byte[]> chunks = encoder.get();
-                    return new Snapshot(
-                            header.toBuilder().setChunkCount(chunks.size()).build(), chunks);
-                })
-                .whenComplete((snapshot, error) -> {
-                    writeError = error;
-                    if (error == null) {
-                        failure = download == null ? null : failure;
-                        snapshotBytes = snapshot.getSizeBytes();
-                        group.getLog().getState().advanceSnapshot(header.getPosition());
-                    } else {
-                        snapshotRequested = true;
-                        retryTimeMs = host.loop().getTimeMs() + RETRY_DELAY_MS;
-                    }
-                });
+        var unused = storeSnapshot(encoder).whenComplete((snapshot, error) -> {
+            hasWriteFailed = error != null;
+            if (error == null) {
+                snapshotBytes = snapshot.getSizeBytes();
+                group.getLog().getState().advanceSnapshot(header.getPosition());
+            } else {
+                snapshotRequested = true;
+                retryTimeMs = host.loop().getTimeMs() + RETRY_DELAY_MS;
+            }
+        });
     }
 }

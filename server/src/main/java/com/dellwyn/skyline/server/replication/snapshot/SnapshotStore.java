@@ -66,6 +66,11 @@ public final class SnapshotStore {
         return submitTask(() -> files.readSnapshot(groupId));
     }
 
+    /** Calls {@code encoder} on the background thread, and stores nothing. */
+    public CompletableFuture<Snapshot> encodeSnapshot(Supplier<Snapshot> encoder) {
+        return submitTask(encoder::get);
+    }
+
     /** Calls {@code encoder} on the background thread, and stores its result. */
     public CompletableFuture<Snapshot> writeSnapshot(Supplier<Snapshot> encoder) {
         return submitTask(() -> {
