@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.server.cluster.StateView;
+import com.dellwyn.skyline.server.control.plan.FailedReplicas;
 import com.dellwyn.skyline.server.control.plan.Observation;
 import com.dellwyn.skyline.server.proto.ClusterState;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
@@ -37,9 +38,7 @@ final class GroupProblems {
                     .orElse(member));
         }
         for (NodeReport report : observation.getLiveReports()) {
-            report.getReplicasList()
-                    .forEach(replica ->
-                            problems.inspectReplica(report.getMember().getNodeId(), replica));
+            report.getReplicasList().forEach(replica -> problems.inspectReplica(report.getMember(), replica));
         }
         problems.inspectGroup(state.getControlGroup());
         state.getPartitionsList().forEach(problems::inspectGroup);
@@ -64,9 +63,12 @@ final class GroupProblems {
                 .formatted(member.getNodeId(), cause);
     }
 
-    private void inspectReplica(int nodeId, ReplicaReport replica) {
-        List<Integer> awaitedIds =
-                new TreeSet<>(replica.getAwaitedNodeIdsList()).stream().toList();
+    private void inspectReplica(Member member, ReplicaReport replica) {
+        int nodeId = member.getNodeId();
+        // A replica with failed storage receives no message, so the nodes that it awaits are not the cause.
+        List<Integer> awaitedIds = FailedReplicas.isReplicaDown(member, replica.getGroupId())
+                ? List.of()
+                : new TreeSet<>(replica.getAwaitedNodeIdsList()).stream().toList();
         if (replica.getAbandoned()) {
             addProblem(
                     replica.getGroupId(),

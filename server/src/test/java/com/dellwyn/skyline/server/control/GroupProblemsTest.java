@@ -38,6 +38,29 @@ final class GroupProblemsTest {
                         && problem.contains("--force-recovery-without") == isAdvised);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 1, false", "false, 0, false", "false, 1, true"})
+    void replicaWithFailedStorageAwaitsNoNode(boolean isNodeFailure, int failedGroupId, boolean isAwaiting) {
+        var report =
+                NodeReport.newBuilder().addReplicas(ReplicaReport.newBuilder().addAllAwaitedNodeIds(List.of(1, 2)));
+        var failures = report.getMemberBuilder().setNodeId(3).getStorageFailuresBuilder();
+        if (isNodeFailure) {
+            failures.setNodeCause("the log cannot be written");
+        } else {
+            failures.putCausesByGroup(failedGroupId, "the snapshot cannot be written");
+        }
+
+        List<String> problems = describeProblems(
+                GroupPlacement.newBuilder().addAllTargetNodeIds(List.of(1, 2, 3)),
+                List.of(
+                        createReport(1, ReplicaReport.newBuilder().setLeader(true)),
+                        createReport(2, ReplicaReport.newBuilder()),
+                        new Observation.ReceivedReport(report.build(), 0, 0)));
+
+        assertThat(problems.stream().anyMatch(problem -> problem.contains("must hear from")))
+                .isEqualTo(isAwaiting);
+    }
+
     private static Observation.ReceivedReport createReport(int nodeId, ReplicaReport.Builder replica) {
         var report = NodeReport.newBuilder().addReplicas(replica);
         report.getMemberBuilder().setNodeId(nodeId);
