@@ -27,32 +27,27 @@ final class HandoffAvailabilityTest {
     void trucksTakeUpdatesWhileTheLinkBetweenBothLeadersIsCut() {
         assertThat(SeedRunner.findViolations(
                         SEED_COUNT,
-                        simulation -> runScenario(simulation, Duration.ZERO, 1, (cluster, leaderIds) -> {
+                        simulation -> runScenario(simulation, Duration.ZERO, (cluster, leaderIds) -> {
                             cluster.network.blockLink(leaderIds.getFirst(), leaderIds.getLast());
                             cluster.network.blockLink(leaderIds.getLast(), leaderIds.getFirst());
                         })))
                 .isEmpty();
     }
 
-    /** An update that waits behind another entry exceeds its own timeout, so it has two attempts in the first 25 s. */
     @Test
     void handoffEndsAlthoughEveryCommitTakesOverOneSecond() {
         assertThat(SeedRunner.findViolations(
                         SEED_COUNT,
                         simulation -> runScenario(
                                 simulation,
-                                Duration.ofSeconds(15),
-                                2,
+                                Duration.ofSeconds(20),
                                 (cluster, _) -> cluster.machines.forEach(
                                         machine -> machine.getDisk().setExtraSyncTime(Duration.ofMillis(1_100))))))
                 .isEmpty();
     }
 
     private static void runScenario(
-            Simulation simulation,
-            Duration updateDelay,
-            int attemptCount,
-            BiConsumer<SimulatedCluster, List<Integer>> fault) {
+            Simulation simulation, Duration updateDelay, BiConsumer<SimulatedCluster, List<Integer>> fault) {
         OperatedCluster operator = new OperatedCluster(simulation, NODE_IDS.size());
         SimulatedCluster cluster = operator.cluster;
         cluster.start();
@@ -83,18 +78,13 @@ final class HandoffAvailabilityTest {
                 .forEach(index -> request.addUpdatesBuilder()
                         .setTruckId(FleetGenerator.formatTruckId(index))
                         .setRating(3));
-        List<String> failedIds;
-        int remainingCount = attemptCount;
-        do {
-            CompletableFuture<UpdateResponse> response =
-                    cluster.getNode(gatewayId).getFleet().applyUpdates(request.build());
-            operator.waitUntil("the response", response::isDone);
-            failedIds = response.join().getResultsList().stream()
-                    .filter(UpdateResult::hasError)
-                    .map(UpdateResult::getTruckId)
-                    .toList();
-        } while (!failedIds.isEmpty() && --remainingCount > 0);
-        assertThat(failedIds).isEmpty();
+        CompletableFuture<UpdateResponse> response =
+                cluster.getNode(gatewayId).getFleet().applyUpdates(request.build());
+        operator.waitUntil("the response", response::isDone);
+        assertThat(response.join().getResultsList().stream()
+                        .filter(UpdateResult::hasError)
+                        .map(UpdateResult::getTruckId))
+                .isEmpty();
 
         // A read waits for the pending syncs of a follower.
         Fleet fleet = cluster.getNode(gatewayId).getFleet();

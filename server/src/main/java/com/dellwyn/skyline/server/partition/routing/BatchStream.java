@@ -10,7 +10,9 @@ import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 
 /**
@@ -28,6 +30,9 @@ final class BatchStream implements StreamObserver<BatchReplies> {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+    /** For this long after the timeout, a result still counts. On a slow disk it precedes that of the resent batch. */
+    private static final Duration LATE_RESULT_TIMEOUT = Duration.ofSeconds(2);
+
     /** A stream that breaks leaves the outcome unknown, whatever its status. */
     private static final BatchReply UNKNOWN_OUTCOME = BatchReply.newBuilder()
             .setErrorCode(Status.Code.UNAVAILABLE.value())
@@ -41,6 +46,9 @@ final class BatchStream implements StreamObserver<BatchReplies> {
 
     /** Oldest first. A batch has several attempts here if its presumed leader changed and changed back. */
     private final LinkedListMultimap<BatchKey, Attempt> unansweredAttempts = LinkedListMultimap.create();
+
+    /** The batches that were unanswered when the stream closed. */
+    private final Map<BatchKey, PendingBatch> lateBatches = new HashMap<>();
 
     private boolean isClosed;
 
@@ -86,6 +94,7 @@ final class BatchStream implements StreamObserver<BatchReplies> {
     void checkTimeout(long nowNanos) {
         if (!isIdle() && nowNanos - unansweredAttempts.values().getFirst().startNanos() > TIMEOUT.toNanos()) {
             closeStream();
+            TaskGuard.scheduleTask(executor, LATE_RESULT_TIMEOUT.toNanos(), this::cancelCall);
         }
     }
 
@@ -97,7 +106,7 @@ final class BatchStream implements StreamObserver<BatchReplies> {
     private void closeStream() {
         if (!isClosed) {
             isClosed = true;
-            cancelCall();
+            unansweredAttempts.forEach((key, attempt) -> lateBatches.put(key, attempt.batch()));
             List<Attempt> attempts = List.copyOf(unansweredAttempts.values());
             unansweredAttempts.clear();
             attempts.forEach(attempt -> listener.onReply(nodeId, attempt.batch(), UNKNOWN_OUTCOME));
@@ -107,9 +116,7 @@ final class BatchStream implements StreamObserver<BatchReplies> {
     @Override
     public void onNext(BatchReplies replies) {
         TaskGuard.scheduleTask(executor, 0, () -> {
-            if (!isClosed) {
-                replies.getRepliesList().forEach(this::onReply);
-            }
+            replies.getRepliesList().forEach(isClosed ? this::onLateReply : this::onReply);
         });
     }
 
@@ -120,7 +127,17 @@ final class BatchStream implements StreamObserver<BatchReplies> {
 
     @Override
     public void onCompleted() {
-        TaskGuard.scheduleTask(executor, 0, this::closeStream);
+        TaskGuard.scheduleTask(executor, 0, () -> {
+            cancelCall();
+            closeStream();
+        });
+    }
+
+    private void onLateReply(BatchReply reply) {
+        PendingBatch batch = lateBatches.get(new BatchKey(reply.getPartition(), reply.getNumber()));
+        if (batch != null && reply.hasResult()) {
+            listener.onReply(nodeId, batch, reply);
+        }
     }
 
     private void onReply(BatchReply reply) {
