@@ -34,6 +34,26 @@ From the third row on, the first column omits backups with wrong times from afte
 
 **Impossible from the line and the row** if the copy first runs after the clock has passed the wrong time W. Take a second cluster whose correct clock assigns W to an acknowledged update, after the backup. It has the same row, with the same age since the update, and receives the same line, yet must keep its value. Even a time that equals the fence occurs in both. Telling them apart needs the log position of every field and the ancestry of the backup, which no stored row or backup has; that was not built.
 
-**Still open.** A row marks only once until a backup has replaced its marks, because later times cannot be told from those that live updates derived from the marked ones. So a second wrong clock in the same truck is handled as in 0.4.0.
-
 **Tests.** `BackupOrderTest`, `RestoredCopyTest`, and `WrongClockTest.newerBackupReplacesImportedWrongTimesButNoLiveUpdate`. `backupFromAfterACorrectionRestoresLostUpdatesInACopyFromBeforeIt` shows the impossible case, and is expected to fail.
+
+## A second wrong clock in the same truck
+
+The author of the marks, a model, listed this case, and another model reproduced it. A clock was wrong, corrected, and wrong again when the disks were copied. On the copy, a backup from after the second correction lost to the wrong times.
+
+**Cause.** A row marked only once until a backup had replaced its marks, which never happens in a cluster that imports none. Marking again was unsafe, because a live update without a time gets the wrong time plus 1 ms.
+
+**Fix.** Marking clears the flag that a clock has assigned a time. Only an update that takes its time from the clock sets it again, and only then may the row mark again. The flag of the marks stands in for it elsewhere.
+
+Failures in 500 random histories of `RestoredCopyTest`, by the first and the second lead of the clock:
+
+| rules | disks, 1 then 2 min | disks, 2 min then 1 h | disks, 2 h then 1 h | disks, 1 h then 2 min | backup, 2 h then 1 h |
+| --- | --- | --- | --- | --- | --- |
+| Marking once | 99 | 73 | not run | not run | not run |
+| Marking again | 0 | 0 | 73 | 99 | 36 |
+| Also marking times below the fence, and raising the fence with them. Not landed. | 0 | 0 | 2 | 3 | 4 |
+
+**Still open** if the second wrong times are below the first. The clock must be wrong again, by less, before it has reached the first wrong time. Marking those times alone would let a backup from between the two errors replace them, so the attempt raised the fence too. It still failed the histories above. It also moves the fence before any client's time has confirmed the correction, so a clock that steps from right to behind would demote correct backups.
+
+**Cost.** No bytes. A marked row whose wrong times were all imported is now also lowered when they are under 5 minutes ahead.
+
+**Tests.** `RestoredCopyTest.earlierWrongClockChangesNoResult`, which passed 5,000 seeds once, and `WrongClockTest.backupFromAfterASecondCorrectionRestoresLostUpdates`. `backupFromAfterASecondCorrectionOfALowerTimeRestoresLostUpdates` is expected to fail.

@@ -34,6 +34,12 @@ The author of the fix, a model, listed this limit. An export had no ids for the 
 
 **Cost.** Per expired removal, 1.5 times (id + 12 bytes) of heap, and a line in every backup. That is at most 0.7 MB per partition for ids of 8 bytes, and 2.8 MB for 64, by the layout. A returning truck takes one handoff. Version 0.4.0 refuses the new lines and imports the others.
 
-**Limits.** No fix is possible for tombstones that earlier versions deleted: 0.3.0 kept nothing, and 0.4.0 only a hash. An export also lacks the bound of the evicted removals, beyond 24,000 per partition. An import could not use it: it would refuse the idle trucks of a second run of the same backup.
+**Limits.** No fix is possible for tombstones that earlier versions deleted: 0.3.0 kept nothing, and 0.4.0 only a hash.
+
+**Still open.** An export lacks the evicted removals, beyond 24,000 per partition, so an even older backup restores those trucks in a restored cluster. `OldBackupTest.evictedRemovalHoldsInAClusterThatWasRestoredSince` is expected to fail. The ids are gone, so only their bound could be exported. That was considered twice and not built:
+
+- The bound refuses every exported line up to it whose truck has no row, also that of a truck that was merely idle. After an import that skipped lines, a second run could never restore those trucks, nor could another cluster's backup be merged in. That trades a returning truck for a lost one.
+- To exempt its own lines, each would need the bound as a new key, which version 0.4.0 refuses.
+- The bound belongs to no truck, and the restored cluster may have other directories. It needs a new call that reaches all partitions, and a line that is no update.
 
 **Tests.** `OldBackupTest`, `FleetClientTest.exportListsEachExpiredRemovalOnce`, and `FleetSimulationTest`, which requires each removed truck once in every export. The model of `FleetSimulationTest` now remembers an expired removal, where it forgot it before.

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup is imported some time after its truck was removed. */
 class OldBackupTest {
@@ -88,18 +89,7 @@ class OldBackupTest {
     @Test
     void backupFromBeforeAnEvictedRemovalIsRefused() {
         int truckCount = 25_500;
-        List<Operation.Builder> operations = IntStream.range(0, truckCount)
-                .mapToObj(index -> Operation.newBuilder().setTruckId(ByteString.copyFromUtf8("T" + index)))
-                .toList();
-        UpdateBatch.Builder removals = UpdateBatch.newBuilder().setSessionId(1);
-        for (int index = 0; index < truckCount; index++) {
-            removals.addOperations(operations
-                    .get(index)
-                    .setGrant(Grant.newBuilder().setEpoch(1))
-                    .addUpdates(REMOVAL.toBuilder().setTimeMs(index + 10)));
-        }
-        partition.executeBatch(removals);
-        expireTombstones();
+        expireRemovals(truckCount);
 
         assertThat(partition.state.captureExpiredRemovals())
                 .extracting(Rows::getRemovalTimeMs)
@@ -111,6 +101,25 @@ class OldBackupTest {
         assertThat(importRow(createExportedTruck("T1", 5))).isEqualTo(Outcome.BACKUP_TOO_OLD);
         assertThat(partition.state.getTrucks().getTruckCount()).isZero();
         assertThat(importRow(createExportedTruck("lost", 3_000))).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an export lacks the evicted removals", withExceptions = AssertionError.class)
+    void evictedRemovalHoldsInAClusterThatWasRestoredSince() {
+        expireRemovals(25_500);
+        UpdateBatch.Builder newBackup = UpdateBatch.newBuilder().setSessionId(1);
+        for (Update line : exportFleet()) {
+            newBackup.addOperations(Operation.newBuilder()
+                    .setTruckId(line.getTruckIdBytes())
+                    .setGrant(Grant.newBuilder().setEpoch(1))
+                    .addUpdates(UpdateValidator.validateUpdate(line, 0)));
+        }
+        partition = new SimulatedPartition(0);
+        partition.executeBatch(newBackup);
+
+        importRow(createExportedTruck("T0", 5));
+
+        assertThat(partition.state.getTrucks().getTruckCount()).isZero();
     }
 
     @Test
@@ -243,6 +252,22 @@ class OldBackupTest {
         line.setObservedAtMs(120_001);
         assertThat(importRow(line.build())).isEqualTo(Outcome.APPLIED);
         assertThat(importRow(line.build())).isEqualTo(Outcome.SUPERSEDED);
+    }
+
+    /** Removes truck T0 at the time 10, T1 at 11, and so on. */
+    private void expireRemovals(int truckCount) {
+        List<Operation.Builder> operations = IntStream.range(0, truckCount)
+                .mapToObj(index -> Operation.newBuilder().setTruckId(ByteString.copyFromUtf8("T" + index)))
+                .toList();
+        UpdateBatch.Builder removals = UpdateBatch.newBuilder().setSessionId(1);
+        for (int index = 0; index < truckCount; index++) {
+            removals.addOperations(operations
+                    .get(index)
+                    .setGrant(Grant.newBuilder().setEpoch(1))
+                    .addUpdates(REMOVAL.toBuilder().setTimeMs(index + 10)));
+        }
+        partition.executeBatch(removals);
+        expireTombstones();
     }
 
     private void applyUpdatesBelowATrackersTime() {

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,8 +31,19 @@ class RestoredCopyTest {
     @ParameterizedTest
     @CsvSource({"true, PT2M", "true, PT1H", "false, PT1H"})
     void newerBackupsRestoreTheLostUpdatesAndUndoNoLiveUpdate(boolean copiesDisks, Duration clockLead) {
+        assertNoFailure(seed -> new Scenario(seed).findFailure(copiesDisks, clockLead));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, PT1M, PT2M", "true, PT2M, PT1H", "true, PT30M, PT1H", "false, PT30M, PT1H"})
+    void earlierWrongClockChangesNoResult(boolean copiesDisks, Duration earlierClockLead, Duration clockLead) {
+        assertNoFailure(
+                seed -> new Scenario(seed).setEarlierClockLead(earlierClockLead).findFailure(copiesDisks, clockLead));
+    }
+
+    private static void assertNoFailure(IntFunction<Optional<String>> runScenario) {
         List<String> failures = IntStream.range(0, SEED_COUNT)
-                .mapToObj(seed -> new Scenario(seed).findFailure(copiesDisks, clockLead))
+                .mapToObj(runScenario)
                 .flatMap(Optional::stream)
                 .toList();
 
@@ -47,19 +59,33 @@ class RestoredCopyTest {
         private final List<String> steps = new ArrayList<>();
         private final Random random;
         private long realTimeMs = 1_700_000_000_000L;
+        private Duration earlierClockLead = Duration.ZERO;
 
         Scenario(int seed) {
             random = new Random(seed);
             steps.add("seed " + seed);
         }
 
+        Scenario setEarlierClockLead(Duration lead) {
+            earlierClockLead = lead;
+            return this;
+        }
+
         Optional<String> findFailure(boolean copiesDisks, Duration clockLead) {
             List<SimulatedPartition> originals = copiesDisks ? List.of(source, restored) : List.of(source);
             applyUpdate(originals, TestUpdates.createStoredTruck(-90), Duration.ZERO);
+            if (earlierClockLead.isPositive()) {
+                for (int count = random.nextInt(1, 4); count > 0; count--) {
+                    applyUpdate(originals, createUpdate(false), earlierClockLead);
+                }
+                applyUpdate(originals, createUpdate(true), Duration.ZERO);
+                steps.add("second wrong clock");
+            }
             for (int count = random.nextInt(1, 4); count > 0; count--) {
                 applyUpdate(originals, createUpdate(false), clockLead);
             }
             Update olderBackup = exportRow(source);
+            long olderFenceMs = olderBackup.getFieldTimesMs().getLowered();
             steps.add("copy");
             for (int count = random.nextInt(3); count > 0; count--) {
                 applyUpdate(List.of(source), createUpdate(false), clockLead);
@@ -69,7 +95,7 @@ class RestoredCopyTest {
                 applyUpdate(List.of(source), createUpdate(count == 1 || random.nextBoolean()), Duration.ZERO);
                 Update backup = exportRow(source);
                 // A wrong time in a backup that is at most 5 minutes ahead counts as a tracker's.
-                if (clockLead.toMinutes() > 5 || backup.getFieldTimesMs().hasLowered()) {
+                if (clockLead.toMinutes() > 5 || backup.getFieldTimesMs().getLowered() > olderFenceMs) {
                     backups.add(backup);
                 }
             }

@@ -231,6 +231,67 @@ class WrongClockTest {
         assertThat(exportRow(copy).getPricePerMile()).isEqualTo(7);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a wrong time in a backup that is at most 5 minutes ahead counts as a tracker's",
+            withExceptions = AssertionError.class)
+    void backupFromAClockThatWasTwoMinutesAheadUndoesNoUpdateInARestoredCluster() {
+        applyUpdate(partition, NOW_MS + 120_000, TRUCK);
+        SimulatedPartition restored = new SimulatedPartition(0);
+        applyUpdate(restored, NOW_MS + 10_000, createPrice(7_000, NOW_MS + 10_000));
+
+        importRow(restored, NOW_MS + 20_000, exportRow(partition));
+
+        assertThat(exportRow(restored).getPricePerMile()).isEqualTo(7);
+    }
+
+    /** The line equals that of a wrong server clock, but this time must supersede the price in every order of arrival. */
+    @Test
+    void backupOfATrackerThatWasTwoMinutesAheadHasTheEffectOfItsUpdate() {
+        SimulatedPartition wrongClock = new SimulatedPartition(0);
+        applyUpdate(wrongClock, NOW_MS + 120_000, TRUCK);
+        applyUpdate(
+                partition, NOW_MS, TRUCK.toBuilder().setTimeMs(NOW_MS + 120_000).build());
+        Update backup = exportRow(partition);
+        SimulatedPartition restored = new SimulatedPartition(0);
+        for (SimulatedPartition target : List.of(partition, restored)) {
+            applyUpdate(target, NOW_MS + 10_000, createPrice(7_000, NOW_MS + 10_000));
+        }
+
+        importRow(restored, NOW_MS + 20_000, backup);
+
+        assertThat(backup).isEqualTo(exportRow(wrongClock));
+        assertThat(exportRow(restored)).isEqualTo(exportRow(partition));
+    }
+
+    @Test
+    void backupFromAfterASecondCorrectionRestoresLostUpdates() {
+        assertBackupRestoresUpdateAfterSecondCorrection(DAY_MS, 2 * DAY_MS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a second wrong time is not marked if it is below the first",
+            withExceptions = AssertionError.class)
+    void backupFromAfterASecondCorrectionOfALowerTimeRestoresLostUpdates() {
+        assertBackupRestoresUpdateAfterSecondCorrection(2 * DAY_MS, DAY_MS);
+    }
+
+    /** The disks are copied while the clock is wrong for the second time. */
+    private void assertBackupRestoresUpdateAfterSecondCorrection(long firstLeadMs, long secondLeadMs) {
+        SimulatedPartition copy = new SimulatedPartition(0);
+        for (SimulatedPartition target : List.of(partition, copy)) {
+            applyUpdate(target, NOW_MS + firstLeadMs, TRUCK);
+            applyUpdate(target, NOW_MS, createPrice(6_000, NOW_MS + 100));
+            applyUpdate(target, NOW_MS + secondLeadMs, TRUCK);
+        }
+        applyUpdate(partition, NOW_MS + 10_000, createPrice(7_000, NOW_MS + 10_100));
+
+        importRow(copy, NOW_MS + 60_000, exportRow(partition));
+
+        assertThat(exportRow(copy).getPricePerMile()).isEqualTo(7);
+    }
+
     private static Outcome importRow(SimulatedPartition target, long clockMs, Update exported) {
         return applyUpdate(target, clockMs, UpdateValidator.validateUpdate(exported, clockMs));
     }

@@ -35,8 +35,7 @@ public final class FutureTimes {
      * supersede a current {@code observedAtMs} that is closer to that clock than to the one that assigned it.
      */
     private static byte[] correctStep(byte[] row, long observedAtMs, long nowMs, long ageMs) {
-        if (!Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG)
-                || Rows.getNewestTimeMs(row) < Math.max(observedAtMs, nowMs + MAX_IGNORED_STEP_MS)) {
+        if (!mayHaveClockTime(row) || Rows.getNewestTimeMs(row) < Math.max(observedAtMs, nowMs + MAX_IGNORED_STEP_MS)) {
             return row;
         }
         long lastUpdateMs = computeLastUpdateMs(row, nowMs, ageMs);
@@ -66,7 +65,11 @@ public final class FutureTimes {
     static boolean hasWrongTime(byte[] row, long nowMs, long ageMs) {
         long newestMs = Rows.getNewestTimeMs(row);
         return isWrong(newestMs, row, nowMs)
-                || (Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG) && newestMs > computeCorrectBoundMs(row, nowMs, ageMs));
+                || (mayHaveClockTime(row) && newestMs > computeCorrectBoundMs(row, nowMs, ageMs));
+    }
+
+    private static boolean mayHaveClockTime(byte[] row) {
+        return Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG) || Rows.hasFlag(row, Rows.WRONG_TIMES_MARKED_FLAG);
     }
 
     /** Returns the newest time that a client or a correct clock can have given {@code row}. */

@@ -49,7 +49,7 @@ public final class Rows {
     /** The backup fence is the newest removal that the directory had evicted at the row's creation. */
     static final int EVICTION_FENCE_FLAG = 32;
 
-    /** Some time of the row was read from a server's clock. */
+    /** Some time of the row was read from a server's clock. With {@link #WRONG_TIMES_MARKED_FLAG}: since that was set. */
     static final int CLOCK_TIME_FLAG = 64;
 
     /** {@link WrongTimeMarks} has added wrong times to the import mask, and no export has replaced them yet. */

@@ -55,6 +55,7 @@ final class WrongTimeMarks {
         }
         byte[] prepared = row.clone();
         Rows.setFlag(prepared, Rows.WRONG_TIMES_MARKED_FLAG, false);
+        Rows.setFlag(prepared, Rows.CLOCK_TIME_FLAG, true);
         if (loweredMs <= fenceMs) {
             // The row's own correction has set its fence. Below the export's, the marked values give way.
             Rows.setBackupFenceMs(prepared, hasMarkedTimes(update, row) ? loweredMs : loweredMs - 1);
@@ -96,7 +97,10 @@ final class WrongTimeMarks {
     }
 
     private static byte[] markWrongTimes(byte[] row, long nowMs, long ageMs) {
-        if (Rows.hasFlag(row, Rows.WRONG_TIMES_MARKED_FLAG) || !FutureTimes.hasWrongTime(row, nowMs, ageMs)) {
+        // Until the clock assigns a time again, every unmarked wrong time is that of a live update: the newest plus 1
+        // ms.
+        boolean isMarked = Rows.hasFlag(row, Rows.WRONG_TIMES_MARKED_FLAG) && !Rows.hasFlag(row, Rows.CLOCK_TIME_FLAG);
+        if (isMarked || !FutureTimes.hasWrongTime(row, nowMs, ageMs)) {
             return row;
         }
         long fenceMs = Rows.hasFlag(row, Rows.EVICTION_FENCE_FLAG) ? Rows.NEVER_MS : Rows.getBackupFenceMs(row);
@@ -108,6 +112,7 @@ final class WrongTimeMarks {
         // What was imported under the present fence is correct, and no export with that fence may replace it.
         Rows.setImportMask(marked, wrongMask | (fenceMs == Rows.NEVER_MS ? Rows.getImportMask(row) : 0));
         Rows.setFlag(marked, Rows.WRONG_TIMES_MARKED_FLAG, true);
+        Rows.setFlag(marked, Rows.CLOCK_TIME_FLAG, false);
         return marked;
     }
 
