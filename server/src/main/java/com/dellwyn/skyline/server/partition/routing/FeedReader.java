@@ -118,7 +118,7 @@ public final class FeedReader {
                 case SKIPPED ->
                     throw createOutOfRange(
                             request,
-                            "skipped that sequence at a restart, so its entry was lost in a restore or a forced recovery. Start again from an export");
+                            "skipped that sequence at a restart, so its entry was lost in a restore or a forced recovery, or is of another cluster. Start again from an export");
                 case EXPIRED -> isExpired = true;
                 default -> missingNodeIds.add(nodeId);
             }

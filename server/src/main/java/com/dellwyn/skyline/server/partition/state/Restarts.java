@@ -85,11 +85,15 @@ public final class Restarts {
         return sequence;
     }
 
-    /** Returns the gap that contains {@code sequence}, if only a lost entry can have had it. Thread-safe. */
+    /**
+     * Returns the gap that contains {@code sequence}, if only a lost entry can have had it, or the first that follows it, if it
+     * is of another log. Only a gap shows the base of a log that has continued above all bases. Thread-safe.
+     */
     public Optional<SequenceGap> findGap(long sequence) {
         return listGaps().stream()
-                .filter(gap -> gap.getAfter() < sequence && sequence < gap.getBefore() - Sequences.MIN_RESTART_MS)
-                .findAny();
+                .filter(gap -> sequence < gap.getBefore() - Sequences.MIN_RESTART_MS)
+                .filter(gap -> gap.getAfter() < sequence || Sequences.isForeign(sequence, gap.getAfter()))
+                .findFirst();
     }
 
     /** Thread-safe. */

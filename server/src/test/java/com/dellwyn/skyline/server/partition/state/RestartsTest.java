@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -71,6 +72,35 @@ class RestartsTest {
         assertThat((1L << 53) - lastSequence)
                 .as("remaining sequences, for a year of 200 entries a second")
                 .isGreaterThan(200 * Duration.ofDays(365).toSeconds());
+    }
+
+    /** A forced recovery, or a clock that is wrong by years, moves the log out of its base. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "10000, 0"})
+    void logInTheRecoveryRangeRefusesCursorsOfOtherBases(int downtimeDays, int incarnation) {
+        long ownCursor = appendUpdate();
+        restartAfter(Duration.ofDays(downtimeDays), incarnation);
+        long recoveredCursor = appendUpdate();
+        restartAfter(Duration.ofSeconds(2), incarnation);
+        state = Snapshots.restoreState(0, Snapshots.captureState(state).get());
+
+        assertThat(List.of(7L, BASE / 3 + 7, 2 * BASE + 7))
+                .allMatch(cursor -> state.getRestarts().findGap(cursor).isPresent());
+        assertThat(List.of(0L, ownCursor - 1_000, ownCursor, recoveredCursor))
+                .allMatch(cursor -> state.getRestarts().findGap(cursor).isEmpty());
+    }
+
+    @Test
+    void recoveredLogOfTheFirstReleaseKeepsTheCursorsOfBothBases() {
+        base = 0;
+        long oldCursor = appendUpdate();
+        restartAfter(Duration.ZERO, 0);
+        long movedCursor = appendUpdate();
+
+        restartAfter(Duration.ofSeconds(2), 1);
+
+        assertThat(List.of(oldCursor, movedCursor))
+                .allMatch(cursor -> state.getRestarts().findGap(cursor).isEmpty());
     }
 
     @Test
