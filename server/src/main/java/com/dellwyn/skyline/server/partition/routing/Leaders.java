@@ -35,8 +35,8 @@ public final class Leaders {
 
     static final Duration RETRY_DELAY = Duration.ofMillis(30);
 
-    /** A node with an unanswered poll is polled again after this time. The earlier poll stays open. */
-    private static final Duration POLL_REPEAT_DELAY = Duration.ofSeconds(1);
+    /** A poll that is unanswered for this time stays open, and the next follows {@link #MAX_POLL_DELAY} later. */
+    private static final Duration SLOW_POLL = Duration.ofSeconds(1);
 
     /** No claim arrives over a link with a longer round trip, so this is as long as {@link #UNREACHABLE_NANOS}. */
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(2_500);
@@ -118,7 +118,7 @@ public final class Leaders {
             leadership.lastReportNanos = nowNanos;
             for (int nodeId : views.get().getReplicaNodeIds(partition)) {
                 if (nowNanos - nextPollNanosByNode.getOrDefault(nodeId, nowNanos) >= 0) {
-                    nextPollNanosByNode.put(nodeId, nowNanos + POLL_REPEAT_DELAY.toNanos());
+                    nextPollNanosByNode.put(nodeId, nowNanos + SLOW_POLL.toNanos() + MAX_POLL_DELAY.toNanos());
                     nodeIds.add(nodeId);
                 }
             }
@@ -208,7 +208,9 @@ public final class Leaders {
         long nowNanos = runtime.getMonotonicNs();
         long delayNanos = Math.clamp(
                 ROUND_TRIPS_BETWEEN_POLLS * (nowNanos - startNanos), RETRY_DELAY.toNanos(), MAX_POLL_DELAY.toNanos());
-        nextPollNanosByNode.put(nodeId, nowNanos + delayNanos);
+        if (nowNanos - startNanos < SLOW_POLL.toNanos()) {
+            nextPollNanosByNode.put(nodeId, nowNanos + delayNanos);
+        }
         claims.getTermsMap().forEach((partition, term) -> {
             Leadership leadership = leaderships.computeIfAbsent(partition, _ -> new Leadership());
             if (term >= leadership.term) {
