@@ -112,7 +112,9 @@ public final class Formats {
             case FormatTwo.VERSION -> FormatTwo.applyUpdate(row, update, command.getTimeMs(), ageMs);
             case FormatThree.VERSION -> UpdateRules.correctAndMerge(row, update, command.getTimeMs(), ageMs);
             case FormatFour.VERSION -> UpdateRules.applyUpdate(row, update, command.getTimeMs(), ageMs);
-            default -> WrongTimeMarks.applyUpdate(row, update, command.getTimeMs(), ageMs);
+            default ->
+                PositionExpiry.importExpiry(
+                        WrongTimeMarks.applyUpdate(row, update, command.getTimeMs(), ageMs), update);
         };
     }
 
