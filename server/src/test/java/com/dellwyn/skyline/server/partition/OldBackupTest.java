@@ -108,7 +108,8 @@ class OldBackupTest {
     void evictedRemovalHoldsInAClusterThatWasRestoredSince() {
         expireRemovals(25_500);
         UpdateBatch.Builder newBackup = UpdateBatch.newBuilder().setSessionId(1);
-        for (Update line : exportFleet()) {
+        for (byte[] row : partition.state.captureExpiredRemovals()) {
+            Update line = RowMessages.toUpdate(row);
             newBackup.addOperations(Operation.newBuilder()
                     .setTruckId(line.getTruckIdBytes())
                     .setGrant(Grant.newBuilder().setEpoch(1))
@@ -175,6 +176,54 @@ class OldBackupTest {
 
         assertThat(partition.state.getByteCount()).isEqualTo(byteCount);
         assertThat(exportFleet()).isEqualTo(backup);
+    }
+
+    /** An expiry changes no time, so the two lines tie. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expiryOfAPositionIsRestoredInEitherOrder(boolean importsNewerFirst) {
+        applyUpdate(TRUCK);
+        Update older = exportRow();
+        Update newer = older.toBuilder().setExpired(true).build();
+        partition = new SimulatedPartition(0);
+
+        (importsNewerFirst ? List.of(newer, older) : List.of(older, newer)).forEach(this::importRow);
+
+        assertThat(exportRow()).isEqualTo(newer);
+        assertThat(partition.frames.getLast().trucks()).isEmpty();
+        assertThat(importRow(newer)).isEqualTo(Outcome.SUPERSEDED);
+    }
+
+    @Test
+    void exportedExpiryExpiresNoOtherPosition() {
+        applyUpdate(TRUCK.toBuilder().setTimeMs(5).build());
+        Update expired = exportRow().toBuilder().setExpired(true).build();
+        for (FieldUpdate.Builder stored : List.of(
+                TRUCK.toBuilder().setTimeMs(6),
+                TestUpdates.createStoredTruck(-91).toBuilder().setTimeMs(5))) {
+            partition = new SimulatedPartition(0);
+            applyUpdate(stored.build());
+
+            assertThat(importRow(expired)).isEqualTo(Outcome.SUPERSEDED);
+            assertThat(exportRow().getExpired()).isFalse();
+        }
+    }
+
+    @Test
+    void importedExpiredRemovalsLoseTheirRowsBeforeTheNextRegularScan() {
+        expireRemovals(100);
+        List<Update> backup = exportFleet();
+        partition = new SimulatedPartition(0);
+        RowCollector collector = new RowCollector(partition, new SimulatedFleet(1));
+        collector.expireTombstones(1);
+
+        backup.forEach(this::importRow);
+        partition.advanceAge(Duration.ofMillis(1));
+        collector.expireImportedRemovals(1);
+
+        assertThat(partition.state.getTrucks().getRowCount()).isZero();
+        assertThat(partition.state.getDueTombstoneFlag()).isFalse();
+        assertThat(exportFleet()).containsExactlyInAnyOrderElementsOf(backup);
     }
 
     /** The first row then has a negative stored age. */

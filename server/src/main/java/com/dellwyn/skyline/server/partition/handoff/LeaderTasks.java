@@ -159,6 +159,7 @@ public final class LeaderTasks {
         planner.setFullTargets(Set.copyOf(fullTargetDeadlinesMs.keySet()));
         planner.planHandoff(views.get(), busyTargets)
                 .ifPresent(plan -> startForTarget(plan.target(), () -> moveRows(plan)));
+        collector.expireImportedRemovals(views.get().getPartitionCount());
     }
 
     /**

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,9 @@ public final class RowCollector {
 
     private final LedPartition local;
     private final RemotePartitions remotes;
+
+    /** The state's flag, from the first scan on, so that polling it needs no task on the group's thread. */
+    private volatile AtomicBoolean hasDueTombstones = new AtomicBoolean();
 
     public RowCollector(LedPartition local, RemotePartitions remotes) {
         this.local = local;
@@ -79,8 +83,11 @@ public final class RowCollector {
 
     /** Deletes the tombstones past retention whose directory is this partition. Handoff brings the others there. */
     public void expireTombstones(int partitionCount) {
-        AgedRows trucks =
-                local.readState(state -> new AgedRows(state.getTrucks().openView(), state.getAgeMs()));
+        AgedRows trucks = local.readState(state -> {
+            hasDueTombstones = state.getDueTombstoneFlag();
+            hasDueTombstones.set(false);
+            return new AgedRows(state.getTrucks().openView(), state.getAgeMs());
+        });
         List<Ownership> expired = selectRows(
                 trucks.view(),
                 row -> Directory.isExpiredTombstone(row, trucks.ageMs())
@@ -89,6 +96,13 @@ public final class RowCollector {
         for (List<Ownership> batch : Lists.partition(expired, MAX_ROWS_PER_ENTRY)) {
             local.commitCommand(Command.newBuilder()
                     .setExpireTombstones(ExpireTombstones.newBuilder().addAllTrucks(batch)));
+        }
+    }
+
+    /** Scans only if expired removals were imported since the last scan. As rows, they take several times their memory. */
+    public void expireImportedRemovals(int partitionCount) {
+        if (hasDueTombstones.get()) {
+            expireTombstones(partitionCount);
         }
     }
 

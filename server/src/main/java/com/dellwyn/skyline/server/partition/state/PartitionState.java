@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one partition. Deterministic and single-threaded, with no clock or I/O. */
@@ -39,6 +40,7 @@ public final class PartitionState {
     private final Directory directory;
     private final Restarts restarts = new Restarts();
     private final Map<Integer, Long> dependencies = new TreeMap<>();
+    private final AtomicBoolean hasDueTombstones = new AtomicBoolean();
     private long sequence;
     private long ageMs;
     private long upgradeAgeMs;
@@ -316,6 +318,11 @@ public final class PartitionState {
         return false;
     }
 
+    /** Returns the flag that an import sets with each row that is past retention. A scan clears it. It is not replicated. */
+    public AtomicBoolean getDueTombstoneFlag() {
+        return hasDueTombstones;
+    }
+
     private void executeUpdates(
             Operation operation, boolean forbidsGrowth, Command command, BatchResult.Builder result, Effects effects) {
         ByteString id = operation.getTruckId();
@@ -358,6 +365,7 @@ public final class PartitionState {
                     // The next scan deletes this row. Without one, the truck's registration would never be deleted.
                     next = next.clone();
                     Rows.setStoredAgeMs(next, ageMs - Directory.TOMBSTONE_RETENTION_MS);
+                    hasDueTombstones.set(true);
                 }
             } else if (next != row && UpdateRules.precedesEvictionFence(row, update)) {
                 result.addOutcomes(Outcome.BACKUP_TOO_OLD);
