@@ -21,7 +21,7 @@ The log vouches for the renamed files: one whose sequences have another base is 
 
 **Impossible** for an unlabelled file that was there before the upgrade, if the two logs have the same base, both began in 0.1.0, or either was force-recovered. Its bytes could be this cluster's own, and the entries to compare them with may be compacted. It expires 11 minutes after the start.
 
-**Fixed** for a log in the range of forced recoveries, which a model found by the code. Its sequences no longer show its base, and only the skipped range above the base was refused, so a cursor of a lower base read the feed from its start. A gap's first sequence still shows the base, and `Restarts.findGap` now compares with it, at no cost in stored data. That lasts for 1,000 restarts, as the gaps do. A cursor of another log in the same range, and a `min_cut`, are still not recognized. `RestartsTest.logInTheRecoveryRangeRefusesCursorsOfOtherBases` shows it.
+**Fixed** for a log in the range of forced recoveries, which a model found by the code. Its sequences no longer show its base, and only the skipped range above the base was refused, so the partition served a cursor of a lower base from the start of its feed. The gateway refuses such a page unless it ends in that range. In two setups of one real node it always did, so only the unit test showed the defect. A gap's first sequence still shows the base, and `Restarts.findGap` now compares with it, at no cost in stored data. That lasts for 1,000 restarts, as the gaps do. A cursor of another log in the same range, and a `min_cut`, are still not recognized. `RestartsTest.logInTheRecoveryRangeRefusesCursorsOfOtherBases` shows it.
 
 **Cost.** 41 bytes per segment and 38 per snapshot. Version 0.2.0 cannot read the new record. One rename per feed file at the upgrade, after which 0.4.0 does not find them, and a read of each feed's first file per start.
 
