@@ -21,20 +21,19 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A client of one cluster. Thread-safe. Calls block, fail over between the gateways until the timeout expires, and
@@ -44,12 +43,13 @@ public final class SkylineClient implements AutoCloseable {
     private final ClientOptions options;
     private final GatewayPool gateways;
 
-    /** Those of closed writers. Reusing them keeps down the number of writers that partitions remember. */
-    private final Queue<UpdateNumbers> idleNumbers = new ConcurrentLinkedQueue<>();
+    /**
+     * Those of closed writers. Reusing them keeps down the number of writers that partitions remember. The last is reused
+     * first, because only its {@code writer_id} can cancel the updates that it has abandoned.
+     */
+    private final Queue<UpdateNumbers> idleNumbers = Collections.asLifoQueue(new ConcurrentLinkedDeque<>());
 
-    /** Those of the thread's last writer, if an update of it failed but may still apply. Only they can cancel that update. */
-    @SuppressWarnings("ThreadLocalUsage") // A writer id belongs to one client.
-    private final ThreadLocal<@Nullable UpdateNumbers> reservedNumbers = new ThreadLocal<>();
+    private final SharedWriter sharedWriter = new SharedWriter(this::openWriter);
 
     private final Set<PackedStream> streams = ConcurrentHashMap.newKeySet();
 
@@ -69,28 +69,13 @@ public final class SkylineClient implements AutoCloseable {
 
     /** Opens a writer for a stream of updates. Close it before the client. */
     public UpdateWriter openWriter() {
-        UpdateNumbers reserved = reservedNumbers.get();
-        reservedNumbers.remove();
-        UpdateNumbers numbers =
-                reserved != null ? reserved : Objects.requireNonNullElseGet(idleNumbers.poll(), UpdateNumbers::new);
-        return new UpdateWriter(options, gateways, numbers, () -> releaseNumbers(numbers));
-    }
-
-    private void releaseNumbers(UpdateNumbers numbers) {
-        if (numbers.hasAbandonedUpdates() && reservedNumbers.get() == null) {
-            reservedNumbers.set(numbers);
-        } else {
-            idleNumbers.add(numbers);
-        }
+        UpdateNumbers numbers = Objects.requireNonNullElseGet(idleNumbers.poll(), UpdateNumbers::new);
+        return new UpdateWriter(options, gateways, numbers, () -> idleNumbers.add(numbers));
     }
 
     /** Applies any number of updates as {@link UpdateWriter} does, and returns their results in order. */
     public List<UpdateResult> applyUpdates(List<Update> updates) {
-        try (UpdateWriter writer = openWriter()) {
-            List<CompletableFuture<UpdateResult>> futures =
-                    updates.stream().map(writer::submit).toList();
-            return futures.stream().map(CompletableFuture::join).toList();
-        }
+        return sharedWriter.applyUpdates(updates);
     }
 
     /** Opens a connection for standing queries with their current answers. */

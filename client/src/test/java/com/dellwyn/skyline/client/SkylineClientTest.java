@@ -63,11 +63,14 @@ final class SkylineClientTest {
             healthy.updateHandler = _ -> UpdateResponse.newBuilder()
                     .addResults(UpdateResult.newBuilder().setApplied(true))
                     .build();
-            List<Callable<Boolean>> calls = List.of(
-                    () -> client.querySkyline(QUERY).equals(ANSWER),
-                    () -> client.applyUpdates(List.of(Update.getDefaultInstance()))
-                            .getFirst()
-                            .getApplied());
+            List<Callable<Boolean>> calls =
+                    List.of(() -> client.querySkyline(QUERY).equals(ANSWER), () -> {
+                        try (UpdateWriter writer = client.openWriter()) {
+                            return writer.submit(Update.getDefaultInstance())
+                                    .join()
+                                    .getApplied();
+                        }
+                    });
             try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
                 for (Future<Boolean> result : threads.invokeAll(Collections.nCopies(4, calls).stream()
                         .flatMap(List::stream)

@@ -340,16 +340,25 @@ final class UpdateWriterTest {
     }
 
     @Test
-    void threadKeepsTheWriterIdOfItsAbandonedUpdateWhileOthersWrite() {
+    void callsOfAllThreadsKeepTheWriterIdOfAnAbandonedUpdate() {
         try (var client = new SkylineClient(options.setAttemptTimeout(Duration.ofMinutes(2)))) {
+            UpdateWriter otherWriter = client.openWriter();
+            client.openWriter().close();
+            otherWriter.close();
             long writerId = abandonUpdate(client);
-            List<UpdateRequest> requests = recordRequests();
-            try (UpdateWriter _ =
-                    CompletableFuture.supplyAsync(client::openWriter).join()) {
-                applyOne(client);
-            }
+            List<Long> writerIds = new CopyOnWriteArrayList<>();
+            gateway.updateHandler = request -> {
+                writerIds.add(request.getWriterId());
+                await().until(() -> writerIds.size() == 2);
+                return createResponse(request, _ -> "");
+            };
 
-            assertThat(requests).extracting(UpdateRequest::getWriterId).containsExactly(writerId);
+            CompletableFuture<Error> first = CompletableFuture.supplyAsync(() -> applyOne(client));
+            await().until(() -> writerIds.size() == 1);
+            client.applyUpdates(List.of(createUpdate("B")));
+            first.join();
+
+            assertThat(writerIds).containsExactly(writerId, writerId);
         }
     }
 
