@@ -18,7 +18,10 @@ A third tester, a model, broke both directions: `"123 Main St⏎Chicago, IL, 606
 Now two valid lines must have the header's width, or one must take a number, a time or a flag from between the quotes. A line that is too wide is read with its excess in the quoted column. A further tester showed that `"Via Roma, 12⏎Milano, 20121"` before a price was still refused. So a line whose quoted separators were all followed by a space counted as text, unless the header was written that way too.
 
 That rule brought the bug back in 0.4.0, as a model tester showed: one such line was enough, so `"Big Red, day cab` hid the row below it, and the header says nothing about the padding of rows. Now the whole row is judged. It is text only if
-white space follows every separator in its multi-line cells, and no separator between its cells. The parser trims cells, so `CsvRows` keeps the unparsed text of such rows.
+white space follows every separator in its multi-line cells, and fewer than half of those between its cells. The parser trims cells, so `CsvRows` keeps the unparsed text of such rows.
+A further model tester hid a padded row below an unpadded one, so text may also give no line more than one value. One padded value in a short line is no evidence, as in `"Dock 4, 12`.
+
+An enclosed row that is itself invalid stays text: the file is valid CSV, and has no second valid reading.
 `"PO 12,345⏎Weight 42,000"` in that column stays ambiguous, and is refused.
 
 ## Cost

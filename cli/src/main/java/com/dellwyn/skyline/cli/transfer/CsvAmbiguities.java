@@ -45,13 +45,14 @@ final class CsvAmbiguities {
     /**
      * Returns whether a quoted cell spans lines of which at least two are valid rows without the quotes. Ids and addresses
      * may hold line breaks and separators, so two such lines must have the header's width, or one must take a number, a
-     * time or a flag from between the quotes.
+     * time or a flag from between the quotes. A cell is prose if white space follows each of its separators, unlike those
+     * between the cells, and it gives no line more than one value.
      *
      * @param source the row as it is written in the file, if it spans lines
      */
     boolean hasEnclosedRows(List<String> cells, String source) {
         int quotedIndex = Iterables.indexOf(cells, LINE_BREAKS::matchesAnyOf);
-        if (quotedIndex < 0 || isProse(cells, source)) {
+        if (quotedIndex < 0) {
             return false;
         }
         int width = header.names().size();
@@ -60,6 +61,9 @@ final class CsvAmbiguities {
         int validCount = 0;
         int fullWidthCount = 0;
         boolean hasQuotedValue = false;
+        boolean isPadded = isPadded(cells, source);
+        boolean isProse = !isPadded
+                && cells.stream().filter(LINE_BREAKS::matchesAnyOf).noneMatch(unpaddedSeparator.asPredicate());
         for (List<LineCell> line : splitIntoLines(cells)) {
             List<LineCell> row = line;
             if (line.size() > width && quotedIndex < width && !isValidLine(line)) {
@@ -71,10 +75,14 @@ final class CsvAmbiguities {
             if ((allowsShortRows || row.size() >= width) && isValidLine(row)) {
                 validCount++;
                 fullWidthCount += line.size() == width ? 1 : 0;
-                hasQuotedValue |= hasQuotedValue(row);
+                List<String> values = listQuotedValues(row);
+                boolean mayBeHouseNumber =
+                        !isPadded && values.size() == 1 && values.getFirst().startsWith(" ") && line.size() < width;
+                hasQuotedValue |= !values.isEmpty() && !mayBeHouseNumber;
+                isProse &= values.size() <= 1;
             }
         }
-        return fullWidthCount >= 2 || (validCount >= 2 && hasQuotedValue);
+        return !isProse && (fullWidthCount >= 2 || (validCount >= 2 && hasQuotedValue));
     }
 
     /**
@@ -138,31 +146,28 @@ final class CsvAmbiguities {
         return lines;
     }
 
-    /**
-     * Returns whether white space follows every separator in the multi-line cells, and none between the cells. Enclosed
-     * rows would have separators like those between the cells.
-     */
-    private boolean isProse(List<String> cells, String source) {
-        long paddedCount = 0;
-        for (String cell : cells) {
-            if (LINE_BREAKS.matchesAnyOf(cell)
-                    && unpaddedSeparator.matcher(cell).find()) {
-                return false;
-            }
-            paddedCount += paddedSeparator.matcher(cell).results().count();
-        }
-        return paddedSeparator.matcher(source).results().count() == paddedCount;
+    /** Returns whether a space follows at least half of the separators between {@code cells}. */
+    private boolean isPadded(List<String> cells, String source) {
+        long paddedCount = countPaddedSeparators(source)
+                - cells.stream().mapToLong(this::countPaddedSeparators).sum();
+        return 2 * paddedCount >= cells.size() - 1;
+    }
+
+    private long countPaddedSeparators(String text) {
+        return paddedSeparator.matcher(text).results().count();
     }
 
     private boolean isValidLine(List<LineCell> row) {
         return parseRowInRange(row.stream().map(LineCell::text).toList()) != null;
     }
 
-    private boolean hasQuotedValue(List<LineCell> row) {
+    private List<String> listQuotedValues(List<LineCell> row) {
         return IntStream.range(0, row.size())
-                .anyMatch(index -> row.get(index).isQuoted()
+                .filter(index -> row.get(index).isQuoted()
                         && !holdsFreeText(index)
-                        && !row.get(index).text().isBlank());
+                        && !row.get(index).text().isBlank())
+                .mapToObj(index -> row.get(index).text())
+                .toList();
     }
 
     private int countSeparatorsOfLastLine(String cell) {

@@ -61,6 +61,8 @@ final class DamagedFileTest {
                 "truck_id,address,price,lat,lon/A,\"Via Roma, 12/Milano, 20121\",2.1,45.4,9.1/B,Yard,2,45.5,9.2/",
                 "truck_id,address,price/A,Yard,2/B,\"Via Roma, 12,/Milano, 20121\",2.1",
                 "truck_id,address,price/\"A\",\"Via Roma, 12/Milano, 20121\",\"2.1\"/B,Yard,2/",
+                "truck_id,notes,price,lat,lon/A,\"Dock 4, 12/Load 42,000 lb\",2.1,41.5,-87.5/B,x,2,41,-87/",
+                "truck_id,address,price,driver/A,\"Via Roma, 12/Milano, 20121\",2.1, Rossi/B,x,2,a/",
                 "truck_id,price,notes/A,2,\"Call first/Doors 3, 4, 5\"/B,2,/"
             })
     void readsValidRowsThatResembleHeadersOrEnclosedRows(String text) throws IOException {
@@ -209,6 +211,7 @@ final class DamagedFileTest {
                 "truck_id,notes,price,rating/A,\"call,2/B,53\",3,4/",
                 "truck_id, notes, price/A, \"call, 2/B, 53\", 3/",
                 "truck_id,notes,price/A, \"call, 2/B, 53\", 3/",
+                "truck_id,price,lat,lon,notes/A,2,41.5,-87.5,\"call first/B, 3, 42.5, -87.5, trailer 53\"/",
                 "truck_id,price,notes/A, 2, \"call/B, 3, 53\"",
                 "truck_id,price,lat,lon,notes/A,2,41.5,-87.5,\"Big Red, day cab/B,3,42.5,-87.5,trailer 53\"/",
                 "truck_id,notes,price,lat,lon/A,\"call,2,41.5,-87.5/B, 53\",3,42.5,-87.5/",
