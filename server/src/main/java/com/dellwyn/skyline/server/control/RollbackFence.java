@@ -2,6 +2,7 @@ package com.dellwyn.skyline.server.control;
 
 import com.dellwyn.skyline.server.cluster.StateView;
 import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.Epoch;
 import com.dellwyn.skyline.server.proto.GroupPlacement;
 import com.dellwyn.skyline.server.proto.LocalStateResponse;
 import com.dellwyn.skyline.server.proto.Member;
@@ -213,15 +214,30 @@ final class RollbackFence {
                 .toList();
         boolean isRefused = !movedGroupIds.isEmpty()
                 && (state.getMergeBaseVersion() >= view.getVersion()
-                        || (!hasKnownControlMajority(state)
-                                && !StateView.getHostNodeIds(state.getControlGroup()).stream()
-                                        .allMatch(this::isKnownNode)));
+                        || !(hasKnownControlGroup(state) || continuesConfirmedEpoch(state)));
         if (isRefused) {
             refusalLog.warn(
                     "This node has run on a restored copy, and does not follow a state that has moved partitions %s, which may have acknowledged updates here. Start the other restored nodes, and stop the later ones. If that state is the intended one, move this data_dir aside and restart this node"
                             .formatted(movedGroupIds));
         }
         return isRefused;
+    }
+
+    /** Returns whether the control group of {@code state} cannot work without a node that the view lists. */
+    private boolean hasKnownControlGroup(ClusterState state) {
+        List<Integer> hostIds = StateView.getHostNodeIds(state.getControlGroup());
+        List<Integer> knownIds = StateView.getHostNodeIds(views.get().getState().getControlGroup());
+        // One round can admit a node and add it to the control group, in which it is no majority.
+        boolean addsOneHost = hostIds.containsAll(knownIds) && hostIds.size() == knownIds.size() + 1;
+        return addsOneHost || hasKnownControlMajority(state) || hostIds.stream().allMatch(this::isKnownNode);
+    }
+
+    /** An abandoned history lacks the epoch of a control leader that has confirmed the view of this process. */
+    private boolean continuesConfirmedEpoch(ClusterState state) {
+        List<Epoch> epochs = views.get().getState().getEpochsList();
+        return views.isViewConfirmed()
+                && !epochs.isEmpty()
+                && state.getEpochsList().contains(epochs.getLast());
     }
 
     private boolean hasMovedWithoutReplica(GroupPlacement known, GroupPlacement offered) {
