@@ -9,6 +9,11 @@
 **Fix.** Every use of the clock looks for a step, and requests new samples at once. Until a majority is new, a leader proposes no updates, and a gateway answers `UNAVAILABLE` instead of `INVALID_ARGUMENT`.
 A sample whose request precedes the step is dropped. The wait ends after 1.5 s, and further steps do not extend it.
 
-**Cost.** A step of over 1 s delays a leader's writes by one round trip. A node that reaches at most one of three clocks in those 1.5 s keeps the old median until it reaches another.
+That was incomplete, as a second tester, also a model, showed: when three nodes resumed 2 s apart, 12 to 17 of 100 bookings were undone. The requests timed out after 1 s and were repeated only after 5 s, so the old median returned.
+Outdated samples are now requested at every check. While they are the majority after a forward step and the wait, they count neither in the median nor in the report to other nodes. A backward step is no suspension, so it keeps them.
+A wait without a limit was rejected: two failed replicas of partition 0 would block the writes of other partitions.
 
-**Tests.** `ClusterTimeTest.suspensionCausesNoPermanentRefusalAndNoOldTime`. `clockThatKeepsSteppingWhileANodeIsDownBlocksNoUpdate` guards against a wait that never ends.
+**Cost.** A step of over 1 s delays a leader's writes by one round trip. A node whose clock steps forward wrongly while it reaches no majority of the clocks for over 1.5 s uses that clock until it reaches them. From its own clocks it cannot tell that from a suspension.
+A node that is down is asked twice a second after a step, instead of every 5 s.
+
+**Tests.** `ClusterTimeTest.suspensionCausesNoPermanentRefusalAndNoOldTime`, `nodeThatResumesBeforeTheOthersUsesNoOldTime` and `wrongStepWhileTheOthersArePausedHasNoEffectAfterTheirResume`. `clockThatKeepsSteppingWhileANodeIsDownBlocksNoUpdate` guards against a wait that never ends.

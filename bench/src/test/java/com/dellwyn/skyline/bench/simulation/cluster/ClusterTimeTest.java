@@ -91,6 +91,64 @@ final class ClusterTimeTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void nodeThatResumesBeforeTheOthersUsesNoOldTime(int nodeId) {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+            ClusterNode gateway = cluster.getNode(nodeId);
+            applyUpdate(simulation, gateway, createTruck("B"));
+            setOthersPaused(cluster, nodeId, true);
+            cluster.machines.forEach(machine -> machine.getProcess().shiftWallClock(Duration.ofMinutes(10)));
+            simulation.runFor(Duration.ofMillis(2_200));
+            long nowMs = gateway.process.getWallTime().toEpochMilli();
+            UpdateRequest current = UpdateRequest.newBuilder()
+                    .addUpdates(createTruck("A").setObservedAtMs(nowMs))
+                    .build();
+
+            setOthersPaused(cluster, nodeId, false);
+            // The partition may have no leader yet.
+            assertThat(awaitResult(simulation, gateway.getFleet().applyUpdates(current))
+                            .getResults(0))
+                    .matches(result ->
+                            result.getApplied() || result.getError().getCode().equals("UNAVAILABLE"));
+            simulation.runFor(Duration.ofMillis(1_500));
+            applyUpdate(simulation, gateway, createTruck("B").setAvailable(false));
+
+            UpdateRequest older = UpdateRequest.newBuilder()
+                    .addUpdates(createTruck("B").setAvailable(true).setObservedAtMs(nowMs - 10_000))
+                    .build();
+            assertThat(awaitResult(simulation, gateway.getFleet().applyUpdates(older))
+                            .getResults(0))
+                    .matches(result -> !result.getApplied() && !result.hasError());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {86_400, -86_400})
+    void wrongStepWhileTheOthersArePausedHasNoEffectAfterTheirResume(int offsetSeconds) {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedCluster cluster = startCluster(simulation, TTL_SECONDS);
+            ClusterNode gateway = cluster.getNode(1);
+            setOthersPaused(cluster, 1, true);
+            gateway.process.shiftWallClock(Duration.ofSeconds(offsetSeconds));
+            simulation.runFor(Duration.ofMillis(2_200));
+            setOthersPaused(cluster, 1, false);
+            simulation.runFor(Duration.ofMillis(offsetSeconds > 0 ? 100 : 0));
+            long nowMs = cluster.getNode(2).process.getWallTime().toEpochMilli();
+
+            CompletableFuture<UpdateResponse> response = gateway.getFleet()
+                    .applyUpdates(UpdateRequest.newBuilder()
+                            .addUpdates(createTruck("A").setObservedAtMs(nowMs))
+                            .addUpdates(createTruck("B").setObservedAtMs(nowMs + 3_600_000))
+                            .build());
+
+            assertThat(awaitResult(simulation, response).getResultsList())
+                    .extracting(result -> result.getError().getCode())
+                    .containsExactly("", "INVALID_ARGUMENT");
+        });
+    }
+
     /** After an hour a partition may have forgotten that it executed the batch. */
     @Test
     void gatewayResendsNoBatchAfterALongSuspension() {
@@ -186,6 +244,12 @@ final class ClusterTimeTest {
             }
             assertExpired(simulation, cluster);
         });
+    }
+
+    private static void setOthersPaused(SimulatedCluster cluster, int nodeId, boolean isPaused) {
+        cluster.machines.stream()
+                .filter(machine -> machine.getNodeId() != nodeId)
+                .forEach(machine -> machine.getProcess().setPaused(isPaused));
     }
 
     private static void assertExpired(Simulation simulation, SimulatedCluster cluster) {

@@ -5,6 +5,7 @@ import com.dellwyn.skyline.server.proto.partition.WallTime;
 import com.dellwyn.skyline.server.proto.partition.WallTimeRequest;
 import com.dellwyn.skyline.server.runtime.NodeRuntime;
 import com.dellwyn.skyline.server.runtime.TaskGuard;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,6 +40,10 @@ public final class ClusterClock {
     private long resampleDeadlineMs = Long.MIN_VALUE;
     private long nextSampleMs = Long.MIN_VALUE;
     private long sampledLocalOffsetMs;
+
+    /** The local wall clock minus the monotonic clock, before the step that outdated a majority of the samples. */
+    private long preStepLocalOffsetMs;
+
     private long stepCount;
 
     public ClusterClock(Peers peers, Supplier<ClusterView> views, ScheduledExecutorService executor) {
@@ -62,13 +67,13 @@ public final class ClusterClock {
     /** Returns whether the local clock has stepped, and only new samples can tell a wrong clock from a suspension. */
     public synchronized boolean isResampling() {
         detectStep();
-        return outdatedNodeIds.size() > Math.max(1, offsetsMs.size() / 2)
-                && runtime.getMonotonicMs() < resampleDeadlineMs;
+        return isMajorityOutdated() && runtime.getMonotonicMs() < resampleDeadlineMs;
     }
 
     public synchronized long getTimeMs() {
         long localMs = runtime.getWallTime().toEpochMilli();
-        List<Long> sortedMs = offsetsMs.values().stream().sorted().toList();
+        Map<Integer, Long> samplesMs = isResampling() ? offsetsMs : selectUsableOffsetsMs();
+        List<Long> sortedMs = samplesMs.values().stream().sorted().toList();
         if (sortedMs.size() < 2) {
             return localMs;
         }
@@ -84,8 +89,20 @@ public final class ClusterClock {
         long monotonicMs = runtime.getMonotonicMs();
         WallTime.Builder report =
                 WallTime.newBuilder().setTimeMs(runtime.getWallTime().toEpochMilli());
-        offsetsMs.forEach((nodeId, offsetMs) -> report.putSampledTimesMs(nodeId, monotonicMs + offsetMs));
+        selectUsableOffsetsMs().forEach((nodeId, offsetMs) -> report.putSampledTimesMs(nodeId, monotonicMs + offsetMs));
         return report.build();
+    }
+
+    private boolean isMajorityOutdated() {
+        return outdatedNodeIds.size() > Math.max(1, offsetsMs.size() / 2);
+    }
+
+    /** A forward step may be a suspension, so a majority of samples from before it must not overrule the local clock. */
+    private Map<Integer, Long> selectUsableOffsetsMs() {
+        detectStep();
+        return isMajorityOutdated() && sampledLocalOffsetMs - preStepLocalOffsetMs > TOLERANCE_MS
+                ? Maps.filterKeys(offsetsMs, nodeId -> !outdatedNodeIds.contains(nodeId))
+                : offsetsMs;
     }
 
     /** A step of the local clock makes all samples due, because the other clocks may have stepped with it. */
@@ -95,6 +112,7 @@ public final class ClusterClock {
         if (Math.abs(localOffsetMs - sampledLocalOffsetMs) <= TOLERANCE_MS) {
             return;
         }
+        long previousLocalOffsetMs = sampledLocalOffsetMs;
         sampledLocalOffsetMs = localOffsetMs;
         nextSampleMs = Long.MIN_VALUE;
         stepCount++;
@@ -104,6 +122,7 @@ public final class ClusterClock {
         // A clock that keeps stepping must not extend the wait for nodes that are down.
         if (outdatedNodeIds.size() <= offsetsMs.size() / 2) {
             resampleDeadlineMs = nowMs + START_TIMEOUT_MS;
+            preStepLocalOffsetMs = previousLocalOffsetMs;
         }
         outdatedNodeIds.addAll(offsetsMs.keySet());
         TaskGuard.scheduleTask(executor, 0, this::requestDueSamples);
@@ -125,7 +144,7 @@ public final class ClusterClock {
         }
         if (nowMs < nextSampleMs) {
             return nodeIds.stream()
-                    .filter(nodeId -> !offsetsMs.containsKey(nodeId))
+                    .filter(nodeId -> !offsetsMs.containsKey(nodeId) || outdatedNodeIds.contains(nodeId))
                     .toList();
         }
         nextSampleMs = nowMs + SAMPLE_INTERVAL_MS;
