@@ -8,6 +8,8 @@
 
 **Fix.** The start verifies each snapshot before the replay, and a corrupt one covers nothing. A log that starts at index 1 is kept. The group still counts as damaged, because the snapshot may have held later entries than the log.
 
+The first verification missed bytes after the last chunk and a wrong group id. A second tester, also a model, padded the file with zeros and lost all trucks again. The verification and the read now share `readChunks`.
+
 **Cost.** Each snapshot is read twice at a start.
 
-**Tests.** `SnapshotFilesTest.fileWithACorruptChunkCoversNoEntryAtTheStart`, `LogRecoveryTest.corruptSnapshotDiscardsNoLogThatStartsAtTheFirstEntry`.
+**Tests.** `SnapshotFilesTest.fileWithACorruptChunkCoversNoEntryAtTheStart` and `paddedOrRenamedFileCoversNoEntryAtTheStart`, `LogRecoveryTest.corruptSnapshotDiscardsNoLogThatStartsAtTheFirstEntry`.

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,9 +73,7 @@ public final class SnapshotFiles {
     /** The replay of the log skips the entries that a snapshot covers, which may be the only intact copy. */
     private void verifyChunks(Path file, FileChannel channel, RaftSnapshotHeader header) throws CorruptFileException {
         try {
-            for (int index = 0; index < header.getChunkCount(); index++) {
-                var _ = readBlock(file, channel);
-            }
+            readChunks(file, channel, header, _ -> {});
         } catch (CorruptFileException e) {
             throw e;
         } catch (IOException e) {
@@ -98,16 +97,8 @@ public final class SnapshotFiles {
         }
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
             RaftSnapshotHeader header = readHeader(file, channel);
-            if (header.getGroupId() != groupId) {
-                throw new CorruptFileException(file, "it belongs to group " + header.getGroupId());
-            }
             List<byte[]> chunks = new ArrayList<>();
-            while (chunks.size() < header.getChunkCount()) {
-                chunks.add(readBlock(file, channel));
-            }
-            if (channel.position() < channel.size()) {
-                throw new CorruptFileException(file, "bytes follow the last chunk at offset " + channel.position());
-            }
+            readChunks(file, channel, header, chunks::add);
             return Optional.of(new Snapshot(header, chunks));
         } catch (CorruptFileException e) {
             positions.remove(groupId);
@@ -188,6 +179,20 @@ public final class SnapshotFiles {
             throw new IOException(file + " has format version " + version + ", expected " + VERSION);
         }
         return RaftSnapshotHeader.parseFrom(readBlock(file, channel));
+    }
+
+    /** Reads and checks all that follows {@code header}. */
+    private void readChunks(Path file, FileChannel channel, RaftSnapshotHeader header, Consumer<byte[]> consumer)
+            throws IOException {
+        if (!file.equals(resolveFile(header.getGroupId(), SUFFIX))) {
+            throw new CorruptFileException(file, "it belongs to group " + header.getGroupId());
+        }
+        for (int index = 0; index < header.getChunkCount(); index++) {
+            consumer.accept(readBlock(file, channel));
+        }
+        if (channel.position() < channel.size()) {
+            throw new CorruptFileException(file, "bytes follow the last chunk at offset " + channel.position());
+        }
     }
 
     private byte[] readBlock(Path file, FileChannel channel) throws IOException {

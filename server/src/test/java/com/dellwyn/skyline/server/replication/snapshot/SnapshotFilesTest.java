@@ -71,6 +71,25 @@ class SnapshotFilesTest {
     }
 
     @Test
+    void paddedOrRenamedFileCoversNoEntryAtTheStart() throws IOException {
+        RaftSnapshotHeader header = RaftSnapshotHeader.newBuilder()
+                .setGroupId(GROUP_ID)
+                .setPosition(Positions.of(3, 1_000))
+                .setChunkCount(1)
+                .build();
+        Disk disk = StorageOptions.DEFAULT.disk();
+        new SnapshotFiles(directory, disk).writeSnapshot(new Snapshot(header, List.of(new byte[40])));
+        Path file = Disk.listFiles(directory, ".snapshot").getFirst();
+        byte[] intact = Files.readAllBytes(file);
+
+        Files.write(file, Arrays.copyOf(intact, 4_096));
+        assertThat(new SnapshotFiles(directory, disk).getPositions()).isEmpty();
+
+        Files.write(directory.resolve("group-6.snapshot"), intact);
+        assertThat(new SnapshotFiles(directory, disk).getPositions()).isEmpty();
+    }
+
+    @Test
     void corruptFileIsReportedOrYieldsTheWrittenSnapshot() throws IOException {
         SnapshotFiles files = new SnapshotFiles(directory, StorageOptions.DEFAULT.disk());
         Random contentRandom = new Random(1);
