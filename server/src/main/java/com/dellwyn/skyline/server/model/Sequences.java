@@ -103,6 +103,11 @@ public final class Sequences {
                 && !mayHaveMoved(Math.min(sequence, knownSequence), Math.max(sequence, knownSequence));
     }
 
+    /** Like {@link #isForeign}, but either sequence may be the one from after a forced recovery. */
+    public static boolean areOfDifferentLogs(long firstSequence, long secondSequence) {
+        return isForeign(firstSequence, secondSequence) && isForeign(secondSequence, firstSequence);
+    }
+
     private static boolean mayHaveMoved(long earlierSequence, long laterSequence) {
         return lacksBase(earlierSequence)
                 && getBase(laterSequence) >= BASE_SPACING * FIRST_DERIVED_BASE_INDEX

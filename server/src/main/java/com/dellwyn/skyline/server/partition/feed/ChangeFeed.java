@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.partition.feed;
 
 import com.dellwyn.skyline.server.cluster.AtomicFiles;
+import com.dellwyn.skyline.server.model.Sequences;
 import com.dellwyn.skyline.server.proto.partition.FeedPage;
 import com.dellwyn.skyline.server.replication.Disk;
 import io.grpc.Status;
@@ -57,6 +58,7 @@ public final class ChangeFeed {
     private long activeSinceNanos;
     private long expiredSequence;
     private volatile @Nullable IOException writeFailure;
+    private long knownSequence;
     private boolean hasCheckedLog;
     private boolean isClosed;
 
@@ -266,9 +268,10 @@ public final class ChangeFeed {
 
     /**
      * Deletes the segments whose sequences are of another log than the replica's {@code appliedSequence}. The names of files
-     * from before format 3 do not show that. Only the first call with a sequence does anything.
+     * from before format 3 do not show that. Only the first call with a sequence reads or deletes files.
      */
     public synchronized void deleteForeignSegments(long appliedSequence) {
+        knownSequence = appliedSequence;
         if (hasCheckedLog || appliedSequence == 0) {
             return;
         }
@@ -287,6 +290,11 @@ public final class ChangeFeed {
                 hasCheckedLog = false;
             }
         }
+    }
+
+    /** Compares {@code sequence} with the last argument of {@link #deleteForeignSegments}. */
+    synchronized boolean isOfAnotherLog(long sequence) {
+        return Sequences.areOfDifferentLogs(sequence, knownSequence);
     }
 
     public synchronized void closeFeed() {

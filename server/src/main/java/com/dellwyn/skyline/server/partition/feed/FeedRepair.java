@@ -49,6 +49,11 @@ public final class FeedRepair {
                     continue;
                 }
                 if (!page.getBlocks().isEmpty()) {
+                    // A source that has applied no entry yet has not checked its files.
+                    if (feed.isOfAnotherLog(page.getThrough())) {
+                        next = Math.min(next, page.getThrough());
+                        continue;
+                    }
                     runtime.parkThread(TimeUnit.SECONDS.toNanos(page.getBlocks().size()) / MAX_BYTES_PER_SECOND);
                     feed.fillGap(gap, page);
                     // A later segment may hide the end of the page, and be followed by another gap.

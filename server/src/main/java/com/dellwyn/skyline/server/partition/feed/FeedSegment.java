@@ -83,7 +83,7 @@ final class FeedSegment {
         }
         long sequence = startSequence == 0 ? getLastKnownSequence() : startSequence;
         // The file may be ahead of a replaying log, and from after its forced recovery.
-        return Sequences.isForeign(sequence, knownSequence) && Sequences.isForeign(knownSequence, sequence);
+        return Sequences.areOfDifferentLogs(sequence, knownSequence);
     }
 
     boolean hasIndexedBlockBetween(long after, long before) {

@@ -385,6 +385,22 @@ class ChangeFeedTest {
     }
 
     @Test
+    void repairCopiesNoBlockOfAnotherLog() throws IOException {
+        long foreignBase = 100_000_000_000L;
+        long base = 200_000_000_000L;
+        ChangeFeed source = openFeed("second");
+        addEntries(source, foreignBase, foreignBase + 10);
+        addEntries(source, base, base + 10);
+        feed.deleteForeignSegments(base + 10);
+
+        new FeedRepair(SystemRuntime.INSTANCE)
+                .fillGaps(feed, 0, base + 10, List.of(after -> source.readPage(after, Long.MAX_VALUE)));
+
+        assertThat(feed.readPage(foreignBase, Long.MAX_VALUE).getCoverage()).isEqualTo(FeedPage.Coverage.MISSING);
+        assertThat(readSequences(feed, base, base + 10)).isEqualTo(listSequences(base, base + 10));
+    }
+
+    @Test
     void fileFromAfterAForcedRecoveryIsKeptWhileTheLogReplaysEarlierEntries() {
         long start = Sequences.computeRecoverySequence(1_800_000_000_000L);
         addEntries(feed, start, start + 10);
