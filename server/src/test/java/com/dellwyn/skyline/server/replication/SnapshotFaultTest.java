@@ -1,6 +1,7 @@
 package com.dellwyn.skyline.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.dellwyn.skyline.server.replication.raft.RaftHost;
 import com.dellwyn.skyline.server.simulation.SeedRunner;
@@ -12,6 +13,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +103,34 @@ final class SnapshotFaultTest {
         });
     }
 
+    @Test
+    void leaderWhoseLogSegmentIsMissingStillCatchesUpAFollower() {
+        SeedRunner.runSeed(1, simulation -> {
+            SimulatedNetwork network = startNodes(simulation);
+            TestNode leader = awaitLeader(simulation, nodes);
+            TestNode follower = nodes.get((nodes.indexOf(leader) + 1) % nodes.size());
+            nodes.forEach(node -> network.blockLink(node.process.getNodeId(), follower.process.getNodeId()));
+            simulation.runFor(Duration.ofSeconds(5));
+            for (int index = 0; index < SNAPSHOT_INTERVAL_ENTRIES / 2; index++) {
+                leader.process.runAction(() -> {
+                    var _ = leader.replica.propose(ListStateMachine.encodeCommand(nextValue++, 8 << 10));
+                });
+                simulation.runFor(Duration.ofMillis(100));
+            }
+            assertThatNoException().isThrownBy(() -> {
+                List<Path> segments = Disk.listFiles(leader.directory.resolve("raft/log"), ".wal");
+                Files.delete(segments.stream().sorted().toList().get(1));
+            });
+
+            network.healLinks();
+            simulation.runFor(TIMEOUT);
+
+            assertThat(follower.stateMachine.getValues())
+                    .hasSize(SNAPSHOT_INTERVAL_ENTRIES / 2)
+                    .isEqualTo(leader.stateMachine.getValues());
+        });
+    }
+
     private SimulatedNetwork startNodes(Simulation simulation) {
         SimulatedNetwork network = new SimulatedNetwork(simulation);
         Consumer<SimulatedMachine> program = machine -> nodes.add(new TestNode(machine, network));
@@ -132,6 +163,7 @@ final class SnapshotFaultTest {
     private static final class TestNode {
         final ListStateMachine stateMachine = new ListStateMachine();
         final SimulatedProcess process;
+        final Path directory;
         final RaftHost host;
         final Replica<Long> replica;
         boolean blocksSnapshots;
@@ -139,6 +171,7 @@ final class SnapshotFaultTest {
 
         TestNode(SimulatedMachine machine, SimulatedNetwork network) {
             process = machine.getProcess();
+            directory = machine.getDisk().getDirectory();
             Disk disk = new Disk() {
                 @Override
                 public void sync(FileChannel file) throws IOException {

@@ -329,6 +329,10 @@ final class ReplicaLink implements Transport {
             if (!(e instanceof NoSuchFileException)) {
                 LOG.error("Group {} cannot read its log, and replaces it with a snapshot", group.getId(), e);
                 group.getSnapshotter().requestSnapshot();
+            } else if (request.getPreviousLogIndex() >= group.getState().log().snapshotIndex()) {
+                // A compaction deletes only entries that the snapshot covers.
+                LOG.warn("Group {} lacks log segment {}, and takes a snapshot", group.getId(), e.getMessage());
+                group.getSnapshotter().requestSnapshot();
             }
             offerSnapshot(followerNodeId, request.getQuerySequenceNumber(), request.getFlowControlSequenceNumber());
         }
