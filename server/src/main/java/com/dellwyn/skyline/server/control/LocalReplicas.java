@@ -16,6 +16,7 @@ import com.dellwyn.skyline.server.transport.PeerChannels;
 import com.google.common.collect.Sets;
 import io.grpc.BindableService;
 import io.grpc.Status;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -47,6 +48,9 @@ final class LocalReplicas {
     /** The groups that have state on disk, and that this process has not opened yet. */
     private final Set<Integer> unopenedGroupIds = ConcurrentHashMap.newKeySet();
 
+    /** By partition, why the last attempt to open its replica failed. */
+    private final Map<Integer, String> openFailures = new ConcurrentSkipListMap<>();
+
     /** The membership change or leadership transfer in progress, by group. */
     private final Map<Integer, CompletableFuture<?>> operations = new HashMap<>();
 
@@ -74,6 +78,7 @@ final class LocalReplicas {
         if (nodeCause != null) {
             return Optional.of(failures.setNodeCause(nodeCause).build());
         }
+        failures.putAllCausesByGroup(openFailures);
         replicas.forEach((groupId, replica) -> Optional.ofNullable(replica.getFailure())
                 .ifPresent(cause -> failures.putCausesByGroup(groupId, cause)));
         return failures.getCausesByGroupCount() == 0 ? Optional.empty() : Optional.of(failures.build());
@@ -102,7 +107,8 @@ final class LocalReplicas {
 
     /** Returns whether each replica has caught up, has copied its history, and is a voter, unless it is leaving its group. */
     boolean haveRejoined(StateView view) {
-        return (hasControlReplica() || !isAssigned(view, ReplicaHost.CONTROL_GROUP_ID))
+        return openFailures.isEmpty()
+                && (hasControlReplica() || !isAssigned(view, ReplicaHost.CONTROL_GROUP_ID))
                 && replicas.entrySet().stream()
                         .filter(entry -> isAssigned(view, entry.getKey()))
                         .allMatch(entry -> entry.getValue().isCaughtUp()
@@ -147,13 +153,30 @@ final class LocalReplicas {
                         ? controlFounderIds
                         : view.getPlacement(groupId).getInitialNodeIdsList();
                 if (!initialNodeIds.isEmpty()) {
-                    openReplica(groupId, initialNodeIds);
+                    openOrRecordFailure(groupId, initialNodeIds);
                 }
                 leavingMembers.put(
                         groupId,
                         view.getPlacement(groupId).getLeavingNodeIdsList().stream()
                                 .flatMap(id -> view.findMember(id).stream())
                                 .toList());
+            } else {
+                openFailures.remove(groupId);
+            }
+        }
+    }
+
+    /** A partition that cannot be opened must not stop the node's reports or its other replicas. */
+    private void openOrRecordFailure(int groupId, List<Integer> initialNodeIds) {
+        try {
+            openReplica(groupId, initialNodeIds);
+            openFailures.remove(groupId);
+        } catch (UncheckedIOException exception) {
+            if (groupId == ReplicaHost.CONTROL_GROUP_ID) {
+                throw exception;
+            }
+            if (openFailures.put(groupId, "the replica cannot be opened: " + exception.getCause()) == null) {
+                LOG.warn("Cannot open the replica of group {}; every poll retries", groupId, exception);
             }
         }
     }
