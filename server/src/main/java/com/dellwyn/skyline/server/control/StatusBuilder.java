@@ -47,7 +47,12 @@ final class StatusBuilder {
                                                 : "",
                                         report.getMember().getNodeId())));
         observation.getLiveReports().stream()
-                .filter(report -> report.getZoneLoadsList().stream().anyMatch(ZoneLoad::getLacksMemory))
+                .filter(report -> report.getZoneLoadsList().stream()
+                        .anyMatch(load -> load.getLacksMemory()
+                                && !state.getWarmingZonesList()
+                                        .contains(StateView.createAssignment(
+                                                load.getZone(),
+                                                report.getMember().getNodeId()))))
                 .forEachOrdered(report -> status.addProblems(
                         "Some queries wait or are refused, because node %d has no memory for their zones. Raise its heap_mb or add nodes."
                                 .formatted(report.getMember().getNodeId())));

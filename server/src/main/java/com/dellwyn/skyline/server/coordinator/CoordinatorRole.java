@@ -68,8 +68,14 @@ public final class CoordinatorRole implements AutoCloseable {
         return List.of(new Service(), zones.getStandbys());
     }
 
+    /** A warming zone reports a lack of memory although it has no client, because control waits for it. */
     public List<ZoneLoad> getLoads() {
-        return zones.getLoads();
+        List<ZoneKey> warmingKeys = services.views().get().getWarmingZones(services.nodeId());
+        return zones.listZones().stream()
+                .map(actor -> actor.lacksMemory() && warmingKeys.contains(actor.getKey())
+                        ? actor.getLoad().toBuilder().setLacksMemory(true).build()
+                        : actor.getLoad())
+                .toList();
     }
 
     /** Returns the heap usage of the zones. Does not block. */

@@ -60,20 +60,30 @@ final class ZoneBalancer {
         }
     }
 
-    /** Moves every shard whose coordinator is not assignable. */
-    void evacuateShards() {
+    /** Moves every shard whose coordinator is not assignable, if possible to a node that {@code hasMemory}. */
+    void evacuateShards(IntPredicate hasMemory) {
         for (Shard shard : shards) {
             if (!loads.containsKey(getOwnerId(shard))) {
-                moveShard(shard, findLeastLoadedId());
+                moveShard(
+                        shard,
+                        findLeastLoadedId(hasMemory)
+                                .or(() -> findLeastLoadedId(_ -> true))
+                                .orElseThrow());
             }
         }
     }
 
-    /** A node gets one warm shard at most, and only if it {@code acceptsWarmShard}. */
-    void balanceShards(IntPredicate acceptsWarmShard) {
-        Set<Integer> warmTargetIds = new HashSet<>();
+    /**
+     * Only a node that {@code hasMemory} gets shards. It gets one warm shard at most, and only if it {@code acceptsWarmShard}.
+     * Shards that do not fit on a node that {@code lacksMemory} move first, whatever the loads.
+     */
+    void balanceShards(IntPredicate hasMemory, IntPredicate acceptsWarmShard, IntPredicate lacksMemory) {
+        if (findLeastLoadedId(hasMemory).isEmpty()) {
+            return;
+        }
+        Set<Integer> warmTargetIds = moveShardsWithoutMemory(lacksMemory, hasMemory.and(acceptsWarmShard));
         while (true) {
-            int targetId = findLeastLoadedId();
+            int targetId = findLeastLoadedId(hasMemory).orElseThrow();
             boolean allowsWarm = acceptsWarmShard.test(targetId) && !warmTargetIds.contains(targetId);
             Optional<Shard> next = shards.stream()
                     .filter(shard -> (allowsWarm || !shard.isWarm()) && isWorthMoving(shard, targetId))
@@ -96,6 +106,28 @@ final class ZoneBalancer {
         return zones.replaceLeaves(leaf -> new Leaf(leaf.tile(), List.copyOf(getOwnerIds(leaf.tile()))));
     }
 
+    /** Returns the nodes that have got a shard. The lightest shards move first, because they are the likeliest to fit. */
+    private Set<Integer> moveShardsWithoutMemory(IntPredicate isSource, IntPredicate isTarget) {
+        List<Shard> refusedShards = shards.stream()
+                .filter(shard -> isSource.test(getOwnerId(shard))
+                        && activity.getLoads(shard.tile()).stream()
+                                .anyMatch(load ->
+                                        load.getLacksMemory() && load.getZone().getShard() == shard.index()))
+                .sorted(Comparator.comparingDouble(Shard::weight))
+                .toList();
+        Set<Integer> targetIds = new HashSet<>();
+        for (Shard shard : refusedShards) {
+            Optional<Integer> targetId =
+                    findLeastLoadedId(nodeId -> isTarget.test(nodeId) && !targetIds.contains(nodeId));
+            if (targetId.isEmpty() || !activity.tryReserveChange(shard.tile())) {
+                break;
+            }
+            targetIds.add(targetId.get());
+            moveShard(shard, targetId.get());
+        }
+        return targetIds;
+    }
+
     /** Light shards stay, because sampling noise in the loads exceeds their weight. */
     private boolean isWorthMoving(Shard shard, int targetId) {
         double factor = shard.isWarm() ? WARM_MOVE_FACTOR : COLD_MOVE_FACTOR;
@@ -109,11 +141,11 @@ final class ZoneBalancer {
         getOwnerIds(shard.tile()).set(shard.index(), targetId);
     }
 
-    private int findLeastLoadedId() {
+    private Optional<Integer> findLeastLoadedId(IntPredicate isEligible) {
         return loads.entrySet().stream()
+                .filter(entry -> isEligible.test(entry.getKey()))
                 .min(Map.Entry.comparingByValue())
-                .orElseThrow()
-                .getKey();
+                .map(Map.Entry::getKey);
     }
 
     private List<Integer> getOwnerIds(Tile tile) {

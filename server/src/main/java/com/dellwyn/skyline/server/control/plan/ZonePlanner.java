@@ -19,15 +19,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One round of zone planning. The map changes in one of three ways: a failed coordinator's zones go at once to the
  * fallbacks that already serve them; a change of cold zones applies at once; any other change waits as the next map
  * until the successors of its warm zones are ready. Loading a successor takes seconds of CPU time, so a lagging node
- * gets one only from a node that is leaving.
+ * gets one only from a node that is leaving. Zones that lack memory move to nodes that do not.
  */
 final class ZonePlanner {
     private static final long WARMING_TIMEOUT_MS = 120_000;
+
+    /** After a memory shortage, a node gets no successors of resized zones for this long, and evacuated ones only if no other node can. */
+    private static final long SHORTAGE_SUCCESSOR_COOLDOWN_MS = 60_000;
+
+    /** Balancing gives it no zone for this long, or it would return the zones that have just left. */
+    private static final long SHORTAGE_MOVE_COOLDOWN_MS = 10 * 60_000;
+
     private static final double MIN_SMALL_NODES_PER_PARTITION = 2.2;
     private static final double SMALL_NODE_ZONE_SHARE = 0.83;
     private static final String WARMING_KEY = "warming";
@@ -37,6 +45,7 @@ final class ZonePlanner {
     private final ControlPolicy policy;
     private final History history;
     private final MovePacer pacer;
+    private final MemoryShortages shortages;
     private final List<Integer> assignableIds;
 
     ZonePlanner(ClusterState state, Observation observation, ControlPolicy policy, History history, MovePacer pacer) {
@@ -45,6 +54,7 @@ final class ZonePlanner {
         this.observation = observation;
         this.policy = fitZoneSize(policy, state);
         this.history = history;
+        this.shortages = new MemoryShortages(observation, history);
         List<Member> coordinators = state.getMembersList().stream()
                 .filter(member -> Observation.isAssignable(member, Roles.COORDINATOR))
                 .toList();
@@ -106,9 +116,13 @@ final class ZonePlanner {
         if (state.getNextZonesCount() > 0) {
             return continueTransition();
         }
-        ZoneActivity activity = new ZoneActivity(view, observation, Math.max(2, assignableIds.size()));
-        KdTree resizedZones = trucks.map(
-                        samples -> createResizer(activity, samples).resizeZones(zones))
+        ZoneActivity resizeActivity = createActivity();
+        Optional<KdTree> proposedZones = trucks.map(
+                        samples -> createResizer(resizeActivity, samples).resizeZones(zones))
+                .filter(resized -> !hasSuccessorWithoutMemory(resized, resizeActivity));
+        // A resize that lacks memory must not use up the changes that this round allows.
+        ZoneActivity activity = proposedZones.isPresent() ? resizeActivity : createActivity();
+        KdTree resizedZones = proposedZones
                 .flatMap(resized -> avoidLaggingNodes(resized, activity))
                 .orElse(zones);
         ZoneBalancer balancer = new ZoneBalancer(
@@ -117,15 +131,22 @@ final class ZonePlanner {
                 trucks.orElse(new Samples(List.of())),
                 policy.getZoneTruckLimit(),
                 activity);
-        balancer.evacuateShards();
+        balancer.evacuateShards(this::acceptsSuccessors);
         if (trucks.isPresent()) {
             boolean hasRecentFailure = observation.hasRecentFailure(state.getMembersList());
-            balancer.balanceShards(nodeId -> !hasRecentFailure
-                    && !isLagging(nodeId)
-                    && observation.mayTakeWork(nodeId)
-                    && pacer.hasCooledDown(nodeId));
+            balancer.balanceShards(
+                    nodeId -> !shortages.hasOccurredWithin(nodeId, SHORTAGE_MOVE_COOLDOWN_MS),
+                    nodeId -> !hasRecentFailure
+                            && !isLagging(nodeId)
+                            && observation.mayTakeWork(nodeId)
+                            && pacer.hasCooledDown(nodeId),
+                    shortages::isOngoing);
         }
         return startTransition(balancer.buildMap(), activity);
+    }
+
+    private ZoneActivity createActivity() {
+        return new ZoneActivity(view, observation, Math.max(2, assignableIds.size()));
     }
 
     private ZoneResizer createResizer(ZoneActivity activity, Samples trucks) {
@@ -143,7 +164,7 @@ final class ZonePlanner {
             return Optional.of(resizedZones);
         }
         Iterator<Integer> hostIds = Iterators.cycle(assignableIds.stream()
-                .filter(nodeId -> !isLagging(nodeId) && observation.mayTakeWork(nodeId))
+                .filter(nodeId -> !isLagging(nodeId) && acceptsSuccessors(nodeId) && observation.mayTakeWork(nodeId))
                 .sorted(Comparator.comparingDouble(nodeId -> observation.getZoneLoads(nodeId).stream()
                         .mapToDouble(ZoneLoad::getUtilization)
                         .sum()))
@@ -158,6 +179,19 @@ final class ZonePlanner {
                                 .map(nodeId -> isLagging(nodeId) ? hostIds.next() : nodeId)
                                 .toList())
                 : leaf));
+    }
+
+    /** Other nodes do not get such successors, because each restores the whole table of its predecessor, all at once. */
+    private boolean hasSuccessorWithoutMemory(KdTree resizedZones, ZoneActivity activity) {
+        Set<Leaf> currentLeaves = Set.copyOf(view.getZoneMap().getLeaves());
+        return resizedZones.getLeaves().stream()
+                .anyMatch(leaf -> !currentLeaves.contains(leaf)
+                        && !leaf.values().stream().allMatch(this::acceptsSuccessors)
+                        && !findWarmEquipment(leaf.tile(), activity).isEmpty());
+    }
+
+    private boolean acceptsSuccessors(int nodeId) {
+        return !shortages.hasOccurredWithin(nodeId, SHORTAGE_SUCCESSOR_COOLDOWN_MS);
     }
 
     private boolean isLagging(int nodeId) {
@@ -213,9 +247,19 @@ final class ZonePlanner {
         }
         boolean hasLostNode =
                 state.getWarmingZonesList().stream().anyMatch(zone -> !assignableIds.contains(zone.getNodeId()));
-        return hasLostNode || history.hasPersisted(WARMING_KEY, true, WARMING_TIMEOUT_MS)
+        return hasLostNode || isBlockedByMemory() || history.hasPersisted(WARMING_KEY, true, WARMING_TIMEOUT_MS)
                 ? activateMap(view.getZoneMap())
                 : state;
+    }
+
+    /** An evacuation counts only if it has another target, because the next round would otherwise repeat it. */
+    private boolean isBlockedByMemory() {
+        boolean hasOtherTarget = assignableIds.stream().anyMatch(this::acceptsSuccessors);
+        return view.getState().getWarmingZonesList().stream()
+                .filter(zone -> !isReady(zone) && shortages.isOngoing(zone.getNodeId()))
+                .anyMatch(zone -> hasOtherTarget
+                        || findOverlappingZones(ZoneKeys.getTile(zone.getZone()))
+                                .allMatch(predecessor -> assignableIds.containsAll(predecessor.values())));
     }
 
     private boolean isReady(ZoneAssignment assignment) {
@@ -225,16 +269,20 @@ final class ZonePlanner {
 
     /** Returns the equipment types for which a current zone that overlaps {@code tile} is warm. */
     private List<String> findWarmEquipment(Tile tile, ZoneActivity activity) {
-        return view.getZoneMap().faces().get(tile.face()).getLeaves().stream()
+        return findOverlappingZones(tile)
                 .map(Leaf::tile)
-                .filter(other -> other.minU() < tile.maxU()
-                        && tile.minU() < other.maxU()
-                        && other.minV() < tile.maxV()
-                        && tile.minV() < other.maxV())
                 .flatMap(other -> activity.getLoads(other).stream())
                 .map(load -> load.getZone().getEquipment())
                 .distinct()
                 .toList();
+    }
+
+    private Stream<Leaf> findOverlappingZones(Tile tile) {
+        return view.getZoneMap().faces().get(tile.face()).getLeaves().stream()
+                .filter(other -> other.tile().minU() < tile.maxU()
+                        && tile.minU() < other.tile().maxU()
+                        && other.tile().minV() < tile.maxV()
+                        && tile.minV() < other.tile().maxV());
     }
 
     private ClusterState activateMap(KdTree zones) {

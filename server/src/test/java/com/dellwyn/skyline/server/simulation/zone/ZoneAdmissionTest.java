@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node whose heap has room for the zones of two of three equipment names. A query's key is the index of its name. */
 final class ZoneAdmissionTest {
@@ -45,8 +46,8 @@ final class ZoneAdmissionTest {
 
     private final Simulation simulation = new Simulation(1);
     private final SimulatedNetwork network = new SimulatedNetwork(simulation);
-    private final StateView view = createView();
-    private final ZoneNode node = startNode();
+    private StateView view = createView();
+    private final ZoneNode node = startNode(1, HEAP_BYTES);
     private final Recorder recorder = new Recorder();
     private final ClientCall<QueryCommands, ZoneFrames> call =
             GatewayModel.startCall(network.createChannels(new SimulatedProcess(simulation, 0)), 1, recorder);
@@ -118,6 +119,50 @@ final class ZoneAdmissionTest {
         assertThat(recorder.lastDeltas).doesNotContainKey(2L);
     }
 
+    @Test
+    void warmingZoneReportsThatItLacksMemory() {
+        view = new StateView(view.getState().toBuilder()
+                .addWarmingZones(StateView.createAssignment(createOpening(2).getZone(), 1))
+                .build());
+        simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(node.coordinator.getLoads())
+                .filteredOn(ZoneLoad::getLacksMemory)
+                .extracting(ZoneLoad::getZone)
+                .containsExactly(createOpening(2).getZone());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a successor copies and restores its predecessor's table before it reserves memory for it",
+            withExceptions = AssertionError.class)
+    void successorDoesNotRestoreATableThatDoesNotFit() {
+        view = new StateView(view.getState().toBuilder()
+                .addMembers(Member.newBuilder().setNodeId(2).addRoles(Roles.COORDINATOR))
+                .addMembers(Member.newBuilder().setNodeId(3).addRoles(Roles.COORDINATOR))
+                .clearZones()
+                .addAllZones(KdTree.create(tile -> new Leaf(tile, List.of(2))).encode())
+                .build());
+        var _ = startNode(2, 1L << 30);
+        ZoneNode successor = startNode(3, 10 << 20);
+        OpenQuery.Builder opening = createOpening(0);
+        opening.getZoneBuilder().clearEquipment();
+        GatewayModel.startCall(network.createChannels(new SimulatedProcess(simulation, 4)), 2, new Recorder())
+                .sendMessage(QueryCommands.newBuilder()
+                        .addCommands(QueryCommand.newBuilder().setOpen(opening))
+                        .build());
+        simulation.runFor(Duration.ofSeconds(3));
+
+        view = new StateView(view.getState().toBuilder()
+                .addWarmingZones(StateView.createAssignment(opening.getZone(), 3))
+                .build());
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(successor.meters.counter("skyline.zone.takeovers").count())
+                .as("restores of a table with %d trucks in a heap of 10 MB", NAME_COUNT * TRUCKS_PER_NAME)
+                .isZero();
+    }
+
     private void sendCommand(QueryCommand.Builder command) {
         call.sendMessage(QueryCommands.newBuilder().addCommands(command).build());
     }
@@ -133,9 +178,9 @@ final class ZoneAdmissionTest {
                         .setThreshold(0.5));
     }
 
-    private ZoneNode startNode() {
-        SimulatedProcess process = new SimulatedProcess(simulation, 1);
-        process.setMaxHeapBytes(HEAP_BYTES);
+    private ZoneNode startNode(int nodeId, long heapBytes) {
+        SimulatedProcess process = new SimulatedProcess(simulation, nodeId);
+        process.setMaxHeapBytes(heapBytes);
         return new ZoneNode(process, network, () -> view);
     }
 

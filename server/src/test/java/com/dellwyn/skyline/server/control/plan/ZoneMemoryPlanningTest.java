@@ -1,0 +1,153 @@
+package com.dellwyn.skyline.server.control.plan;
+
+import static com.dellwyn.skyline.server.control.plan.SimulatedCluster.createMembers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dellwyn.skyline.server.cluster.ZoneKeys;
+import com.dellwyn.skyline.server.proto.ClusterState;
+import com.dellwyn.skyline.server.proto.NodeReport;
+import com.dellwyn.skyline.server.proto.ZoneAssignment;
+import com.dellwyn.skyline.server.proto.ZoneLoad;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Coordinators that have memory for a limited count of US zones. The cluster starts with four of them on node 1. */
+final class ZoneMemoryPlanningTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, createMembers(1), 4);
+    private final Map<Integer, Integer> zoneCapacities = new HashMap<>();
+
+    @BeforeEach
+    void loadZones() {
+        cluster.zonesAreWarm = true;
+        cluster.truckCount = 100_000;
+        cluster.samplesPerPartition = 96;
+        cluster.reportEditor = this::applyZoneCapacity;
+        cluster.runSeconds(12);
+    }
+
+    @Test
+    void movesZonesThatLackMemoryToALargerNodeAndLeavesThemThere() {
+        zoneCapacities.put(1, 1);
+        cluster.startNode(createMembers(2).getLast());
+        cluster.runSeconds(30);
+
+        assertThat(countUsZones(1)).isEqualTo(1);
+        List<ZoneAssignment> settledZones = cluster.getZones();
+        for (int second = 0; second < 700; second++) {
+            cluster.runSeconds(1);
+            assertThat(cluster.getZones()).isEqualTo(settledZones);
+        }
+    }
+
+    @Test
+    void splitThatLacksMemoryDoesNotDelayTheMovesToAnAddedNode() {
+        zoneCapacities.put(1, 4);
+        cluster.truckCount = 500_000;
+        cluster.runSeconds(4);
+        assertThat(cluster.state.getWarmingZonesList()).isNotEmpty();
+
+        cluster.startNode(createMembers(2).getLast());
+        cluster.runSeconds(20);
+
+        assertThat(countUsZones(2)).isPositive();
+    }
+
+    @Test
+    void rarelyRetriesAMoveIfNoNodeHasMemory() {
+        cluster.startNode(createMembers(2).getLast());
+        cluster.runSeconds(30);
+        List<ZoneAssignment> settledZones = cluster.getZones();
+        zoneCapacities.putAll(Map.of(1, 0, 2, (int) countUsZones(2)));
+
+        int warmingSeconds = 0;
+        for (int second = 0; second < 500; second++) {
+            cluster.runSeconds(1);
+            warmingSeconds += cluster.state.getWarmingZonesCount() > 0 ? 1 : 0;
+            assertThat(cluster.getZones()).isEqualTo(settledZones);
+        }
+        assertThat(warmingSeconds).isBetween(1, 15);
+    }
+
+    @Test
+    void drainCompletesAlthoughAnotherZoneOfTheTargetLacksMemory() {
+        cluster.startNode(createMembers(2).getLast());
+        cluster.runSeconds(30);
+        cluster.reportEditor = report -> report.getZoneLoadsBuilderList().stream()
+                .filter(load -> load.getReady() && report.getMember().getNodeId() == 1)
+                .limit(1)
+                .forEach(load -> load.setLacksMemory(true));
+        cluster.warmingCompletes = false;
+        startDrain(2);
+        cluster.runRound();
+        for (int round = 0; round < 60; round++) {
+            cluster.runRound();
+            assertThat(cluster.state.getWarmingZonesList()).isNotEmpty();
+        }
+
+        cluster.warmingCompletes = true;
+        cluster.runSeconds(2);
+        assertThat(countUsZones(2)).isZero();
+    }
+
+    @Test
+    void splitThatLacksMemoryDoesNotBlockTheDrainOfAnotherNode() {
+        cluster.startNode(createMembers(2).getLast());
+        cluster.startNode(createMembers(3).getLast());
+        cluster.runSeconds(30);
+        zoneCapacities.put(1, (int) countUsZones(1));
+        cluster.truckCount = 700_000;
+        cluster.runSeconds(4);
+        assertThat(cluster.state.getWarmingZonesList()).anyMatch(zone -> zone.getNodeId() == 1);
+        assertThat(countUsZones(2)).isPositive();
+
+        startDrain(2);
+        cluster.runSeconds(20);
+
+        assertThat(countUsZones(2)).isZero();
+    }
+
+    @Test
+    void splitThatLacksMemoryIsNotRepeatedOnAnotherNode() {
+        cluster.startNode(createMembers(2).getLast());
+        cluster.runSeconds(30);
+        long zoneCount = countUsZones(1) + countUsZones(2);
+        cluster.reportEditor = report -> {
+            if (report.getMember().getNodeId() == 1) {
+                report.addZoneLoads(ZoneLoad.newBuilder()
+                        .setZone(cluster.getZones().getLast().getZone().toBuilder()
+                                .setShard(1))
+                        .setLacksMemory(true));
+            }
+        };
+        cluster.runSeconds(8);
+
+        cluster.truckCount = 700_000;
+        cluster.runSeconds(20);
+
+        assertThat(countUsZones(1) + countUsZones(2)).isEqualTo(zoneCount);
+    }
+
+    private void startDrain(int nodeId) {
+        ClusterState.Builder state = cluster.state.toBuilder();
+        state.getMembersBuilder(nodeId - 1).setDraining(true);
+        cluster.state = state.build();
+    }
+
+    private void applyZoneCapacity(NodeReport.Builder report) {
+        List<ZoneLoad.Builder> usLoads = report.getZoneLoadsBuilderList().stream()
+                .filter(load -> ZoneKeys.isInUs(ZoneKeys.getTile(load.getZone())))
+                .toList();
+        usLoads.stream()
+                .skip(zoneCapacities.getOrDefault(report.getMember().getNodeId(), usLoads.size()))
+                .forEach(load -> load.setReady(false).setLacksMemory(true));
+    }
+
+    private long countUsZones(int nodeId) {
+        return cluster.getZones().stream()
+                .filter(zone -> zone.getNodeId() == nodeId && ZoneKeys.isInUs(ZoneKeys.getTile(zone.getZone())))
+                .count();
+    }
+}
