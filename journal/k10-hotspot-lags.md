@@ -1,6 +1,6 @@
 # K10: `hotspot` lagged by 7 to 22 s
 
-**Admitted by** the repository ([the first search](hotspot-regression.md)). **Three causes are fixed. That the maximum now stays below 2 s on a contended host is not shown.**
+**Admitted by** the repository ([the first search](hotspot-regression.md)). **Two causes are fixed. A fix of the third was undone, and the maximum still passes 2 s on a contended host.**
 
 ## Search
 
@@ -60,31 +60,59 @@ The command above, alternating, on a host that was mostly contended. No verified
 
 The host waits of a pair differ too much to give the size of the gain.
 
-## Successors subscribe first
+## Open
 
-A successor subscribed to the partitions only after its queries had moved to it, and they waited for its first own cut. That took 0.3 to 2.5 s in these runs, and coincides with the maxima of seed 82001.
+A successor subscribes to the partitions only after its queries have moved to it, and they wait for its first own cut. That took 0.3 to 2.5 s in these runs, and coincides with the maxima of seed 82001.
+A successor that leaves the log early resets its queries.
 
-**Fix.** It subscribes as soon as it has built its certificates, and is ready only when it is live. [The first design](zone-log.md#design) rejected that, because two assemblers publish different cuts.
-But a partition seals all its streams at the same sequences. So `CutAligner` holds the successor's batches until the old zone's log names a cut with them, for at most 500 ms, and queries still resume.
-To the assembler that is a network delay, so exactness does not depend on the log. A successor that is too slow skips cuts, instead of leaving the log.
+## Failed attempt: successors subscribe first
+
+In `f7120e06`, a successor subscribed as soon as it had built its certificates, and was ready only when it was live. [The first design](zone-log.md#design) had rejected that, because two assemblers publish different cuts.
+But a partition seals all its streams at the same sequences. So a `CutAligner` held the successor's batches until the old zone's log named a cut with them, for at most 500 ms, and queries still resumed.
+A successor that was too slow skipped cuts, instead of leaving the log. On virtual time, snapshots that were 3 s late neither delayed nor reset a query.
 
 | rejected without a run | reason |
 | --- | --- |
 | A second assembler beside the log, and a switch between the two | Their slots differ, and the removal of the trucks that the smaller tile hides would still run while queries wait. |
 | Subscribe first, without alignment | It resets every query. |
 
-**Cost.** Partitions ship to both zones while the successors warm up. The map changes later, by the time of the first own cut. A query that holds a cut which the successor skips is deferred,
-and reset after 2 s. `bench --workload anticorrelated --scale 0.02 --partitions 8 --fault restart --seed 90101`, one run each on 4 saturated vCPUs, without a wrong answer:
+**No gain at the full load.** The `hotspot` command above, alternating, on 32 AMD EPYC vCPUs. No verified answer was wrong.
+
+| build | seed | host wait, s | freshness p99 / max, ms | queries reset | updates failed | first warming, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 90411 | 221 | 897 / **3,087** | 0 | 0 | 10.6 |
+| attempt | 90411 | 42 | 397 / 1,857 | 196 | 0 | 12.5 |
+| 0.4.0 | 90412 | 141 | 610 / **2,766** | 837 | 26 | 14.9 |
+| attempt | 90412 | 84 | 533 / **4,329** | 594 | 0 | 17.0 |
+| 0.4.0 | 90413 | 27 | 285 / 876 | 0 | 0 | 7.3 |
+| attempt | 90413 | 78 | 627 / **4,538** | 123 | 11 | 14.0 |
+
+Both maxima over 4 s are near the first change of the map, by an estimate from the runs' ends. Their cause is not known. Two suspects were not tested: a successor that skips cuts
+causes deferrals of up to 800 ms on top of the hold of 500 ms, and it sent its checkpoint during the relocation.
+
+**Slower stops.** Partitions shipped to both zones while the successors warmed up, and the map changed later. `bench --workload anticorrelated --scale 0.02 --partitions 8 --fault restart --seed 90101`, one run each on 4 saturated vCPUs, without a wrong answer:
 
 | | the two stops, s | highest delay in each, s | queries reset, % |
 | --- | --- | --- | --- |
 | 0.4.0 | 14.0, 17.9 | 3.3, 2.6 | 0.2, 3.9 |
-| after | 18.7, 21.4 | 3.2, 2.6 | 0.4, 11.4 |
+| attempt | 18.7, 21.4 | 3.2, 2.6 | 0.4, 11.4 |
 
 An attempt to show a division on those vCPUs failed: `hotspot` at scale 0.02 overloaded them, and control [marked a node as slow](k12-slow-node.md#a-slow-control-leader-and-a-slow-owner) instead.
 
-**Open.** An owner that returns after a fault still follows its fallback's log, and subscribes afterwards.
+**A regression.** A tester (a model) stopped a coordinator while some partitions had no majority. Its successors had left the log's entries, and could not become live without a snapshot of every partition.
+They stayed behind their queries' cuts.
 
-**Tests.** `VectorKernelsTest.kernelsKeepTheDefaultCompileThresholds` checks only the flags, since the compiler's result varies between runs.
-`SlowZoneTest.queriesAdvanceWhileASuccessorWaitsForItsFirstOwnCut` and `divisionWithSlowSnapshotsNeitherDelaysNorResetsQueries` fail without the fix.
-`DivisionScenario` compares whole answers under faults in the middle of a change of the map. It passed 100 seeds, and `ZoneScenario` 300.
+| five nodes, two of them killed | the coordinator exits after, s | moves unanswered until the repair | resets after it |
+| --- | --- | --- | --- |
+| 0.4.0, SIGTERM | 2.3 | 0 | 0 |
+| attempt, SIGKILL | 0 | 0 | 0 |
+| attempt, SIGTERM | 20.5 | 10 of 16 | 10 |
+
+**Undone,** because it made an orderly stop worse than a kill, and showed no gain outside the simulation. The undo costs what [Open](#open) says.
+The same commit's limits for [slow owners](k12-slow-node.md#a-slow-control-leader-and-a-slow-owner) and its rule for [a reconnected zone](k20-resets-after-partitions.md#a-reconnected-zone-published-a-cut-of-some-partitions) stay.
+
+## Tests
+
+`VectorKernelsTest.kernelsKeepTheDefaultCompileThresholds` checks only the flags, since the compiler's result varies between runs.
+`SlowZoneTest.queriesAdvanceWhileASuccessorWaitsForItsFirstOwnCut` is expected to fail. The attempt's test of the same delay in a division was removed with it.
+`SlowZoneTest.zoneMovesWithoutAResetWhileAPartitionHasNoMajority` fails with the attempt. `DivisionScenario` compares whole answers under faults in the middle of a change of the map.

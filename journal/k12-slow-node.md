@@ -34,12 +34,12 @@ Testers (models) saw a throttled control leader keep its work for 40 to 50 s, an
 | Lag was counted in rounds, and a slow leader has few. | A round counts its duration, up to 2.5 s. |
 | The peers' round trips to a slow leader made them lag too, so too many nodes lagged. | They do not count while the leader is starved or slow. |
 | A new leader waited 10 s before it counted any lag. | It counts at once for the processes in the committed state. |
-| A zone followed the late log of a starved owner for as long as that had a client. | It subscribes at once, and [aligns its cuts](k10-hotspot-lags.md#successors-subscribe-first). |
+| A zone followed the late log of a starved owner for as long as that had a client. | If control has marked the owner as down or slow, it leaves the log 5 s after the map has changed. Subscribing at once [was undone](k10-hotspot-lags.md#failed-attempt-successors-subscribe-first). |
 | A zone waited without a limit for such an owner's checkpoint. | It loads from the partitions after 10 s. |
 
 The last two were found by reading the code. The 25 s were not reproduced, so it is not shown that they were its cause.
 
-`bench --workload anticorrelated --scale 0.01 --partitions 6 --seed 90102` on 4 vCPUs, with the control leader stopped for 450 of every 500 ms for 40 s. One run each, without a wrong answer:
+`bench --workload anticorrelated --scale 0.01 --partitions 6 --seed 90102` on 4 vCPUs, with the control leader stopped for 450 of every 500 ms for 40 s. One run each, without a wrong answer, while successors still subscribed at once:
 
 | | marked as slow | highest freshness, s | in the last 15 s of the 45 measured |
 | --- | --- | --- | --- |
@@ -49,9 +49,9 @@ The last two were found by reading the code. The 25 s were not reproduced, so it
 **Failed attempt.** At first a zone did not wait for a slow owner's checkpoint at all. In an overloaded run of `hotspot` on those vCPUs, its load from the partitions took 21 s, and answers were 17.8 s late, against
 4.2 s with 0.4.0. That run was already 9.4 s late before the load. It was not repeated with the timeout of 10 s.
 
-**Cost.** Delayed links are not detected while the control leader is slow. A load from the partitions resets the zone's queries.
+**Cost.** Delayed links are not detected while the control leader is slow. A load from the partitions resets the zone's queries. So can a move from an impaired owner after those 5 s.
 
 **Open.** Answers are late for the 10 s of the detection and the move. `SlowNodeFreshnessTest.answersStayFreshWhileOneNodeBecomesSlow` is expected to fail.
 
 **Tests.** `SlowNodeFreshnessTest.answersAreFreshSoonAfterTheControlLeaderHasBecomeSlow`, two cases of `SlowNodePlanningTest`, `StartPolicyTest` and `SlowZoneTest.successorDoesNotWaitForTheLateLogOfAnOwnerThatKeepsAClient`.
-In the last, the planned move fails without the fix. Its case of an owner that is down also passes without it, because the follower left the log after 5.5 s for a reason that was not traced.
+The last passes without the limit of 5 s too, so only `StartPolicyTest` shows that limit. With an owner that is down, the follower left the log after 5.5 s for a reason that was not traced.

@@ -23,6 +23,5 @@ Merging the log's entries was rejected without a run: a batch must not reuse a s
 Read without a find: the holds and deferrals of a relocation, the window of openings, chains of refetches, and the rotation of openings among gateways. Each has a bound.
 
 **Cost.** A follower that leaves the log resets the queries that move to it. A move can take up to 4 s longer, and a new zone uses several threads meanwhile. None of that was measured apart.
-A planned successor has since [stopped replaying the log](k10-hotspot-lags.md#successors-subscribe-first), and skips cuts instead.
 
 **Tests.** `SlowZoneTest.queriesDoNotStarveOnASuccessorThatIsSlowerThanTheLog` and `successorIsReadyOnlyWhenItHasCaughtUp`, on virtual time.

@@ -37,12 +37,12 @@ The spread hides any effect on the recovery time. A fourth partition reset 39% w
 
 ## A reconnected zone published a cut of some partitions
 
-A change of [the successors](k10-hotspot-lags.md#successors-subscribe-first) shifted the random draws, and seed 1 of that test failed. In the seven traced seeds, the isolated node's zone had published a cut
+A change of the successors, [since undone](k10-hotspot-lags.md#failed-attempt-successors-subscribe-first), shifted the random draws, and seed 1 of that test failed. In the seven traced seeds, the isolated node's zone had published a cut
 that no other zone had, in six of them after the repair, when only one partition's stream had returned. The client then left for another gateway with that cut.
 
 **Fix.** For 1.5 s after an isolation, a zone assembles a cut only if it has a batch of every partition. The cuts that it omits were stale anyway.
 
-The test was also wrong: its idle fleet had a new cut each second, from the empty entries that keep a partition's age. It now turns the position TTL off. Seeds of the first 40 with a reset:
+The test was also wrong: its idle fleet had a new cut each second, from the empty entries that keep a partition's age. It now turns the position TTL off. Seeds of the first 40 with a reset, measured with that change of the successors:
 
 | | with the TTL | without |
 | --- | --- | --- |

@@ -72,25 +72,23 @@ final class StartPolicy {
 
     /**
      * The log of another zone is followed only while queries move from it, because a sibling shard never loses all its clients.
+     * So is that of an impaired owner, whose own gateway may not learn of the new map.
      *
      * @param servingNs the time for which {@code zone} has followed without being warmed
      */
-    static boolean shouldKeepFollowing(ZoneKey zone, Placement placement, Standby standby, long servingNs, long nowNs) {
-        return isLogAdvancing(standby, nowNs) && expectsQueries(zone, placement, standby, servingNs);
-    }
-
-    /** Returns whether queries may still move to {@code zone} from the owner of {@code standby}. */
-    static boolean expectsQueries(ZoneKey zone, Placement placement, Standby standby, long servingNs) {
-        return placement == Placement.WARMING
-                || (standby.hasClients() && (standby.getKey().equals(zone) || servingNs < RELOCATION_DURATION_NS));
+    static boolean shouldKeepFollowing(
+            ZoneKey zone, Placement placement, Standby standby, ClusterView view, long servingNs, long nowNs) {
+        boolean hasHealthyOwner = standby.getKey().equals(zone) && !isOwnerImpaired(standby, view);
+        boolean expectsQueries = standby.hasClients() && (hasHealthyOwner || servingNs < RELOCATION_DURATION_NS);
+        return isLogAdvancing(standby, nowNs) && (placement == Placement.WARMING || expectsQueries);
     }
 
     /** The log of such an owner can advance and still be late by seconds. */
-    static boolean isOwnerImpaired(Standby standby, ClusterView view) {
+    private static boolean isOwnerImpaired(Standby standby, ClusterView view) {
         return view.isNodeDown(standby.getOwnerNodeId()) || view.isNodeSlow(standby.getOwnerNodeId());
     }
 
-    static boolean isLogAdvancing(Standby standby, long nowNs) {
+    private static boolean isLogAdvancing(Standby standby, long nowNs) {
         return standby.isAdvancing(nowNs, FOLLOWING_TIMEOUT_NS);
     }
 }

@@ -79,9 +79,9 @@ final class ZoneActor {
                 : Optional.empty();
     }
 
-    /** See {@link ZoneLifecycle#gainsFromRestart}. */
-    boolean gainsFromRestart() {
-        return lifecycle.gainsFromRestart();
+    /** See {@link ZoneLifecycle#isTooSlowToFollow}. */
+    boolean isTooSlowToFollow() {
+        return lifecycle.isTooSlowToFollow();
     }
 
     /** See {@link ZoneLifecycle#lacksMemory}. */

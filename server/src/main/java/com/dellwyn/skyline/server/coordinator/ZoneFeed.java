@@ -16,28 +16,22 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects one zone's assembler to the partitions. Only {@link #receiveBatch} is thread-safe. */
 final class ZoneFeed implements Upstream {
-    record ReceivedBatch(CandidateBatch batch, long timeNs) {}
-
     private static final Logger LOG = LoggerFactory.getLogger(ZoneFeed.class);
 
     private final ZoneKey key;
     private final PartitionLinks links;
     private final BacklogMeter backlog;
-    private final LongSupplier nanoClock;
     private final Counter refetchCounter;
-    private final Queue<ReceivedBatch> batches = new ConcurrentLinkedQueue<>();
+    private final Queue<CandidateBatch> batches = new ConcurrentLinkedQueue<>();
     private final SubscriptionCommands.Builder feedback = SubscriptionCommands.newBuilder();
 
-    ZoneFeed(ZoneKey key, PartitionLinks links, BacklogMeter backlog, LongSupplier nanoClock, MeterRegistry meters) {
-        this.nanoClock = nanoClock;
+    ZoneFeed(ZoneKey key, PartitionLinks links, BacklogMeter backlog, MeterRegistry meters) {
         this.backlog = backlog;
         this.key = key;
         this.links = links;
@@ -57,25 +51,15 @@ final class ZoneFeed implements Upstream {
     }
 
     void receiveBatch(CandidateBatch batch) {
-        batches.add(new ReceivedBatch(batch, nanoClock.getAsLong()));
+        batches.add(batch);
         backlog.addInput(
                 batch.stream().partition(), batch.kind() == CandidateBatch.Kind.DELTA ? batch.changes().length : 0);
-    }
-
-    /** Passes on the batches that have arrived, in their order. */
-    void drainBatches(Consumer<ReceivedBatch> consumer) {
-        for (ReceivedBatch received = batches.poll(); received != null; received = batches.poll()) {
-            consumer.accept(received);
-        }
-    }
-
-    void deliverBatches(ZoneAssembler assembler) {
-        drainBatches(received -> assembler.receiveBatch(received.batch()));
     }
 
     /** Sends the feedback before the entry is evaluated, so that the partitions' next batches answer it. */
     @Nullable
     ZoneLogEntry assembleCut(ZoneAssembler assembler) {
+        deliverBatches(assembler);
         long refetchCount = assembler.getRefetchCount();
         long suspensionCount = assembler.getSuspensionCount();
         ZoneLogEntry entry = assembler.assembleCut();
@@ -92,11 +76,6 @@ final class ZoneFeed implements Upstream {
     /** See {@link ZoneAssembler#startStreams}. */
     void startStreams(ZoneAssembler assembler) {
         deliverBatches(assembler);
-        answerAnnouncements(assembler);
-    }
-
-    /** The same without the batches that the assembler has not received. */
-    void answerAnnouncements(ZoneAssembler assembler) {
         assembler.startStreams();
         flushFeedback();
     }
@@ -120,6 +99,12 @@ final class ZoneFeed implements Upstream {
     @Override
     public void resubscribe(StreamId stream) {
         links.resubscribe(stream.subscription());
+    }
+
+    void deliverBatches(ZoneAssembler assembler) {
+        for (CandidateBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
+            assembler.receiveBatch(batch);
+        }
     }
 
     private void flushFeedback() {

@@ -7,7 +7,6 @@ import com.dellwyn.skyline.engine.assembly.ZoneTable;
 import com.dellwyn.skyline.engine.certificate.Parallelism;
 import com.dellwyn.skyline.engine.geometry.FacePoint;
 import com.dellwyn.skyline.engine.geometry.Tile;
-import com.dellwyn.skyline.engine.stream.CandidateBatch;
 import com.dellwyn.skyline.engine.stream.ZoneLogEntry;
 import com.dellwyn.skyline.engine.zone.Zone;
 import com.dellwyn.skyline.server.backlog.BacklogMeter;
@@ -70,12 +69,6 @@ final class ZoneLifecycle {
     /** A zone whose tick takes less has no backlog left from its start. */
     private static final long CAUGHT_UP_TICK_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    /** The most that a predecessor whose log is late adds to the age of its successor's cuts. */
-    private static final long MAX_BATCH_HOLD_NS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    /** After this time in one tick, a successor skips to the latest cut of its predecessor's log. */
-    private static final long MAX_ALIGNED_TICK_NS = TimeUnit.MILLISECONDS.toNanos(250);
-
     /** A check for an isolation causes pings, so it starts only when a partition has been silent for this long. */
     private static final long MIN_ISOLATION_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
@@ -106,10 +99,6 @@ final class ZoneLifecycle {
     private boolean isLoadingCold;
     private boolean hasTakenOver;
     private Standby.@Nullable Reader reader;
-
-    /** Set from the subscription of a planned successor, or of that of an impaired owner, until its queries have arrived. The reader is open meanwhile. */
-    private volatile @Nullable CutAligner aligner;
-
     private int replayedTruckCount;
     private long servingStartNs;
 
@@ -128,7 +117,7 @@ final class ZoneLifecycle {
         this.threads = threads;
         services = shared.services();
         backlog = new BacklogMeter(services.runtime()::getMonotonicNs);
-        feed = new ZoneFeed(key, shared.links(), backlog, services.runtime()::getMonotonicNs, services.meters());
+        feed = new ZoneFeed(key, shared.links(), backlog, services.meters());
         int partitionCount = services.views().get().getPartitionCount();
         memory = shared.admission().openAccount();
         zone = new Zone(
@@ -171,12 +160,9 @@ final class ZoneLifecycle {
         return state != ZoneState.LIVE || services.runtime().getMonotonicNs() - stateStartNs < STARTUP_DURATION_NS;
     }
 
-    /**
-     * Returns whether a new start from another owner's log would let more queries resume. It would not if the zone publishes that
-     * log's cuts, or has left it as too fast and has not been live with a client since. Thread-safe.
-     */
-    boolean gainsFromRestart() {
-        return aligner == null && !isTooSlowToFollow;
+    /** Returns whether the zone has left a log that it could not keep up with, and has not been live with a client since. Thread-safe. */
+    boolean isTooSlowToFollow() {
+        return isTooSlowToFollow;
     }
 
     /** Returns whether the zone waits because it does not fit in memory. Thread-safe. */
@@ -205,10 +191,7 @@ final class ZoneLifecycle {
         switch (state) {
             case WAITING -> tryStart();
             case FOLLOWING -> followLog();
-            case SUBSCRIBING, LIVE ->
-                hasNewCut = aligner == null
-                        ? advanceCut(() -> feed.deliverBatches(zone.getAssembler()))
-                        : advanceAlignedCuts(requireNonNull(aligner));
+            case SUBSCRIBING, LIVE -> hasNewCut = advanceCut();
             case TAKING_OVER, STOPPED -> {}
         }
         queries.finishTick();
@@ -216,9 +199,7 @@ final class ZoneLifecycle {
             isTooSlowToFollow = false;
         }
         if (state != ZoneState.LIVE || !hasCaughtUp) {
-            hasCaughtUp = wasServing
-                    && (aligner == null || requireNonNull(aligner).isAligned())
-                    && services.runtime().getMonotonicNs() - startNs < CAUGHT_UP_TICK_NS;
+            hasCaughtUp = wasServing && services.runtime().getMonotonicNs() - startNs < CAUGHT_UP_TICK_NS;
         }
         return hasNewCut;
     }
@@ -316,8 +297,8 @@ final class ZoneLifecycle {
         if (placement == Placement.WARMING || !zone.isConsistent()) {
             servingStartNs = nowNs;
         }
-        boolean keepsFollowing =
-                StartPolicy.shouldKeepFollowing(key, placement, liveLog.getStandby(), nowNs - servingStartNs, nowNs);
+        boolean keepsFollowing = StartPolicy.shouldKeepFollowing(
+                key, placement, liveLog.getStandby(), services.views().get(), nowNs - servingStartNs, nowNs);
         ZoneTable table = zone.isConsistent() ? null : liveLog.readTable();
         List<ZoneLogEntry> entries = liveLog.readEntries();
         if (table != null) {
@@ -334,55 +315,11 @@ final class ZoneLifecycle {
             lastReplayEntryCount = entries.size();
             lastReplayDurationNs = services.runtime().getMonotonicNs() - nowNs;
         }
-        if (placement == Placement.WARMING
-                || (keepsFollowing
-                        && StartPolicy.isOwnerImpaired(
-                                liveLog.getStandby(), services.views().get()))) {
-            aligner = new CutAligner(services.views().get().getPartitionCount());
-            isInBackground = placement == Placement.WARMING && !queries.hasClients();
-        } else if (!keepsFollowing || liveLog.hasGap()) {
+        if (!keepsFollowing || liveLog.hasGap()) {
             closeReader();
-        } else {
-            return;
+            feed.subscribe();
+            enterState(ZoneState.SUBSCRIBING);
         }
-        feed.subscribe();
-        enterState(ZoneState.SUBSCRIBING);
-    }
-
-    /** Assembles the cuts of the predecessor's log from the zone's own batches, and returns whether there was a new cut. */
-    private boolean advanceAlignedCuts(CutAligner cuts) {
-        Standby.Reader liveLog = requireNonNull(reader);
-        Standby standby = liveLog.getStandby();
-        long startNs = services.runtime().getMonotonicNs();
-        Placement placement = getPlacement();
-        if (placement == Placement.WARMING) {
-            servingStartNs = startNs;
-        }
-        // It precedes the read, so that the last cut of a query that is on its way is among those read.
-        boolean expectsQueries =
-                !standby.hasEnded() && StartPolicy.expectsQueries(key, placement, standby, startNs - servingStartNs);
-        liveLog.readCuts().forEach(cuts::addLogCut);
-        feed.drainBatches(cuts::addBatch);
-        boolean hasNewCut = false;
-        boolean hasLogCut = state == ZoneState.LIVE && cuts.hasCompleteCut();
-        if (hasLogCut) {
-            restoreQueries(liveLog.listSpecs());
-        }
-        while (hasLogCut && cuts.hasCompleteCut()) {
-            hasNewCut |=
-                    advanceCut(cuts.releaseCut(services.runtime().getMonotonicNs() - startNs > MAX_ALIGNED_TICK_NS));
-        }
-        if (!expectsQueries || liveLog.hasGap()) {
-            closeReader();
-        }
-        List<CandidateBatch> batches =
-                state == ZoneState.LIVE && reader != null && StartPolicy.isLogAdvancing(standby, startNs)
-                        ? cuts.releaseExpired(startNs - MAX_BATCH_HOLD_NS)
-                        : cuts.releaseAll();
-        if (!hasLogCut || !batches.isEmpty()) {
-            hasNewCut |= advanceCut(batches);
-        }
-        return hasNewCut;
     }
 
     /** A follower has no streams yet. It builds its filters too, because queries will wait for its first own cut. */
@@ -405,21 +342,17 @@ final class ZoneLifecycle {
 
     /** Evaluates {@code specs} at every cut of {@code entries}, so that their clients can resume from any of those. */
     private void replayEntries(List<ZoneLogEntry> entries, Set<QuerySpec> specs) {
-        restoreQueries(specs);
-        entries.forEach(this::publishEntry);
-    }
-
-    private void restoreQueries(Set<QuerySpec> specs) {
         if (!isFollowingOtherShard()) {
             Tile tile = ZoneKeys.getTile(key);
             specs.removeIf(spec -> !tile.contains(FacePoint.fromE7(spec.getLatE7(), spec.getLonE7())));
             queries.restoreQueries(specs);
         }
+        entries.forEach(this::publishEntry);
     }
 
     /** The specs of such a log do not show which queries will move here. Those are logged from their deferred openings on. */
     private boolean isFollowingOtherShard() {
-        return state != ZoneState.TAKING_OVER
+        return state == ZoneState.FOLLOWING
                 && requireNonNull(reader).getStandby().getKey().getShard() != key.getShard();
     }
 
@@ -431,20 +364,15 @@ final class ZoneLifecycle {
         queries.publishCut(cut);
     }
 
-    private boolean advanceCut(List<CandidateBatch> batches) {
-        return advanceCut(() -> batches.forEach(zone.getAssembler()::receiveBatch));
-    }
-
-    /** {@code batchDelivery} passes batches to the assembler. */
-    private boolean advanceCut(Runnable batchDelivery) {
+    private boolean advanceCut() {
         // In a busy zone this tick was queued before their task.
         queries.runMoves();
         long startNs = services.runtime().getMonotonicNs();
         backlog.startInput();
-        batchDelivery.run();
+        feed.deliverBatches(zone.getAssembler());
         ZoneLogEntry entry = null;
         if (awaitsAllPartitions(startNs)) {
-            feed.answerAnnouncements(zone.getAssembler());
+            feed.startStreams(zone.getAssembler());
         } else {
             entry = feed.assembleCut(zone.getAssembler());
         }
@@ -466,10 +394,7 @@ final class ZoneLifecycle {
             shared.standbys().discardEnded(key);
             enterState(ZoneState.LIVE);
         }
-        // The log of a successor that is not assigned would only compete with its predecessor's.
-        if (state == ZoneState.LIVE
-                && (aligner == null || getPlacement() == Placement.ASSIGNED)
-                && (!hasTakenOver || startNs - stateStartNs > STANDBY_DELAY_NS)) {
+        if (state == ZoneState.LIVE && (!hasTakenOver || startNs - stateStartNs > STANDBY_DELAY_NS)) {
             log.updateStreams(
                     services.views().get().findStandbyNodeIds(key, services.nodeId(), unreachableIds), startNs);
         }
@@ -529,7 +454,6 @@ final class ZoneLifecycle {
     }
 
     private void closeReader() {
-        aligner = null;
         if (reader != null) {
             reader.close();
             reader = null;

@@ -156,7 +156,7 @@ final class ZoneRegistry {
         ZoneKey key = entry.actor.getKey();
         return entry.userCount == 0
                 && entry.actor.getState() == ZoneState.LIVE
-                && entry.actor.gainsFromRestart()
+                && !entry.actor.isTooSlowToFollow()
                 && !view.getWarmingZones(services.nodeId()).contains(key)
                 && shared.standbys().isServedElsewhere(key);
     }

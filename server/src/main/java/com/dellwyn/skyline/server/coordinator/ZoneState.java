@@ -10,7 +10,7 @@ import java.util.List;
  * WAITING -> TAKING_OVER       the standby's log has stopped
  * WAITING -> FOLLOWING         the standby's log advances, as in a planned move
  * TAKING_OVER -> SUBSCRIBING   the evaluator has replayed the log
- * FOLLOWING -> SUBSCRIBING     the zone is a planned successor, the log has stopped, or its owner is impaired or has no more clients
+ * FOLLOWING -> SUBSCRIBING     the log has stopped, or its owner has no more clients
  * SUBSCRIBING -> LIVE          the zone has assembled a cut
  * any -> STOPPED               the zone is not needed, or a task failed
  * </pre>
@@ -24,7 +24,7 @@ enum ZoneState {
     FOLLOWING,
     /** Waits for a snapshot from every partition. A zone that has replayed a log answers at its last cut meanwhile. */
     SUBSCRIBING,
-    /** Assembles its own cuts, and sends its log to its standbys. A successor may first have a {@link CutAligner}. */
+    /** Assembles its own cuts, and sends its log to its standbys. */
     LIVE,
     STOPPED;
 

@@ -24,12 +24,7 @@ final class StartPolicyTest {
     })
     void waitForTheCheckpointOfAnImpairedOwnerEnds(
             boolean isDown, boolean isSlow, int waitSeconds, ZoneState expectedState) {
-        KdTree map = KdTree.create(tile -> new KdTree.Leaf(tile, List.of(1)));
-        StateView view = new StateView(ClusterState.newBuilder()
-                .addMembers(Member.newBuilder().setNodeId(1).setDown(isDown).setSlow(isSlow))
-                .addAllRegions(map.encode())
-                .addAllZones(map.encode())
-                .build());
+        StateView view = createView(isDown, isSlow);
         Standby standby =
                 new Standby(ZoneLogRecord.newBuilder().setOwnerNodeId(1).build(), 0, Long.MAX_VALUE);
         long waitNs = Duration.ofSeconds(waitSeconds).toNanos();
@@ -37,5 +32,29 @@ final class StartPolicyTest {
         assertThat(List.of(Placement.values()))
                 .allMatch(placement ->
                         StartPolicy.selectFirstState(placement, standby, view, waitNs, 0) == expectedState);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, 20, true", "true, false, 6, false", "false, true, 6, false", "false, true, 4, true"})
+    void followerLeavesTheLogOfAnImpairedOwnerThatKeepsAClient(
+            boolean isDown, boolean isSlow, int servingSeconds, boolean expectsFollowing) {
+        ZoneLogRecord header =
+                ZoneLogRecord.newBuilder().setOwnerNodeId(1).setHasClients(true).build();
+        Standby standby = new Standby(header, 0, Long.MAX_VALUE);
+        standby.appendRecord(header, 0);
+        long servingNs = Duration.ofSeconds(servingSeconds).toNanos();
+
+        assertThat(StartPolicy.shouldKeepFollowing(
+                        header.getZone(), Placement.ASSIGNED, standby, createView(isDown, isSlow), servingNs, 0))
+                .isEqualTo(expectsFollowing);
+    }
+
+    private static StateView createView(boolean isDown, boolean isSlow) {
+        KdTree map = KdTree.create(tile -> new KdTree.Leaf(tile, List.of(1)));
+        return new StateView(ClusterState.newBuilder()
+                .addMembers(Member.newBuilder().setNodeId(1).setDown(isDown).setSlow(isSlow))
+                .addAllRegions(map.encode())
+                .addAllZones(map.encode())
+                .build());
     }
 }

@@ -19,7 +19,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -142,7 +141,7 @@ public final class Standby {
         return lastCutNs;
     }
 
-    public boolean hasEnded() {
+    boolean hasEnded() {
         return hasEnded;
     }
 
@@ -237,26 +236,17 @@ public final class Standby {
 
         /** Returns the entries that have not been read. */
         public List<ZoneLogEntry> readEntries() {
-            return readRecords(Standby.this::decodeBoundedEntry);
-        }
-
-        /** Reads those entries, and returns only their cuts. */
-        public List<List<Long>> readCuts() {
-            return readRecords(ZoneLogRecord::getCutList);
-        }
-
-        private <T> List<T> readRecords(Function<ZoneLogRecord, T> decoder) {
             synchronized (Standby.this) {
-                List<T> values = new ArrayList<>();
+                List<ZoneLogEntry> entries = new ArrayList<>();
                 for (TailRecord record : tail) {
                     if (record.number() == nextNumber) {
                         nextNumber++;
                         if (record.content().getCutCount() > 0) {
-                            values.add(decoder.apply(record.content()));
+                            entries.add(decodeBoundedEntry(record.content()));
                         }
                     }
                 }
-                return values;
+                return entries;
             }
         }
 

@@ -111,6 +111,7 @@ final class FleetModel {
 
         long term;
         int missedRoundCount;
+        boolean hasMajority = true;
 
         Partition(int id) {
             this.id = id;
@@ -152,6 +153,15 @@ final class FleetModel {
         isIdle = newIsIdle;
     }
 
+    /** The leader of {@code partitionId} steps down, and no other is elected. */
+    void loseMajority(int partitionId) {
+        Partition partition = partitions.get(partitionId);
+        ZoneNode leader = Objects.requireNonNull(partition.leader);
+        leader.process.runAction(() -> leader.candidates.onLeadershipLost(partitionId));
+        partition.leader = null;
+        partition.hasMajority = false;
+    }
+
     List<Long> getCut() {
         return partitions.stream()
                 .map(partition -> partition.states.size() - 1L)
@@ -183,7 +193,7 @@ final class FleetModel {
                 if (!isIdle) {
                     commitUpdate(partition, partition.leader);
                 }
-            } else if (++partition.missedRoundCount > 10) {
+            } else if (partition.hasMajority && ++partition.missedRoundCount > 10) {
                 electLeader(partition);
             }
         }

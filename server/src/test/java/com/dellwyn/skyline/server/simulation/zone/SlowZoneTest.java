@@ -7,7 +7,6 @@ import com.dellwyn.skyline.server.backlog.BacklogMonitor;
 import com.dellwyn.skyline.server.backlog.ClusterBacklog;
 import com.dellwyn.skyline.server.cluster.ClusterView;
 import com.dellwyn.skyline.server.cluster.KdTree;
-import com.dellwyn.skyline.server.proto.KdEntry;
 import com.dellwyn.skyline.server.proto.QueryCommands;
 import com.dellwyn.skyline.server.proto.QuerySpec;
 import com.dellwyn.skyline.server.simulation.SimulatedProcess;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A zone on node 1, on nodes whose evaluation of a cut takes a given virtual time. */
 final class SlowZoneTest {
@@ -69,6 +69,9 @@ final class SlowZoneTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a successor subscribes to the partitions only after its queries have moved to it",
+            withExceptions = AssertionError.class)
     void queriesAdvanceWhileASuccessorWaitsForItsFirstOwnCut() {
         cluster.delaySnapshots(Duration.ofSeconds(3));
 
@@ -79,22 +82,17 @@ final class SlowZoneTest {
     }
 
     @Test
-    void divisionWithSlowSnapshotsNeitherDelaysNorResetsQueries() {
-        cluster.delaySnapshots(Duration.ofSeconds(3));
+    void zoneMovesWithoutAResetWhileAPartitionHasNoMajority() {
+        fleet.loseMajority(1);
+        simulation.runFor(Duration.ofSeconds(1));
 
         cluster.changeMap(
-                KdTree.create(tile -> tile.face() == 0
-                        ? new KdTree.Divider(KdEntry.Axis.AXIS_U, 0)
-                                .splitTile(
-                                        tile,
-                                        low -> new KdTree.Leaf(low, List.of(2)),
-                                        high -> new KdTree.Leaf(high, List.of(3)))
-                        : new KdTree.Leaf(tile, List.of(1))),
-                10,
-                11,
-                READY_TIMEOUT);
+                KdTree.create(tile -> new KdTree.Leaf(tile, List.of(tile.face() == 0 ? 2 : 1))), 10, 11, READY_TIMEOUT);
 
-        assertQueriesStayFresh();
+        // The last update of partition 1 may not have been shipped.
+        List<Long> cut = List.of(fleet.getCut().getFirst(), 0L);
+        assertThat(simulation.runUntil(gateway.createReachedCondition(cut), PROMISED_LAG))
+                .isTrue();
         assertThat(gateway.getResetCount()).isZero();
     }
 
