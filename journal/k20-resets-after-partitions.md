@@ -42,18 +42,24 @@ that no other zone had, in six of them after the repair, when only one partition
 
 **Fix.** For 1.5 s after an isolation, a zone assembles a cut only if it has a batch of every partition. The cuts that it omits were stale anyway.
 
-The test was also wrong: its idle fleet had a new cut each second, from the empty entries that keep a partition's age. It now turns the position TTL off. Seeds of the first 40 with a reset, measured with that change of the successors:
+The scenario's idle fleet has a new cut each second, from the empty entries that keep a partition's age, unless the position TTL is off. Turning it off for the whole class was
+judged a weaker test by a reviewer (a model), so the idle scenarios now run both ways. Seeds of the first 40 with a reset:
 
 | | with the TTL | without |
 | --- | --- | --- |
-| before | 16 | 2 |
-| after | 4 | 0 |
+| with that change of the successors, before the fix | 16 | 2 |
+| the same, after the fix | 4 | 0 |
+| after its undo and other commits, with the fix switched off | 13 | 3 |
+| the same, with the fix | 2 | **7** |
 
 Three of those four hold a cut from just after the isolation began, which is the open cause below. In one, a zone had started again and lost its history.
 
+The gain with the TTL, which is the default, has repeated. Without it no gain is shown, and a loss is possible. Six of those seven seeds also failed just before the undo. In the one that was traced, seed 6, the gateway reached the first fallback
+100 ms before the owner, and the fallback's tail had passed the clients' cut.
+
 **Cost.** If a partition has no leader after the repair, the others' updates wait for up to 1.5 s more. A zone that lacks a partition for 600 ms pings its peers. It did not run on real processes.
 
-**Test.** `IsolatedGatewayResumeTest.zoneOfAReconnectedNodePublishesNoCutThatLacksAPartition`.
+**Test.** `IsolatedGatewayResumeTest.zoneOfAReconnectedNodePublishesNoCutThatLacksAPartition`, with the TTL, in seeds 7 and 10, which fail without the fix. Its first seeds, 14 and 27 without the TTL, had come to pass without it.
 
 ## Open: two zones publish different cuts
 
@@ -67,3 +73,4 @@ A node that has just handed a zone over also resets its queries if it is the onl
 | Compute the difference from both zones' whole answers | It costs two scans instead of the one of a reset. |
 
 **Tests, expected to fail.** `IsolatedGatewayResumeTest.queriesResumeAfterNetworkPartitions`, which now runs seeds 1 to 8 because seed 1 passes, and two cases of `StrictScenarioTest`.
+`clientsThatLeaveAnIsolatedGatewayResume` and its variant without a TTL run seeds 1 to 40, up to the first reset.

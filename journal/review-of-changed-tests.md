@@ -40,7 +40,7 @@ Five models that wrote none of the changes read the tests of the fixes that they
 
 | change | as strict? |
 | --- | --- |
-| `IsolatedGatewayResumeTest.isolatedGatewayReturnsToTheOwnersThatHaveItsCuts` | No. This new test's isolation was shortened from 4 s to 3 s after it failed. The 4 s case [was kept as an expected failure, and passes again](k20-resets-after-partitions.md). |
+| `IsolatedGatewayResumeTest.isolatedGatewayReturnsToTheOwnersThatHaveItsCuts` | No. This new test's isolation was shortened from 4 s to 3 s after it failed. The 4 s case [was kept as an expected failure](k20-resets-after-partitions.md). |
 | `NumberedUpdateTest.formerOwnerFreesAWriterOfManyTrucks`, an expected failure | Replaced by a bound on the memory of all bulk writers. One such writer is still kept for its hour. |
 | `ForeignCursorTest`, an expected failure | Replaced by two cases of `RestartsTest`, of which one is expected to fail. |
 | `ModelTruck`, `GoldenClusterTest` | Yes. They follow the new rule for expired removals. |

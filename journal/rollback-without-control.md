@@ -29,5 +29,5 @@ Both sides then run, but neither changes the other's data. The restored nodes lo
 `restoredControlDoesNotMergeALaterPlacementWhileAPartitionIsDown`, `pausedLaterNodesDoNotOverwriteARestoredNodeWhosePeersAreDown` and `laterNodeWithOnlyAControlReplicaExits`.
 `nodeThatHasServedWithoutControlReturnsAfterItsReplacement` guards the ordinary case.
 
-**Open.** Since these fixes, which also shift the simulation's random draws, seed 1 of `IsolatedGatewayResumeTest.isolatedGatewayReturnsToTheOwnersThatHaveItsCuts` has 4 resets, and is expected to fail.
-Seeds 2 to 8 have none, nor had 12 seeds before. The cause is not known.
+After these fixes, which also shift the simulation's random draws, seed 1 of `IsolatedGatewayResumeTest.isolatedGatewayReturnsToTheOwnersThatHaveItsCuts` had 4 resets. They were not traced.
+It passes again since a later shift, which is no fix; see [the open resets](k20-resets-after-partitions.md#open-two-zones-publish-different-cuts).

@@ -7,6 +7,7 @@ import com.dellwyn.skyline.server.proto.SealedBatches;
 import com.dellwyn.skyline.server.simulation.Simulation;
 import java.time.Duration;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +17,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class IsolatedGatewayResumeTest {
     private static final int NODE_COUNT = 3;
     private static final int SEED_COUNT = 8;
+    private static final int IDLE_SEED_COUNT = 40;
+
+    /** No client is stale for long enough to leave its gateway. */
+    private static final Duration SHORT_ISOLATION_TIME = Duration.ofSeconds(3);
+
     private static final Duration ISOLATION_TIME = Duration.ofSeconds(4);
 
     @Test
@@ -31,26 +37,38 @@ final class IsolatedGatewayResumeTest {
      * standby is elsewhere, and that node loads them once the links are back.
      */
     @Test
-    @ExpectedToFail(
-            value = "4 queries of an idle fleet get a reset after an isolation of 3 s",
-            withExceptions = AssertionError.class)
     void isolatedGatewayReturnsToTheOwnersThatHaveItsCuts() {
-        runScenario(1, (simulation, run) -> {
-            // No client is stale for long enough to leave its gateway.
-            isolateIdleNodes(simulation, run, Duration.ofSeconds(3));
-        });
+        runScenario(1, (simulation, run) -> isolateIdleNodes(simulation, run, SHORT_ISOLATION_TIME));
     }
 
     @Test
+    void isolatedGatewayReturnsToTheOwnersThatHaveItsCutsWithoutATtl() {
+        runScenarioWithoutTtl(1, (simulation, run) -> isolateIdleNodes(simulation, run, SHORT_ISOLATION_TIME));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "after an isolation, queries of an idle fleet reach a zone that lacks their cuts",
+            withExceptions = AssertionError.class)
     void clientsThatLeaveAnIsolatedGatewayResume() {
-        for (long seed = 1; seed <= SEED_COUNT; seed++) {
+        for (long seed = 1; seed <= IDLE_SEED_COUNT; seed++) {
             runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
         }
     }
 
-    /** In these seeds, one partition's stream returns to the isolated node well before the other's. */
+    @Test
+    @ExpectedToFail(
+            value = "a gateway reaches a fallback whose tail has passed its cuts before it reaches the owner",
+            withExceptions = AssertionError.class)
+    void clientsThatLeaveAnIsolatedGatewayResumeWithoutATtl() {
+        for (long seed = 1; seed <= IDLE_SEED_COUNT; seed++) {
+            runScenarioWithoutTtl(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
+        }
+    }
+
+    /** These seeds have resets unless the zone waits for a batch of every partition. */
     @ParameterizedTest
-    @ValueSource(longs = {14, 27})
+    @ValueSource(longs = {7, 10})
     void zoneOfAReconnectedNodePublishesNoCutThatLacksAPartition(long seed) {
         runScenario(seed, (simulation, run) -> isolateIdleNodes(simulation, run, ISOLATION_TIME));
     }
@@ -70,12 +88,24 @@ final class IsolatedGatewayResumeTest {
         }
     }
 
-    /** Subscribes on every gateway, and asserts that {@code faults} reset no query. */
     private static void runScenario(long seed, BiConsumer<Simulation, ClusterRun> faults) {
+        runScenario(seed, _ -> {}, faults);
+    }
+
+    /** With a TTL, a new leader commits an empty entry each second, so an idle fleet still has new cuts. */
+    private static void runScenarioWithoutTtl(long seed, BiConsumer<Simulation, ClusterRun> faults) {
+        runScenario(
+                seed,
+                run -> run.cluster.editSettings(
+                        settings -> settings.getPolicyBuilder().setPositionTtlSeconds(0)),
+                faults);
+    }
+
+    /** Subscribes on every gateway, and asserts that {@code faults} reset no query. */
+    private static void runScenario(long seed, Consumer<ClusterRun> setup, BiConsumer<Simulation, ClusterRun> faults) {
         try (Simulation simulation = new Simulation(seed)) {
             ClusterRun run = new ClusterRun(simulation, ClusterSettings.createSmall(NODE_COUNT), new Violations());
-            // With a TTL, a new leader commits an empty entry each second, so an idle fleet would still have new cuts.
-            run.cluster.editSettings(settings -> settings.getPolicyBuilder().setPositionTtlSeconds(0));
+            setup.accept(run);
             run.startLoad(Duration.ofMillis(40));
             run.cluster.machines.forEach(
                     machine -> run.watchers.add(new WatchClient(run.clients, machine.getNodeId(), 20, true)));
