@@ -15,6 +15,7 @@ continued, its update got the current time and undid the booking.
 Giving the timed update a number of its own was rejected. If it is first numbered at a retry, a later update of its truck can already have a lower number, and would be dropped.
 A stack of writer ids alone passed the test with one thread, but another thread can take the id between two calls.
 Keeping the id in a thread-local variable was committed, and another tester, a model, showed that it broke consecutive calls on a thread pool, which had worked.
+A third showed that an explicit writer could take the shared writer's id between two calls. That id is now reserved while it has abandoned updates, so an explicit writer that follows a failed call no longer inherits it, as it did in 0.4.0.
 
 An abandoned update with a time needs none of this, because its time orders it.
 
@@ -22,4 +23,4 @@ An abandoned update with a time needs none of this, because its time orders it.
 A small `applyUpdates` call can wait for the batch interval, or behind the pending updates of a large one.
 
 **Tests.** `NumberedUpdateTest.timedUpdateAppliesAndCancelsAnAbandonedUpdateForGood`, `UpdateWriterTest.timedUpdateCancelsTheAbandonedUpdateOfItsTruckOnce` and
-`callsOfAllThreadsKeepTheWriterIdOfAnAbandonedUpdate`, and one test in each of the other clients.
+the two tests of the writer id of an abandoned update, and one test in each of the other clients.

@@ -34,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client of one cluster. Thread-safe. Calls block, fail over between the gateways until the timeout expires, and
@@ -49,7 +50,10 @@ public final class SkylineClient implements AutoCloseable {
      */
     private final Queue<UpdateNumbers> idleNumbers = Collections.asLifoQueue(new ConcurrentLinkedDeque<>());
 
-    private final SharedWriter sharedWriter = new SharedWriter(this::openWriter);
+    private final SharedWriter sharedWriter = new SharedWriter(this::openSharedWriter);
+
+    /** Those of the last shared writer, while it has abandoned updates. Used only under the lock of {@link #sharedWriter}. */
+    private @Nullable UpdateNumbers reservedNumbers;
 
     private final Set<PackedStream> streams = ConcurrentHashMap.newKeySet();
 
@@ -69,8 +73,22 @@ public final class SkylineClient implements AutoCloseable {
 
     /** Opens a writer for a stream of updates. Close it before the client. */
     public UpdateWriter openWriter() {
-        UpdateNumbers numbers = Objects.requireNonNullElseGet(idleNumbers.poll(), UpdateNumbers::new);
+        UpdateNumbers numbers = takeIdleNumbers();
         return new UpdateWriter(options, gateways, numbers, () -> idleNumbers.add(numbers));
+    }
+
+    private UpdateWriter openSharedWriter() {
+        UpdateNumbers numbers = reservedNumbers != null ? reservedNumbers : takeIdleNumbers();
+        return new UpdateWriter(options, gateways, numbers, () -> {
+            reservedNumbers = numbers.hasAbandonedUpdates() ? numbers : null;
+            if (reservedNumbers == null) {
+                idleNumbers.add(numbers);
+            }
+        });
+    }
+
+    private UpdateNumbers takeIdleNumbers() {
+        return Objects.requireNonNullElseGet(idleNumbers.poll(), UpdateNumbers::new);
     }
 
     /** Applies any number of updates as {@link UpdateWriter} does, and returns their results in order. */

@@ -53,6 +53,10 @@ final class UpdateNumbers {
                 update.getTruckId(), new AbandonedUpdate(update.getUpdateNumber(), update.getFirstSentAtMs()));
     }
 
+    synchronized boolean hasAbandonedUpdates() {
+        return !abandonedUpdates.isEmpty();
+    }
+
     /** No update of the truck up to {@code number} can apply any more. */
     synchronized void recordAcknowledged(String truckId, long number) {
         abandonedUpdates.computeIfPresent(truckId, (_, abandoned) -> abandoned.number() > number ? abandoned : null);

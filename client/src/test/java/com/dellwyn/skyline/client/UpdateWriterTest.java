@@ -340,6 +340,22 @@ final class UpdateWriterTest {
     }
 
     @Test
+    void callsKeepTheWriterIdOfAnAbandonedUpdateWhileOtherWritersOpenAndClose() {
+        try (var client = new SkylineClient(options.setAttemptTimeout(Duration.ofMinutes(2)))) {
+            UpdateWriter earlierWriter = client.openWriter();
+            long writerId = abandonUpdate(client);
+            List<UpdateRequest> requests = recordRequests();
+
+            try (UpdateWriter _ = client.openWriter()) {
+                earlierWriter.close();
+                applyOne(client);
+            }
+
+            assertThat(requests).extracting(UpdateRequest::getWriterId).containsExactly(writerId);
+        }
+    }
+
+    @Test
     void callsOfAllThreadsKeepTheWriterIdOfAnAbandonedUpdate() {
         try (var client = new SkylineClient(options.setAttemptTimeout(Duration.ofMinutes(2)))) {
             UpdateWriter otherWriter = client.openWriter();
