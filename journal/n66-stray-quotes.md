@@ -22,6 +22,11 @@ white space follows every separator in its multi-line cells, and fewer than half
 A further model tester hid a padded row below an unpadded one, so text may also give no line more than one value. One padded value in a short line is no evidence, as in `"Dock 4, 12`.
 
 An enclosed row that is itself invalid stays text: the file is valid CSV, and has no second valid reading.
+
+## What no rule can decide
+
+`A,2,"call⏎B, 3, 53"` and `A,2,"Call first⏎Doors 3, 4, 5"` have the same form. One is a damaged file and one a note, so every rule is wrong for one of them. With one value the importer reads the note,
+and `strayQuotesAroundTheOnlyPaddedRowAreRefused` is expected to fail. With more it refuses, also a valid `"Next stop:⏎Yard, 41.9, -87.6, gate 2"`, as a model tester showed.
 `"PO 12,345⏎Weight 42,000"` in that column stays ambiguous, and is refused.
 
 ## Cost

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that are well-formed, but whose literal reading is not what they mean. In the value sources, / ends a line. */
 final class DamagedFileTest {
@@ -241,6 +242,14 @@ final class DamagedFileTest {
                         .withMessageContainingAll("line 2", "stray quotes");
             }
         }
+    }
+
+    /** The same bytes are a valid note, as in {@code Doors 3, 4, 5}. */
+    @Test
+    @ExpectedToFail(value = "a padded row with one value reads as prose", withExceptions = AssertionError.class)
+    void strayQuotesAroundTheOnlyPaddedRowAreRefused() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parseText("truck_id,price,notes\nA,2,\"call\nB, 3, 53\"\n"));
     }
 
     @Test
