@@ -205,6 +205,49 @@ final class ControlRestoreTest {
         });
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "restored control merges a later gateway's placement, so the partitions wait for erased nodes",
+            withExceptions = AssertionError.class)
+    void restoredControlDoesNotMergeThePlacementOfALaterGateway() {
+        startLaterGatewayBeforeRestoredPartitions(false);
+    }
+
+    @Test
+    void restoredPartitionsServeIfTheLaterGatewayStartsEmpty() {
+        startLaterGatewayBeforeRestoredPartitions(true);
+    }
+
+    /** Node 7 is the later gateway. Nodes 8 and 9 replace two partition nodes, and stay stopped after the rollback. */
+    private static void startLaterGatewayBeforeRestoredPartitions(boolean erasesGateway) {
+        OperatedCluster.runSeeds(6, operator -> {
+            operator.setRoles(GATEWAY_IDS, Roles.GATEWAY);
+            operator.setRoles(List.of(8, 9), Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
+            List<Update> fleet = rollBackSeparateRoles(operator, List.of(7, 8, 9), List.of(4, 5));
+            operator.setSeeds(CONTROL_IDS);
+            if (erasesGateway) {
+                operator.eraseDataDirectories(GATEWAY_IDS);
+            }
+
+            CompletableFuture<String> exit = operator.cluster.expectExit(7);
+            operator.startNodes(GATEWAY_IDS);
+            operator.startNodes(CONTROL_IDS);
+            operator.runFor(20);
+            operator.startNodes(OLD_IDS);
+            operator.runFor(20);
+
+            assertThat(operator.getStatus(4).getPartitionsList())
+                    .allSatisfy(
+                            partition -> assertThat(partition.getReplicasList()).hasSameElementsAs(OLD_IDS));
+            assertThat(operator.exportFleet(4)).hasSameElementsAs(fleet);
+            operator.storeFleet(4);
+            if (exit.isDone()) {
+                assertThat(erasesGateway).as("an empty gateway has exited").isFalse();
+                assertThat(exit.join()).contains("joined after the copies");
+            }
+        });
+    }
+
     /** Its disk has the record of a rejoin without control, as after a rollback. */
     @Test
     void nodeThatHasServedWithoutControlReturnsAfterItsReplacement() {
@@ -246,19 +289,19 @@ final class ControlRestoreTest {
         });
     }
 
-    private static void rollBackSeparateRoles(
+    private static List<Update> rollBackSeparateRoles(
             OperatedCluster operator, List<Integer> laterIds, List<Integer> drainedIds) {
-        rollBackSeparateRoles(operator, laterIds, drainedIds, false);
+        return rollBackSeparateRoles(operator, laterIds, drainedIds, false);
     }
 
-    /** Replaces {@code drainedIds} by {@code laterIds}, stops all, and restores the disks of the control and partition nodes. */
-    private static void rollBackSeparateRoles(
+    /** Replaces {@code drainedIds} by {@code laterIds}, stops all, and restores the disks of the control and partition nodes. Returns the restored fleet. */
+    private static List<Update> rollBackSeparateRoles(
             OperatedCluster operator, List<Integer> laterIds, List<Integer> drainedIds, boolean pausesLaterNodes) {
         List<Integer> earlierIds = ALL_SEED_IDS;
         operator.setRoles(CONTROL_IDS, Roles.CONTROL);
         operator.setRoles(OLD_IDS, Roles.PARTITION, Roles.COORDINATOR, Roles.GATEWAY);
         operator.cluster.start();
-        operator.storeFleet(4);
+        List<Update> fleet = operator.storeFleet(4);
         operator.runFor(2);
         operator.killNodes(earlierIds);
         Map<Integer, SimulatedDisk.Image> copies =
@@ -272,6 +315,7 @@ final class ControlRestoreTest {
         operator.setSeeds(Stream.concat(CONTROL_IDS.stream(), laterIds.stream()).toList());
         copies.forEach((id, copy) -> operator.getMachine(id).restoreDisk(copy));
         operator.runFor(2);
+        return fleet;
     }
 
     private static void stopLaterNodes(OperatedCluster operator, List<Integer> laterIds, boolean pausesLaterNodes) {
